@@ -1,7 +1,8 @@
-//! Public and secret keys.
+//! Public keys, and the reference verdict on a signature.
 
 use crate::Signature;
-use ed25519_dalek::Signer;
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use p256::ecdsa::signature::Verifier;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use std::{fmt, str::FromStr};
 
@@ -9,59 +10,125 @@ use std::{fmt, str::FromStr};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 #[repr(u8)]
 pub enum Algorithm {
+    /// RFC 8032, judged without the cofactor and with no point of small order.
     Ed25519 = 1,
+    /// ECDSA over SHA-256 on NIST P-256. Both forms of S count.
+    P256 = 2,
+}
+
+impl Algorithm {
+    /// The name that precedes a key in text.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Ed25519 => "ed25519",
+            Self::P256 => "p256",
+        }
+    }
+}
+
+impl fmt::Display for Algorithm {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+impl FromStr for Algorithm {
+    type Err = KeyError;
+    fn from_str(text: &str) -> Result<Self, KeyError> {
+        [Self::Ed25519, Self::P256]
+            .into_iter()
+            .find(|algorithm| text.trim().eq_ignore_ascii_case(algorithm.name()))
+            .ok_or(KeyError::UnknownAlgorithm)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum KeyError {
-    #[error("a key is `ed25519:` and 64 hex digits")]
+    #[error("a key is `ed25519:` and 64 hex digits, or `p256:` and 66 that start with 02 or 03")]
     Malformed,
     #[error("the key is not a canonical point of prime order")]
     Weak,
+    #[error("the algorithm must be ed25519 or p256")]
+    UnknownAlgorithm,
+    #[error("the private key is damaged")]
+    DamagedSecret,
 }
 
 /// A public key of the right shape. [`PublicKey::check_enrollable`] says whether it is sound.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct PublicKey {
-    algorithm: Algorithm,
-    bytes: [u8; 32],
+pub struct PublicKey(pub(crate) Encoded);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Encoded {
+    Ed25519([u8; 32]),
+    /// A compressed SEC1 point.
+    P256([u8; 33]),
 }
 
 impl PublicKey {
     /// Reads a raw key. Its length tells its algorithm.
+    #[inline]
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, KeyError> {
-        let bytes = bytes.try_into().map_err(|_| KeyError::Malformed)?;
-        Ok(Self { algorithm: Algorithm::Ed25519, bytes })
+        match (bytes.try_into(), <[u8; 33]>::try_from(bytes)) {
+            (Ok(point), _) => Ok(Self(Encoded::Ed25519(point))),
+            (_, Ok(point @ [2 | 3, ..])) => Ok(Self(Encoded::P256(point))),
+            _ => Err(KeyError::Malformed),
+        }
     }
 
+    /// Reads a P-256 point in SEC1 form, compressed or not.
+    pub fn from_sec1(bytes: &[u8]) -> Result<Self, KeyError> {
+        let key = p256::ecdsa::VerifyingKey::from_sec1_bytes(bytes).map_err(|_| KeyError::Weak)?;
+        Ok(Self::from_p256(&key))
+    }
+
+    pub(crate) fn from_p256(key: &p256::ecdsa::VerifyingKey) -> Self {
+        Self::from_bytes(key.to_sec1_point(true).as_bytes()).expect("a compressed point")
+    }
+
+    #[inline]
     pub fn algorithm(&self) -> Algorithm {
-        self.algorithm
+        match self.0 {
+            Encoded::Ed25519(_) => Algorithm::Ed25519,
+            Encoded::P256(_) => Algorithm::P256,
+        }
     }
 
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
-        &self.bytes
+        match &self.0 {
+            Encoded::Ed25519(bytes) => bytes,
+            Encoded::P256(bytes) => bytes,
+        }
     }
 
     /// The check made once, when a key enters a committee.
     pub fn check_enrollable(&self) -> Result<(), KeyError> {
-        let point = curve25519_dalek::edwards::CompressedEdwardsY(self.bytes).decompress();
-        let sound = point.is_some_and(|p| {
-            p.is_torsion_free() && !p.is_small_order() && p.compress().0 == self.bytes
-        });
+        let sound = match &self.0 {
+            Encoded::Ed25519(bytes) => CompressedEdwardsY(*bytes).decompress_nist_full().is_some(),
+            Encoded::P256(bytes) => Self::from_sec1(bytes).is_ok(),
+        };
         sound.then_some(()).ok_or(KeyError::Weak)
     }
 
     /// The reference verdict.
     pub fn verify(&self, message: &[u8], signature: &Signature) -> bool {
-        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-        ed25519_dalek::VerifyingKey::from_bytes(&self.bytes)
-            .is_ok_and(|key| key.verify_strict(message, &signature).is_ok())
+        match &self.0 {
+            Encoded::Ed25519(bytes) => ed25519_dalek::VerifyingKey::from_bytes(bytes)
+                .and_then(|key| key.verify_strict(message, &signature.0.into())),
+            Encoded::P256(bytes) => {
+                p256::ecdsa::VerifyingKey::from_sec1_bytes(bytes).and_then(|key| {
+                    key.verify(message, &p256::ecdsa::Signature::from_slice(&signature.0)?)
+                })
+            }
+        }
+        .is_ok()
     }
 }
 
 impl fmt::Display for PublicKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&format!("ed25519:{}", hex::encode(self.as_bytes())))
+        f.pad(&format!("{}:{}", self.algorithm(), hex::encode(self.as_bytes())))
     }
 }
 
@@ -74,9 +141,9 @@ impl fmt::Debug for PublicKey {
 impl FromStr for PublicKey {
     type Err = KeyError;
     fn from_str(text: &str) -> Result<Self, KeyError> {
-        let text = text.trim().to_ascii_lowercase();
-        let digits = text.strip_prefix("ed25519:").ok_or(KeyError::Malformed)?;
-        Self::from_bytes(&hex::decode(digits).map_err(|_| KeyError::Malformed)?)
+        let (name, digits) = text.split_once(':').ok_or(KeyError::Malformed)?;
+        let key = Self::from_bytes(&hex::decode(digits.trim()).map_err(|_| KeyError::Malformed)?)?;
+        (name.parse() == Ok(key.algorithm())).then_some(key).ok_or(KeyError::Malformed)
     }
 }
 
@@ -97,24 +164,5 @@ impl<'de> Deserialize<'de> for PublicKey {
         } else {
             Self::from_bytes(<&[u8]>::deserialize(from)?).map_err(D::Error::custom)
         }
-    }
-}
-
-/// A signing key held in memory.
-#[derive(Clone)]
-pub struct SecretKey(ed25519_dalek::SigningKey);
-
-impl SecretKey {
-    /// The Ed25519 key with this RFC 8032 seed.
-    pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(ed25519_dalek::SigningKey::from_bytes(&seed))
-    }
-
-    pub fn public_key(&self) -> PublicKey {
-        PublicKey { algorithm: Algorithm::Ed25519, bytes: self.0.verifying_key().to_bytes() }
-    }
-
-    pub fn sign(&self, message: &[u8]) -> Signature {
-        Signature(self.0.sign(message).to_bytes())
     }
 }

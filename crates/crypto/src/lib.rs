@@ -1,11 +1,17 @@
 //! Hashes, keys and the one rule that says which signatures count.
 
 mod bulk;
+#[cfg(feature = "loadgen")]
+mod challenge;
 pub mod fixed;
 mod key;
+#[cfg(feature = "loadgen")]
+pub mod loadgen;
+mod secret;
 
 pub use bulk::{BulkVerifier, Claim};
-pub use key::{Algorithm, KeyError, PublicKey, SecretKey};
+pub use key::{Algorithm, KeyError, PublicKey};
+pub use secret::SecretKey;
 
 use sha2::{Digest, Sha256};
 

@@ -1,0 +1,104 @@
+//! Signing through a program, which may front an HSM or a KMS.
+//!
+//! The program is run without a shell, with one more argument. Given `public-key`, it prints its
+//! key in any form that we read. Given `sign`, it reads the message from standard input and prints
+//! the signature. It keeps our standard error and terminal, so it can explain itself or ask for a PIN.
+
+use crate::error::{Problem, Result, about};
+use crate::outside::{PATIENCE, timed_out, verified};
+use crate::{Signer, pem, public, text};
+use quorate_crypto::{PublicKey, Signature};
+use std::io::Write;
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+const EXIT_POLL: Duration = Duration::from_millis(1);
+
+pub(crate) struct SignerCommand {
+    program: Program,
+    key: PublicKey,
+}
+
+impl SignerCommand {
+    pub fn open(line: &str) -> Result<Self> {
+        let program = about("the signer command", || {
+            let mut words = shlex::split(line).unwrap_or_default().into_iter();
+            let name = words.next().ok_or(Problem::BadCommandLine)?;
+            Ok(Program { name, arguments: words.collect() })
+        })?;
+        let key = program.ask("public-key", &[], public::parse_public_key)?;
+        Ok(Self { program, key })
+    }
+}
+
+impl Signer for SignerCommand {
+    fn public_key(&self) -> PublicKey {
+        self.key
+    }
+
+    fn sign(&self, message: &[u8]) -> Result<Signature> {
+        self.program.ask("sign", message, |output| verified(self.key, message, readings(output)))
+    }
+}
+
+/// Every signature that `output` could spell. Verification settles which one was meant.
+fn readings(output: &[u8]) -> Vec<Signature> {
+    let text = text::decode(output).unwrap_or_default();
+    let hex = hex::decode(text.split_whitespace().collect::<String>()).unwrap_or_default();
+    let base64 = pem::base64(text).unwrap_or_default();
+    [output, &hex, &base64]
+        .into_iter()
+        .flat_map(|bytes| {
+            let der = p256::ecdsa::Signature::from_der(bytes);
+            [bytes.try_into().ok(), der.ok().map(|der| Signature(der.to_bytes().into()))]
+        })
+        .flatten()
+        .collect()
+}
+
+struct Program {
+    name: String,
+    /// Kept out of errors, since they may hold a PIN.
+    arguments: Vec<String>,
+}
+
+impl Program {
+    fn ask<T>(
+        &self,
+        verb: &str,
+        input: &[u8],
+        parse: impl FnOnce(&[u8]) -> Result<T, Problem>,
+    ) -> Result<T> {
+        about(format_args!("signer command `{} {verb}`", self.name), || {
+            let mut command = Command::new(&self.name);
+            command.args(&self.arguments).arg(verb).stdin(Stdio::piped()).stdout(Stdio::piped());
+            let mut child = command.spawn()?;
+            let output = converse(&mut child, input.to_vec());
+            // Both do nothing to a child that has been waited for.
+            child.kill()?;
+            child.wait()?;
+            parse(&output?)
+        })
+    }
+}
+
+/// Each pipe has a thread that nobody joins, because the child's own children may hold it open.
+fn converse(child: &mut Child, input: Vec<u8>) -> Result<Vec<u8>, Problem> {
+    let deadline = Instant::now() + PATIENCE;
+    let (mut stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
+    let (sender, receiver) = mpsc::channel();
+    // A program that stops reading is judged by its exit status and its output.
+    thread::spawn(move || stdin.write_all(&input));
+    thread::spawn(move || sender.send(text::read_key_bytes(stdout)).is_ok());
+    let output = receiver.recv_timeout(PATIENCE).map_err(|_| timed_out())??;
+    loop {
+        match child.try_wait()? {
+            Some(status) if status.success() => return Ok(output.to_vec()),
+            Some(status) => return Err(Problem::CommandFailed(status)),
+            None if Instant::now() > deadline => return Err(timed_out()),
+            None => thread::sleep(EXIT_POLL),
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Keys as people have them: files, `ssh-agent`, and commands that front an HSM or a KMS.
+//!
+//! [`open_signer`] turns what the user typed into a [`Signer`]. A signature made outside this
+//! process is verified before it is returned, so a wrong slot or a broken script shows up here,
+//! and not as a refusal from the cluster.
+
+mod agent;
+mod command;
+mod error;
+mod outside;
+mod pem;
+mod public;
+mod secret;
+mod text;
+
+pub use agent::Agent;
+pub use error::{Error, Problem, Result};
+pub use public::{parse_public_key, read_public_key};
+pub use secret::{public_key_path, read_secret_key, write_secret_key};
+pub use text::read_text;
+
+use quorate_crypto::{PublicKey, SecretKey, Signature};
+use std::{io, path::Path};
+
+/// Something that signs with one key. Signing may block, on a process or on a person.
+pub trait Signer: Send + Sync {
+    fn public_key(&self) -> PublicKey;
+    fn sign(&self, message: &[u8]) -> Result<Signature>;
+}
+
+impl Signer for SecretKey {
+    fn public_key(&self) -> PublicKey {
+        self.public_key()
+    }
+
+    fn sign(&self, message: &[u8]) -> Result<Signature> {
+        Ok(self.sign(message))
+    }
+}
+
+/// Opens the signer that `spec` names:
+///
+/// - the path of a private key file; `passphrase` is called only if it is encrypted;
+/// - `agent:KEY`, a key in the `ssh-agent` at `SSH_AUTH_SOCK`, named as for [`read_public_key`];
+/// - `command:PROGRAM ARGS`, a program that answers `public-key` and `sign`.
+pub fn open_signer(
+    spec: &str,
+    passphrase: impl FnOnce() -> io::Result<String>,
+) -> Result<Box<dyn Signer>> {
+    let spec = spec.trim();
+    Ok(if let Some(key) = spec.strip_prefix("agent:") {
+        Box::new(agent::Agent::from_environment(read_public_key(key)?)?)
+    } else if let Some(line) = spec.strip_prefix("command:") {
+        Box::new(command::SignerCommand::open(line)?)
+    } else {
+        Box::new(read_secret_key(Path::new(spec), passphrase)?)
+    })
+}
+
+/// The passphrase callback of a caller that has nobody to ask.
+pub fn no_passphrase() -> io::Result<String> {
+    Err(io::Error::other("none can be asked for here"))
+}

@@ -1,0 +1,144 @@
+//! Private key files. We read PKCS#8, OpenSSH and SEC1, and write PKCS#8.
+
+use crate::error::{Problem, Result, about};
+use crate::{pem, public, text};
+use pkcs8::der::pem::LineEnding;
+use pkcs8::{AssociatedOid, EncryptedPrivateKeyInfoRef, PrivateKeyInfoRef, pkcs5::pbes2};
+use quorate_crypto::{Algorithm, KeyError, SecretKey};
+use ssh_key::private::{EcdsaKeypair, KeypairData};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use zeroize::Zeroizing;
+
+/// PBKDF2 rather than scrypt, which OpenSSL refuses to run above 32 MiB.
+const PBKDF2_ROUNDS: u32 = 600_000;
+
+/// Reads a private key file. `passphrase` is called only if the key is encrypted.
+pub fn read_secret_key(
+    path: impl AsRef<Path>,
+    passphrase: impl FnOnce() -> io::Result<String>,
+) -> Result<SecretKey> {
+    let path = path.as_ref();
+    let passphrase = || passphrase().map(Zeroizing::new).map_err(Problem::NoPassphrase);
+    about(path.display(), || parse(&text::read_key_bytes(File::open(path)?)?, passphrase))
+}
+
+trait Passphrase: FnOnce() -> Result<Zeroizing<String>, Problem> {}
+impl<F: FnOnce() -> Result<Zeroizing<String>, Problem>> Passphrase for F {}
+
+fn parse(contents: &[u8], passphrase: impl Passphrase) -> Result<SecretKey, Problem> {
+    if PrivateKeyInfoRef::try_from(contents).is_ok() {
+        return Ok(SecretKey::from_pkcs8_der(contents)?);
+    } else if EncryptedPrivateKeyInfoRef::try_from(contents).is_ok() {
+        return from_encrypted_pkcs8(contents, passphrase);
+    } else if sec1::EcPrivateKey::try_from(contents).is_ok() {
+        return from_sec1(contents);
+    } else if public::parse_public_key(contents).is_ok() {
+        return Err(Problem::PublicForSecret);
+    }
+    let block = pem::key_block(text::decode(contents)?)?.ok_or(Problem::NoSecretKey)?;
+    match block.label {
+        "PRIVATE KEY" => Ok(SecretKey::from_pkcs8_der(&block.bytes()?)?),
+        "ENCRYPTED PRIVATE KEY" => from_encrypted_pkcs8(&block.bytes()?, passphrase),
+        "EC PRIVATE KEY" => from_sec1(&block.bytes()?),
+        "OPENSSH PRIVATE KEY" => from_openssh(&block.bytes()?, passphrase),
+        _ => Err(KeyError::UnknownAlgorithm.into()),
+    }
+}
+
+fn from_encrypted_pkcs8(der: &[u8], passphrase: impl Passphrase) -> Result<SecretKey, Problem> {
+    let sealed =
+        EncryptedPrivateKeyInfoRef::try_from(der).map_err(|_| Problem::UnsupportedCipher)?;
+    sealed.encryption_algorithm.pbes2().ok_or(Problem::UnsupportedCipher)?;
+    // The format has no check value, so a wrong passphrase shows only as bad padding or bad DER.
+    let plain = sealed.decrypt(&*passphrase()?).map_err(|_| Problem::WrongPassphrase)?;
+    Ok(SecretKey::from_pkcs8_der(plain.as_bytes())?)
+}
+
+fn from_sec1(der: &[u8]) -> Result<SecretKey, Problem> {
+    // A curve spelled out by its numbers, and not by name, fails here too.
+    let key = sec1::EcPrivateKey::try_from(der).map_err(|_| KeyError::DamagedSecret)?;
+    if key.parameters.and_then(|curve| curve.named_curve()) != Some(p256::NistP256::OID) {
+        return Err(KeyError::UnknownAlgorithm.into());
+    }
+    Ok(SecretKey::from_bytes(Algorithm::P256, key.private_key)?)
+}
+
+fn from_openssh(bytes: &[u8], passphrase: impl Passphrase) -> Result<SecretKey, Problem> {
+    let mut file = ssh_key::PrivateKey::from_bytes(bytes).map_err(|_| KeyError::DamagedSecret)?;
+    let public = public::from_openssh(file.public_key().key_data())?;
+    if file.is_encrypted() {
+        file = file.decrypt(&*passphrase()?).map_err(|_| Problem::WrongPassphrase)?;
+    }
+    let secret: &[u8] = match file.key_data() {
+        KeypairData::Ed25519(pair) => pair.private.as_ref(),
+        KeypairData::Ecdsa(EcdsaKeypair::NistP256 { private, .. }) => private.as_slice(),
+        _ => return Err(KeyError::DamagedSecret.into()),
+    };
+    let key = SecretKey::from_bytes(public.algorithm(), secret)?;
+    if key.public_key() == public { Ok(key) } else { Err(KeyError::DamagedSecret.into()) }
+}
+
+/// Where the public half of the key at `path` goes: `a.key` has `a.pub`, and any other name
+/// gains `.pub`.
+pub fn public_key_path(path: impl AsRef<Path>) -> PathBuf {
+    let path = path.as_ref();
+    let stem =
+        if path.extension() == Some("key".as_ref()) { &path.with_extension("") } else { path };
+    let mut name = stem.as_os_str().to_owned();
+    name.push(".pub");
+    name.into()
+}
+
+/// Writes `key` to `path` for its owner's eyes only, and its public half to the path returned.
+/// If either file exists, nothing is changed.
+pub fn write_secret_key(
+    path: impl AsRef<Path>,
+    key: &SecretKey,
+    passphrase: Option<&str>,
+) -> Result<PathBuf> {
+    let path = path.as_ref();
+    let public_path = public_key_path(path);
+    about(path.display(), || create(path, 0o600, &to_pem(key, passphrase)))?;
+    about(public_path.display(), || {
+        create(&public_path, 0o644, &format!("{}\n", key.public_key()))
+    })
+    .inspect_err(|_| drop(fs::remove_file(path)))?;
+    Ok(public_path)
+}
+
+fn to_pem(key: &SecretKey, passphrase: Option<&str>) -> Zeroizing<String> {
+    let encode = || -> pkcs8::Result<_> {
+        let der = key.to_pkcs8_der();
+        let info = PrivateKeyInfoRef::try_from(der.as_slice())?;
+        let (document, label) = match passphrase {
+            None => (info.try_into()?, "PRIVATE KEY"),
+            Some(passphrase) => {
+                let mut random = [[0; 16]; 2];
+                getrandom::fill(random.as_flattened_mut()).expect("the system supplies randomness");
+                let [salt, iv] = random;
+                let cipher =
+                    pbes2::Parameters::generate_pbkdf2_sha256_aes256cbc(PBKDF2_ROUNDS, &salt, iv)?;
+                (info.encrypt_with_params(cipher, passphrase)?, "ENCRYPTED PRIVATE KEY")
+            }
+        };
+        Ok(document.to_pem(label, LineEnding::LF)?)
+    };
+    encode().expect("a valid key has an encoding")
+}
+
+/// Creates a file, durably and with its final mode from the start, or leaves nothing behind.
+fn create(path: &Path, mode: u32, contents: &str) -> Result<(), Problem> {
+    let mut file = match File::options().write(true).create_new(true).mode(mode).open(path) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => return Err(Problem::Exists),
+        opened => opened?,
+    };
+    let mut fill = || {
+        file.write_all(contents.as_bytes())?;
+        file.sync_all()?;
+        File::open(path.with_file_name("."))?.sync_all()
+    };
+    Ok(fill().inspect_err(|_| drop(fs::remove_file(path)))?)
+}
