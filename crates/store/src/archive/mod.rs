@@ -1,0 +1,76 @@
+//! The archive: each checkpoint adds one sorted *run* of records to the end of a *volume* file.
+//!
+//! Runs are never merged. Keys carry a stamp that roughly follows time, so a search skips every
+//! volume and run whose stamps it cannot want. Memory holds one summary per volume.
+
+mod run;
+mod stamps;
+mod volume;
+
+pub use run::Run;
+pub use volume::{Volume, append_run, search_volume};
+
+use stamps::Stamps;
+use std::collections::BTreeMap;
+
+/// The length of a [`Key`].
+pub const KEY_BYTES: usize = 44;
+
+/// An archive key: a committee number, a stamp and a hash. Keys sort as bytes. See [`key`].
+pub type Key = [u8; KEY_BYTES];
+
+/// Builds a key that sorts by committee, then stamp, then hash.
+pub fn key(committee: u32, stamp: u64, hash: &[u8; 32]) -> Key {
+    let mut key = [0; KEY_BYTES];
+    key[..4].copy_from_slice(&committee.to_be_bytes());
+    key[4..12].copy_from_slice(&stamp.to_be_bytes());
+    key[12..].copy_from_slice(hash);
+    key
+}
+
+fn stamp(key: &Key) -> u64 {
+    u64::from_be_bytes(key[4..12].try_into().expect("eight bytes"))
+}
+
+/// Collects the least `limit` records with keys in `low..=high`, from runs offered oldest first.
+pub struct Search {
+    low: Key,
+    high: Key,
+    limit: usize,
+    found: BTreeMap<Key, Vec<u8>>,
+}
+
+impl Search {
+    pub fn new(low: Key, high: Key, limit: usize) -> Self {
+        Self { low, high, limit, found: BTreeMap::new() }
+    }
+
+    pub fn into_records(self) -> Vec<(Key, Vec<u8>)> {
+        self.found.into_iter().collect()
+    }
+
+    pub fn offer_run(&mut self, run: &Run) {
+        run.records().for_each(|(key, value)| self.offer(key, value));
+    }
+
+    fn offer(&mut self, key: &Key, value: &[u8]) {
+        if *key < self.low || *key > self.high {
+            return;
+        }
+        self.found.entry(*key).or_insert_with(|| value.to_vec());
+        if self.found.len() > self.limit {
+            self.found.pop_last();
+        }
+        // With a full page in hand only smaller keys matter, which rules out most later runs.
+        if self.found.len() == self.limit {
+            self.high = self.found.last_key_value().map_or(self.low, |(key, _)| *key);
+        }
+    }
+
+    /// Whether records with these stamps could change the result.
+    fn may_want(&self, stamps: &Stamps) -> bool {
+        let settled = self.low == self.high && self.found.len() == self.limit;
+        let one_committee = self.low[..4] == self.high[..4];
+        !settled && (!one_committee || stamps.overlap(stamp(&self.low), stamp(&self.high)))
+    }
+}

@@ -1,0 +1,243 @@
+//! What the store holds and where, as the result of applying log records in order.
+//!
+//! Staging and recovery call the same [`Catalog::apply`], so they cannot disagree. Each segment starts
+//! with a copy of the groups, so recovery replays one segment however long the history is.
+
+use crate::archive::Volume;
+use crate::files::Name;
+use crate::log::Location;
+use crate::{GroupId, MAX_STATE_BYTES};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+/// Leaves room to count past any index without overflow.
+const MAX_INDEX: u64 = 1 << 62;
+
+/// A change to one group.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Change {
+    Append {
+        index: u64,
+        location: Location,
+    },
+    Truncate {
+        from: u64,
+    },
+    SetState(Vec<u8>),
+    /// Adds a checkpoint after the oldest `keep`, and the volume that took its run.
+    Checkpoint {
+        new: CheckpointFile,
+        keep: usize,
+        volume: Option<Volume>,
+    },
+    /// Drops runs up to an index. `base` names a checkpoint and the segment of the entry after it.
+    Trim {
+        runs_through: u64,
+        base: Option<(u64, u64)>,
+    },
+    InstallBase(CheckpointFile),
+    Drop,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CheckpointFile {
+    pub number: u64,
+    pub size: u64,
+    pub index: u64,
+    pub time_ms: u64,
+    pub oldest_needed_index: u64,
+}
+
+/// Consecutive sealed segments that each continue a group's log where the one before left off.
+///
+/// Within a span an entry is found by bisecting the segments' own indexes, so a busy group needs one
+/// span for its whole history. A span ends where the next begins.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Span {
+    pub first_index: u64,
+    pub segments: RangeInclusive<u64>,
+    /// Whether the span's last entries were truncated, so that no later segment continues it.
+    cut: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Group {
+    pub state: Vec<u8>,
+    pub last_index: u64,
+    pub spans: Vec<Span>,
+    /// The checkpoint that stands for the entries that are gone.
+    pub base: Option<CheckpointFile>,
+    /// The checkpoints after the base, oldest first.
+    pub checkpoints: Vec<CheckpointFile>,
+    pub volumes: Vec<Volume>,
+}
+
+/// A group's entries in the tail segment.
+pub struct Extent {
+    pub first_index: u64,
+    pub locations: Vec<Location>,
+}
+
+pub type Groups = BTreeMap<GroupId, Group>;
+pub type Extents = BTreeMap<GroupId, Extent>;
+
+#[derive(Default)]
+pub struct Catalog {
+    pub groups: Groups,
+    pub tail: Extents,
+    /// Files that a group has let go. Another group may still need a segment among them.
+    released: Vec<Name>,
+}
+
+impl Group {
+    pub fn first_index(&self) -> u64 {
+        self.base.map_or(1, |base| base.index.saturating_add(1))
+    }
+
+    pub fn newest_checkpoint(&self) -> Option<CheckpointFile> {
+        self.checkpoints.last().copied().or(self.base)
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = Name> {
+        let checkpoints = self.base.iter().chain(&self.checkpoints);
+        (self.spans.iter().flat_map(|span| span.segments.clone().map(Name::Segment)))
+            .chain(checkpoints.map(|checkpoint| Name::Checkpoint(checkpoint.number)))
+            .chain(self.volumes.iter().map(|volume| Name::Volume(volume.number)))
+    }
+
+    fn needs_segment(&self, segment: u64) -> bool {
+        let later = self.spans.partition_point(|span| *span.segments.end() < segment);
+        self.spans.get(later).is_some_and(|span| span.segments.contains(&segment))
+    }
+
+    fn release_segments_before(&mut self, segment: u64, released: &mut Vec<Name>) {
+        for span in &mut self.spans {
+            let (first, last) = span.segments.clone().into_inner();
+            released.extend((first..=last).take_while(|n| *n < segment).map(Name::Segment));
+            span.segments = first.max(segment)..=last;
+        }
+        self.spans.retain(|span| !span.segments.is_empty());
+    }
+}
+
+fn release_checkpoints(released: &mut Vec<Name>, files: impl IntoIterator<Item = CheckpointFile>) {
+    released.extend(files.into_iter().map(|file| Name::Checkpoint(file.number)));
+}
+
+fn require(holds: bool, otherwise: &'static str) -> Result<(), &'static str> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
+
+impl Catalog {
+    pub fn new(groups: Groups) -> Self {
+        Self { groups, ..Self::default() }
+    }
+
+    /// Applies a change, or says which rule it breaks.
+    pub fn apply(&mut self, id: GroupId, change: &Change) -> Result<(), &'static str> {
+        let group = self.groups.entry(id).or_default();
+        require(group.last_index < MAX_INDEX, "the index is too large")?;
+        match *change {
+            Change::Append { index, location } => {
+                require(index == group.last_index + 1, "an entry would leave a gap")?;
+                group.last_index = index;
+                let empty = Extent { first_index: index, locations: Vec::new() };
+                self.tail.entry(id).or_insert(empty).locations.push(location);
+            }
+            Change::Truncate { from } => {
+                let checkpointed = group.newest_checkpoint().map_or(0, |newest| newest.index);
+                require(from > checkpointed, "a checkpointed entry would be replaced")?;
+                require(from <= group.last_index, "there is nothing to truncate")?;
+                group.last_index = from - 1;
+                let tail_start = self.tail.get(&id).map_or(u64::MAX, |tail| tail.first_index);
+                match self.tail.get_mut(&id) {
+                    Some(tail) if from > tail_start => {
+                        tail.locations.truncate((from - tail_start) as usize);
+                    }
+                    _ => drop(self.tail.remove(&id)),
+                }
+                if from < tail_start {
+                    while let Some(span) = group.spans.pop_if(|span| span.first_index >= from) {
+                        self.released.extend(span.segments.map(Name::Segment));
+                    }
+                    if let Some(span) = group.spans.last_mut() {
+                        span.cut = true;
+                    }
+                }
+            }
+            Change::SetState(ref state) => {
+                require(state.len() <= MAX_STATE_BYTES, "the state is too large")?;
+                group.state.clone_from(state);
+            }
+            Change::Checkpoint { new, keep, ref volume } => {
+                require(new.index <= group.last_index, "a checkpoint is ahead of the log")?;
+                require(keep <= group.checkpoints.len(), "a kept checkpoint does not exist")?;
+                release_checkpoints(&mut self.released, group.checkpoints.drain(keep..));
+                group.checkpoints.push(new);
+                if let Some(volume) = volume {
+                    group.volumes.pop_if(|last| last.number == volume.number);
+                    group.volumes.push(volume.clone());
+                }
+            }
+            Change::Trim { runs_through, base } => {
+                let old = group.volumes.extract_if(.., |volume| volume.last_index <= runs_through);
+                self.released.extend(old.map(|volume| Name::Volume(volume.number)));
+                if let Some((index, first_segment)) = base {
+                    let older = group.checkpoints.iter().position(|file| file.index == index);
+                    let older = older.ok_or("the new base is not a checkpoint")?;
+                    release_checkpoints(&mut self.released, group.checkpoints.drain(..older));
+                    let old_base = group.base.replace(group.checkpoints.remove(0));
+                    release_checkpoints(&mut self.released, old_base);
+                    group.release_segments_before(first_segment, &mut self.released);
+                }
+            }
+            Change::InstallBase(base) => {
+                self.released.extend(group.files());
+                self.tail.remove(&id);
+                let state = std::mem::take(&mut group.state);
+                *group =
+                    Group { state, last_index: base.index, base: Some(base), ..Group::default() };
+            }
+            Change::Drop => {
+                self.released.extend(group.files());
+                self.tail.remove(&id);
+                self.groups.remove(&id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Records that the tail is now the sealed segment `segment`, and returns its index.
+    pub fn seal(&mut self, segment: u64) -> Extents {
+        self.released.push(Name::Segment(segment));
+        let extents = std::mem::take(&mut self.tail);
+        for (id, extent) in &extents {
+            let group = self.groups.get_mut(id).expect("an extent goes when its group goes");
+            if group.first_index() > group.last_index {
+                continue;
+            }
+            match group.spans.last_mut() {
+                Some(span) if !span.cut && span.segments.end().checked_add(1) == Some(segment) => {
+                    span.segments = *span.segments.start()..=segment;
+                }
+                _ => group.spans.push(Span {
+                    first_index: extent.first_index,
+                    segments: segment..=segment,
+                    cut: false,
+                }),
+            }
+        }
+        extents
+    }
+
+    /// The files that no group needs since the last call.
+    pub fn take_garbage(&mut self) -> Vec<Name> {
+        let mut garbage = std::mem::take(&mut self.released);
+        garbage.retain(|name| match *name {
+            Name::Segment(segment) => !self.groups.values().any(|g| g.needs_segment(segment)),
+            _ => true,
+        });
+        garbage
+    }
+}

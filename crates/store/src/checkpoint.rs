@@ -1,0 +1,43 @@
+//! A checkpoint file: the preamble, then the state in frames of one size.
+//!
+//! Equal frames let any part be read and verified alone, which is how a base is sent to a peer.
+
+use crate::Error;
+use crate::files::{Dir, FRAME_HEADER_BYTES, Name, PREAMBLE_BYTES, preamble};
+use std::{io, ops::Range};
+
+const CHUNK_BYTES: u64 = 256 << 10;
+
+fn chunk_offset(chunk: u64) -> u64 {
+    chunk.saturating_mul(FRAME_HEADER_BYTES + CHUNK_BYTES).saturating_add(PREAMBLE_BYTES)
+}
+
+/// Writes and syncs the file. The caller syncs the directory.
+pub fn write(dir: &Dir, number: u64, state: &[u8]) -> io::Result<()> {
+    let name = Name::Checkpoint(number);
+    let file = dir.create(name)?;
+    let mut buffer = preamble();
+    file.write_at(0, &buffer)?;
+    for (chunk, bytes) in (0..).zip(state.chunks(CHUNK_BYTES as usize)) {
+        buffer.clear();
+        name.put_frame(&mut buffer, chunk_offset(chunk), bytes);
+        file.write_at(chunk_offset(chunk), &buffer)?;
+    }
+    file.sync()
+}
+
+/// Reads a part of the state.
+pub fn read(dir: &Dir, number: u64, part: Range<u64>) -> Result<Vec<u8>, Error> {
+    let file = dir.open(Name::Checkpoint(number))?;
+    let mut state = Vec::new();
+    let mut at = part.start;
+    while at < part.end {
+        let (chunk, _) = file.frame(chunk_offset(at / CHUNK_BYTES))?;
+        let skip = at % CHUNK_BYTES;
+        let take = (CHUNK_BYTES - skip).min(part.end - at);
+        let wanted = chunk.get(skip as usize..(skip + take) as usize);
+        state.extend(wanted.ok_or_else(|| file.damaged("a chunk is short"))?);
+        at += take;
+    }
+    Ok(state)
+}

@@ -1,0 +1,45 @@
+//! All that Quorate asks of a file system, so that a simulator can stand in for it.
+
+mod real;
+mod sim;
+
+pub use real::RealDisk;
+pub use sim::{SimDisk, SimImage, Unsynced};
+
+use std::{io, sync::Arc};
+
+/// A node's data directory. Paths are relative to it and look like `directory/name`.
+///
+/// Creating, renaming or removing a file is durable only after [`Disk::sync_dir`].
+pub trait Disk: Send + Sync {
+    /// Creates or empties a file, first creating its directory durably if there is none.
+    fn create(&self, path: &str) -> io::Result<Arc<dyn File>>;
+    /// Opens an existing file for reading and writing.
+    fn open(&self, path: &str) -> io::Result<Arc<dyn File>>;
+    /// Renames a file within its directory, replacing any file of the new name.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Removes a file if it exists.
+    fn remove(&self, path: &str) -> io::Result<()>;
+    /// The names in a directory, in any order. A missing directory is empty.
+    fn list(&self, dir: &str) -> io::Result<Vec<String>>;
+    /// Makes the names in a directory durable.
+    fn sync_dir(&self, dir: &str) -> io::Result<()>;
+    /// Durably moves the directory `from` to `to`, deleting what was there.
+    fn replace_dir(&self, from: &str, to: &str) -> io::Result<()>;
+    /// The space left. Cheap enough to ask many times a second.
+    fn free_bytes(&self) -> io::Result<u64>;
+}
+
+/// An open file. Its contents and size are durable only after [`File::sync`].
+pub trait File: Send + Sync {
+    /// The size in bytes.
+    fn size(&self) -> io::Result<u64>;
+    /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Writes all of `bytes`, growing the file as needed. A failure may leave a part written.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Cuts the file to `size` bytes.
+    fn truncate(&self, size: u64) -> io::Result<()>;
+    /// Makes earlier writes durable. After a failure they may be readable yet never reach the disk.
+    fn sync(&self) -> io::Result<()>;
+}

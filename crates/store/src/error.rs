@@ -1,0 +1,33 @@
+//! What can go wrong, sorted by what the caller should do about it.
+
+use crate::GroupId;
+use std::io;
+
+/// A failure of the store.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// Stored data is missing or fails its checksum. Quarantine the store and refill it.
+    #[error("{path} is damaged: {problem}")]
+    Damaged { path: String, problem: String },
+    /// A later release wrote this file. It is not damaged and must be left alone.
+    #[error("{path} has disk format {found}, but this release reads only up to format {supported}")]
+    NewerFormat { path: String, found: u32, supported: u32 },
+    /// A job ran out of space. Nothing is lost, and its work will be handed out again.
+    #[error("the disk is full")]
+    Full,
+    /// The entry or base asked for was trimmed or replaced, or never existed.
+    #[error("group {group} does not hold index {index}")]
+    NotKept { group: GroupId, index: u64 },
+    /// The disk failed. After a failed job the store makes nothing more durable.
+    #[error("disk failure: {0}")]
+    Io(io::Error),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
+            _ => Self::Io(error),
+        }
+    }
+}

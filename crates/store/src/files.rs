@@ -1,0 +1,181 @@
+//! What all of the store's files share: their names, a versioned preamble, and checksummed frames.
+//!
+//! ```text
+//! preamble = "QRTS" version:u32 checksum:u64
+//! frame    = length:u32 checksum:u64 payload
+//! ```
+//!
+//! A frame's checksum is seeded with its file and offset, so good bytes in the wrong place fail too.
+
+use crate::{Disk, Error, File};
+use serde::{Serialize, de::DeserializeOwned};
+use std::{fmt, io, sync::Arc};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const MAGIC: &[u8; 4] = b"QRTS";
+const FORMAT: u32 = 1;
+pub const PREAMBLE_BYTES: u64 = 16;
+pub const FRAME_HEADER_BYTES: u64 = 12;
+
+/// Longer reads are first checked against the file's size, so a damaged length allocates little.
+const TRUSTED_READ_BYTES: u64 = 1 << 20;
+
+/// The checksum of `bytes`, which belong at the place named by two numbers.
+pub fn checksum(bytes: &[u8], place: (u64, u64)) -> u64 {
+    xxh3_64_with_seed(bytes, place.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ place.1)
+}
+
+pub fn u32_at(bytes: &[u8], at: usize) -> u32 {
+    u32::from_le_bytes(bytes[at..at + 4].try_into().expect("four bytes"))
+}
+
+pub fn u64_at(bytes: &[u8], at: usize) -> u64 {
+    u64::from_le_bytes(bytes[at..at + 8].try_into().expect("eight bytes"))
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("the store's types always encode")
+}
+
+pub fn preamble() -> Vec<u8> {
+    let mut bytes = [*MAGIC, FORMAT.to_le_bytes()].concat();
+    bytes.extend(checksum(&bytes, (0, 0)).to_le_bytes());
+    bytes
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Name {
+    Segment(u64),
+    /// A segment that is still being created.
+    Draft(u64),
+    Checkpoint(u64),
+    Volume(u64),
+}
+
+impl Name {
+    pub fn parse(text: &str) -> Option<Self> {
+        let number = text.split_once('.')?.0.parse::<u64>().ok().filter(|n| *n < 1 << 60)?;
+        let kinds = [Self::Segment, Self::Draft, Self::Checkpoint, Self::Volume];
+        kinds.into_iter().map(|kind| kind(number)).find(|name| name.to_string() == text)
+    }
+
+    pub fn number(self) -> u64 {
+        let (Self::Segment(n) | Self::Draft(n) | Self::Checkpoint(n) | Self::Volume(n)) = self;
+        n
+    }
+
+    /// Adds a frame to `buffer`, which will be written to this file at offset `start`.
+    pub fn put_frame(self, buffer: &mut Vec<u8>, start: u64, payload: &[u8]) {
+        let sum = checksum(payload, (self.number(), start + buffer.len() as u64));
+        buffer.extend(u32::try_from(payload.len()).expect("a frame is under 4 GiB").to_le_bytes());
+        buffer.extend(sum.to_le_bytes());
+        buffer.extend(payload);
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kind = match self {
+            Self::Segment(_) => "log",
+            Self::Draft(_) => "draft",
+            Self::Checkpoint(_) => "checkpoint",
+            Self::Volume(_) => "archive",
+        };
+        write!(f, "{:012}.{kind}", self.number())
+    }
+}
+
+/// The directory of one store.
+#[derive(Clone)]
+pub struct Dir {
+    pub disk: Arc<dyn Disk>,
+    pub path: Arc<str>,
+}
+
+impl Dir {
+    pub fn path_of(&self, name: Name) -> String {
+        format!("{}/{name}", self.path)
+    }
+
+    pub fn damaged(&self, name: Name, problem: impl fmt::Display) -> Error {
+        Error::Damaged { path: self.path_of(name), problem: problem.to_string() }
+    }
+
+    pub fn create(&self, name: Name) -> io::Result<Arc<dyn File>> {
+        self.disk.create(&self.path_of(name))
+    }
+
+    pub fn remove(&self, name: Name) -> io::Result<()> {
+        self.disk.remove(&self.path_of(name))
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.disk.sync_dir(&self.path)
+    }
+
+    /// Opens a file that must exist, and checks its preamble.
+    pub fn open(&self, name: Name) -> Result<OpenFile, Error> {
+        let path = self.path_of(name);
+        let file = self.disk.open(&path).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => self.damaged(name, "it is missing"),
+            _ => error.into(),
+        })?;
+        let file = OpenFile { dir: self.clone(), name, file };
+        let bytes = file.read(0, PREAMBLE_BYTES)?;
+        // The version has its own checksum, so a flipped bit is never taken for a newer format.
+        if !bytes.starts_with(MAGIC) || checksum(&bytes[..8], (0, 0)) != u64_at(&bytes, 8) {
+            return Err(file.damaged("its preamble is wrong"));
+        }
+        match u32_at(&bytes, 4) {
+            found if found > FORMAT => Err(Error::NewerFormat { path, found, supported: FORMAT }),
+            _ => Ok(file),
+        }
+    }
+}
+
+/// A file whose reads report anything missing or altered as damage.
+#[derive(Clone)]
+pub struct OpenFile {
+    pub dir: Dir,
+    pub name: Name,
+    pub file: Arc<dyn File>,
+}
+
+impl OpenFile {
+    pub fn damaged(&self, problem: impl fmt::Display) -> Error {
+        self.dir.damaged(self.name, problem)
+    }
+
+    pub fn read(&self, offset: u64, len: u64) -> Result<Vec<u8>, Error> {
+        let too_short = || self.damaged(format_args!("it lacks {len} bytes at offset {offset}"));
+        let end = offset.saturating_add(len);
+        if end > i64::MAX as u64 || (len > TRUSTED_READ_BYTES && end > self.file.size()?) {
+            return Err(too_short());
+        }
+        let mut bytes = vec![0; len as usize];
+        match self.file.read_at(offset, &mut bytes) {
+            Ok(()) => Ok(bytes),
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(too_short()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// The payload of the frame at `offset`, and the offset that follows it.
+    pub fn frame(&self, offset: u64) -> Result<(Vec<u8>, u64), Error> {
+        let header = self.read(offset, FRAME_HEADER_BYTES)?;
+        let (start, len) = (offset + FRAME_HEADER_BYTES, u64::from(u32_at(&header, 0)));
+        let payload = self.read(start, len)?;
+        if checksum(&payload, (self.name.number(), offset)) != u64_at(&header, 4) {
+            return Err(self.damaged(format_args!("the frame at offset {offset} is corrupt")));
+        }
+        Ok((payload, start + len))
+    }
+
+    /// The value in the frame at `offset`, and the offset that follows it.
+    pub fn decode<T: DeserializeOwned>(&self, offset: u64) -> Result<(T, u64), Error> {
+        let (payload, end) = self.frame(offset)?;
+        let value = postcard::from_bytes(&payload)
+            .map_err(|error| self.damaged(format_args!("the frame at offset {offset}: {error}")))?;
+        Ok((value, end))
+    }
+}

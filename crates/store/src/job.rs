@@ -1,0 +1,77 @@
+//! Disk work, packed so that another thread can do it.
+
+use crate::archive::{self, Volume};
+use crate::catalog::CheckpointFile;
+use crate::files::{Dir, Name};
+use crate::log::Write;
+use crate::{File, Run, checkpoint};
+use bytes::Bytes;
+use std::{fmt, io, sync::Arc};
+
+/// Blocking disk work. Its lane stays busy until the result reaches [`crate::Store::finish`].
+#[must_use]
+pub struct Job {
+    pub(crate) dir: Dir,
+    pub(crate) work: Work,
+}
+
+/// The result of a [`Job`].
+#[must_use]
+pub struct Done(pub(crate) Outcome);
+
+pub(crate) enum Work {
+    Write(Arc<Write>),
+    Checkpoint { file: CheckpointFile, state: Bytes, run: Arc<Run>, volume: Option<Volume> },
+    Delete(Vec<Name>),
+}
+
+pub(crate) enum Outcome {
+    Write(io::Result<Arc<dyn File>>),
+    Checkpoint(io::Result<Option<Volume>>),
+    Delete(io::Result<()>),
+}
+
+impl Job {
+    /// Does the work, blocking until it is durable.
+    pub fn run(self) -> Done {
+        let dir = &self.dir;
+        Done(match self.work {
+            Work::Write(write) => Outcome::Write(write.run(dir)),
+            Work::Checkpoint { file, state, run, volume } => {
+                Outcome::Checkpoint(write_checkpoint(dir, file, &state, &run, volume))
+            }
+            Work::Delete(names) => Outcome::Delete(delete(dir, &names)),
+        })
+    }
+}
+
+fn write_checkpoint(
+    dir: &Dir,
+    file: CheckpointFile,
+    state: &[u8],
+    run: &Run,
+    volume: Option<Volume>,
+) -> io::Result<Option<Volume>> {
+    checkpoint::write(dir, file.number, state)?;
+    let volume = volume.map(|volume| archive::append_run(dir, &volume, file.index, run));
+    let volume = volume.transpose()?;
+    dir.sync()?;
+    Ok(volume)
+}
+
+fn delete(dir: &Dir, names: &[Name]) -> io::Result<()> {
+    // No sync: a file that a power loss brings back is found to be garbage again.
+    names.iter().try_for_each(|name| dir.remove(*name))
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Job").field("dir", &self.dir.path).finish_non_exhaustive()
+    }
+}
+
+impl fmt::Debug for Done {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Done").finish_non_exhaustive()
+    }
+}

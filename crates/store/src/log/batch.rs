@@ -1,0 +1,133 @@
+//! A batch: the unit that one fsync makes durable, and that recovery keeps or drops whole.
+//!
+//! ```text
+//! batch = "QRTB" size:u64 checksum:u32 entries frame(changes)
+//! ```
+//!
+//! `size` covers the entries. The changes hold each entry's place and checksum, so every byte is
+//! hashed once, and an entry can later be verified without the rest of its batch.
+
+use crate::catalog::Change;
+use crate::files::{Name, OpenFile, checksum, encode, u32_at, u64_at};
+use crate::{Error, GroupId};
+use serde::{Deserialize, Serialize};
+
+const MAGIC: &[u8; 4] = b"QRTB";
+const HEADER_BYTES: usize = 16;
+const SEARCH_BYTES: u64 = 1 << 20;
+
+pub type Changes = Vec<(GroupId, Change)>;
+
+/// Where an entry lies in its segment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Location {
+    pub offset: u64,
+    pub len: u32,
+    /// Covers the group and index too, so it also catches a damaged location.
+    pub checksum: u32,
+}
+
+impl Location {
+    pub fn holds(&self, group: GroupId, index: u64, bytes: &[u8]) -> bool {
+        checksum(bytes, (group, index)) as u32 == self.checksum
+    }
+
+    pub fn read(&self, file: &OpenFile, group: GroupId, index: u64) -> Result<Vec<u8>, Error> {
+        let bytes = file.read(self.offset, self.len.into())?;
+        if !self.holds(group, index, &bytes) {
+            return Err(file.damaged(format_args!("entry {index} of group {group} is corrupt")));
+        }
+        Ok(bytes)
+    }
+}
+
+/// A batch in memory. Its place is fixed from the start, so its entries never move.
+pub struct Batch {
+    pub segment: u64,
+    pub offset: u64,
+    pub bytes: Vec<u8>,
+}
+
+impl Batch {
+    /// Starts a batch in `buffer`, whose contents are discarded.
+    pub fn new(segment: u64, offset: u64, mut buffer: Vec<u8>) -> Self {
+        buffer.clear();
+        buffer.resize(HEADER_BYTES, 0);
+        Self { segment, offset, bytes: buffer }
+    }
+
+    pub fn end(&self) -> u64 {
+        self.offset + self.bytes.len() as u64
+    }
+
+    pub fn entry_bytes(&self) -> usize {
+        self.bytes.len() - HEADER_BYTES
+    }
+
+    pub fn push_entry(&mut self, group: GroupId, index: u64, entry: &[u8]) -> Location {
+        let offset = self.end();
+        self.bytes.extend_from_slice(entry);
+        Location {
+            offset,
+            len: entry.len() as u32,
+            checksum: checksum(entry, (group, index)) as u32,
+        }
+    }
+
+    /// The entry at `location`, if it lies in this batch.
+    pub fn entry(&self, segment: u64, location: Location) -> Option<&[u8]> {
+        let start = location.offset.checked_sub(self.offset).filter(|_| segment == self.segment)?;
+        self.bytes.get(start as usize..)?.get(..location.len as usize)
+    }
+
+    pub fn close(&mut self, changes: &Changes) {
+        let header = header(self.segment, self.offset, self.entry_bytes() as u64);
+        self.bytes[..HEADER_BYTES].copy_from_slice(&header);
+        Name::Segment(self.segment).put_frame(&mut self.bytes, self.offset, &encode(changes));
+    }
+}
+
+fn header(segment: u64, offset: u64, size: u64) -> [u8; HEADER_BYTES] {
+    let mut header = [0; HEADER_BYTES];
+    header[..4].copy_from_slice(MAGIC);
+    header[4..12].copy_from_slice(&size.to_le_bytes());
+    let sum = checksum(&header[..12], (segment, offset)) as u32;
+    header[12..].copy_from_slice(&sum.to_le_bytes());
+    header
+}
+
+/// The size of the entries, if `bytes` start with the header of a batch at this place.
+fn parse_header(bytes: &[u8], segment: u64, offset: u64) -> Option<u64> {
+    let size = bytes.starts_with(MAGIC).then(|| u64_at(bytes, 4))?;
+    (u32_at(&header(segment, offset, size), 12) == u32_at(bytes, 12)).then_some(size)
+}
+
+/// Verifies the whole batch at `offset`. Returns its changes and the offset that follows it.
+pub fn read(file: &OpenFile, offset: u64) -> Result<(Changes, u64), Error> {
+    let corrupt = || file.damaged(format_args!("the batch at offset {offset} is corrupt"));
+    let header = file.read(offset, HEADER_BYTES as u64)?;
+    let size = parse_header(&header, file.name.number(), offset).ok_or_else(corrupt)?;
+    let start = offset + HEADER_BYTES as u64;
+    let entries = Batch { segment: 0, offset: start, bytes: file.read(start, size)? };
+    let (changes, end): (Changes, _) = file.decode(entries.end())?;
+    for (group, change) in &changes {
+        if let Change::Append { index, location } = *change {
+            let entry = entries.entry(0, location);
+            entry.filter(|entry| location.holds(*group, index, entry)).ok_or_else(corrupt)?;
+        }
+    }
+    Ok((changes, end))
+}
+
+/// Whether any batch was begun after `offset`. That proves that the one at `offset` had been synced.
+pub fn any_after(file: &OpenFile, offset: u64) -> Result<bool, Error> {
+    let size = file.file.size()?;
+    for start in (offset + 1..size).step_by(SEARCH_BYTES as usize) {
+        let bytes = file.read(start, (size - start).min(SEARCH_BYTES + HEADER_BYTES as u64))?;
+        let mut places = (start..).zip(bytes.windows(HEADER_BYTES));
+        if places.any(|(at, header)| parse_header(header, file.name.number(), at).is_some()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}

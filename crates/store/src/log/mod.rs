@@ -1,0 +1,226 @@
+//! The one log that all groups share, as a sequence of segment files.
+//!
+//! ```text
+//! segment = preamble frame(groups) batch... seal
+//! ```
+//!
+//! Only the last segment, the *tail*, is written to or indexed in memory. An entry is read from the
+//! staged batch, the batch being written, the tail or a sealed segment, whichever holds it.
+
+mod batch;
+mod recover;
+mod sealed;
+mod write;
+
+pub use batch::Location;
+pub use recover::{Tail, find_tail};
+pub use write::Write;
+
+use crate::catalog::{Catalog, Change, Extent, Group, Groups};
+use crate::files::{Dir, Name, OpenFile};
+use crate::{Error, File, GroupId, Options};
+use batch::{Batch, Changes};
+use bytes::Bytes;
+use sealed::SealedCache;
+use std::sync::Arc;
+use write::{Rollover, encode_head};
+
+/// A larger buffer is freed after its write, so that one burst does not hold memory for ever.
+const MAX_SPARE_BYTES: usize = 512 << 10;
+/// How many locations one step of a read fetches.
+const LOCATIONS_PER_STEP: u64 = 256;
+
+pub struct Log {
+    dir: Dir,
+    pub catalog: Catalog,
+    /// The file of the oldest batch that is not yet durable. A new store has none.
+    tail: Option<OpenFile>,
+    tail_appends: usize,
+    sealed: SealedCache,
+    staged: Batch,
+    changes: Changes,
+    bases: Vec<(u64, Bytes)>,
+    /// The batch after the durable ones, from when it is closed until it is durable too.
+    writing: Option<Arc<Write>>,
+    spare: Vec<u8>,
+    durable: u64,
+}
+
+impl Log {
+    pub fn new(dir: Dir, tail: Option<Tail>) -> Self {
+        let (segment, offset) = match &tail {
+            Some(tail) => (tail.file.name.number(), tail.last_batch.end),
+            None => (0, encode_head(0, &Groups::new()).len() as u64),
+        };
+        let tail_appends = tail.as_ref().map_or(0, |tail| tail.appends);
+        let (tail, catalog) = tail.map(|tail| (tail.file, tail.catalog)).unzip();
+        Self {
+            sealed: SealedCache::new(dir.clone()),
+            dir,
+            catalog: catalog.unwrap_or_default(),
+            tail,
+            tail_appends,
+            staged: Batch::new(segment, offset, Vec::new()),
+            changes: Vec::new(),
+            bases: Vec::new(),
+            writing: None,
+            spare: Vec::new(),
+            durable: 0,
+        }
+    }
+
+    pub fn durable(&self) -> u64 {
+        self.durable
+    }
+
+    pub fn staged(&self) -> u64 {
+        self.durable + u64::from(self.writing.is_some()) + u64::from(!self.changes.is_empty())
+    }
+
+    pub fn unwritten_bytes(&self) -> usize {
+        let writing = self.writing.as_ref().map_or(0, |write| write.batch.entry_bytes());
+        let bases: usize = self.unwritten_bases().map(|(_, state)| state.len()).sum();
+        self.staged.entry_bytes() + writing + bases
+    }
+
+    pub fn unwritten_bases(&self) -> impl Iterator<Item = &(u64, Bytes)> {
+        self.writing.iter().flat_map(|write| &write.bases).chain(&self.bases)
+    }
+
+    pub fn stage(&mut self, group: GroupId, change: Change) {
+        if let Err(rule) = self.catalog.apply(group, &change) {
+            panic!("misuse of group {group} of the store: {rule}");
+        }
+        self.changes.push((group, change));
+    }
+
+    pub fn stage_entry(&mut self, group: GroupId, index: u64, entry: &[u8]) {
+        let location = self.staged.push_entry(group, index, entry);
+        self.stage(group, Change::Append { index, location });
+        self.tail_appends += 1;
+    }
+
+    /// Has a checkpoint file written before the staged batch, which may then name it.
+    pub fn stage_base_file(&mut self, number: u64, state: Bytes) {
+        self.bases.push((number, state));
+    }
+
+    /// The oldest batch that is not durable, closing the staged one if that is it.
+    pub fn next_write(&mut self, options: &Options) -> Option<Arc<Write>> {
+        if self.writing.is_none() && !self.changes.is_empty() {
+            self.writing = Some(Arc::new(self.close_batch(options)));
+        }
+        self.writing.clone()
+    }
+
+    fn close_batch(&mut self, options: &Options) -> Write {
+        self.staged.close(&self.changes);
+        self.changes.clear();
+        let (mut segment, mut offset) = (self.staged.segment, self.staged.end());
+        let full = offset >= options.segment_bytes || self.tail_appends >= options.segment_entries;
+        let rollover = full.then(|| {
+            let extents = self.catalog.seal(segment);
+            let next_head = encode_head(segment + 1, &self.catalog.groups);
+            (segment, offset, self.tail_appends) = (segment + 1, next_head.len() as u64, 0);
+            Rollover { extents, next_head }
+        });
+        let next = Batch::new(segment, offset, std::mem::take(&mut self.spare));
+        Write {
+            tail: self.tail.as_ref().map(|tail| tail.file.clone()),
+            bases: std::mem::take(&mut self.bases),
+            batch: std::mem::replace(&mut self.staged, next),
+            rollover,
+        }
+    }
+
+    pub fn finish_write(&mut self, file: Arc<dyn File>) {
+        let name = Name::Segment(self.staged.segment);
+        self.tail = Some(OpenFile { dir: self.dir.clone(), name, file });
+        self.durable += 1;
+        let buffer = self.writing.take().and_then(Arc::into_inner).map(|write| write.batch.bytes);
+        self.spare = buffer.filter(|bytes| bytes.capacity() <= MAX_SPARE_BYTES).unwrap_or_default();
+    }
+
+    pub fn close_sealed_segments(&mut self) {
+        self.sealed.clear();
+    }
+
+    /// The group's entries in the segments whose seal is not on disk, newest first.
+    fn unsealed_extents(&self, id: GroupId) -> impl Iterator<Item = (u64, &Extent)> {
+        let sealing = self.writing.as_ref().and_then(|write| {
+            Some((write.batch.segment, write.rollover.as_ref()?.extents.get(&id)?))
+        });
+        let tail = self.catalog.tail.get(&id).map(|extent| (self.staged.segment, extent));
+        tail.into_iter().chain(sealing)
+    }
+
+    /// The segment that holds a kept entry, and the index at which a newer one takes over.
+    pub fn find(&self, id: GroupId, group: &Group, index: u64) -> Result<(u64, u64), Error> {
+        let mut end = group.last_index + 1;
+        for (segment, extent) in self.unsealed_extents(id) {
+            if extent.first_index <= index {
+                return Ok((segment, end));
+            }
+            end = end.min(extent.first_index);
+        }
+        let tail = self.tail.as_ref().map_or(0, |tail| tail.name.number());
+        let later = group.spans.partition_point(|span| span.first_index <= index);
+        let span = group.spans[..later].last().ok_or_else(|| {
+            self.dir.damaged(Name::Segment(tail), format_args!("no segment holds entry {index}"))
+        })?;
+        let end = group.spans.get(later).map_or(end, |next| end.min(next.first_index));
+        Ok((self.sealed.find(span, tail.saturating_sub(1), id, index)?, end))
+    }
+
+    pub fn read(&self, id: GroupId, from: u64, max_bytes: usize) -> Result<Vec<Bytes>, Error> {
+        let none = Group::default();
+        let group = self.catalog.groups.get(&id).unwrap_or(&none);
+        if from < group.first_index() {
+            return Err(Error::NotKept { group: id, index: from });
+        }
+        let (mut entries, mut total, mut index) = (Vec::new(), 0, from);
+        while index <= group.last_index {
+            let (segment, end) = self.find(id, group, index)?;
+            let limit = (end - index).min(LOCATIONS_PER_STEP);
+            let (file, locations) = self.locations(segment, id, index, limit)?;
+            for location in locations {
+                total += location.len as usize;
+                if total > max_bytes && !entries.is_empty() {
+                    return Ok(entries);
+                }
+                let entry = match (self.unwritten_entry(segment, location), &file) {
+                    (Some(entry), _) => entry.to_vec(),
+                    (None, Some(file)) => location.read(file, id, index)?,
+                    (None, None) => unreachable!("a store with no file has only unwritten entries"),
+                };
+                entries.push(entry.into());
+                index += 1;
+                if total >= max_bytes {
+                    return Ok(entries);
+                }
+            }
+        }
+        Ok(entries)
+    }
+
+    fn locations(
+        &self,
+        segment: u64,
+        id: GroupId,
+        from: u64,
+        limit: u64,
+    ) -> Result<(Option<OpenFile>, Vec<Location>), Error> {
+        if let Some((_, extent)) = self.unsealed_extents(id).find(|(n, _)| *n == segment) {
+            let wanted =
+                &extent.locations[(from - extent.first_index) as usize..][..limit as usize];
+            return Ok((self.tail.clone(), wanted.to_vec()));
+        }
+        let sealed = self.sealed.get(segment)?;
+        Ok((Some(sealed.file.clone()), sealed.locations(id, from, limit)?))
+    }
+
+    fn unwritten_entry(&self, segment: u64, location: Location) -> Option<&[u8]> {
+        let writing = || self.writing.as_ref()?.batch.entry(segment, location);
+        self.staged.entry(segment, location).or_else(writing)
+    }
+}

@@ -1,0 +1,125 @@
+//! Sealed segments: the index that ends each one, and how an old entry is found.
+//!
+//! ```text
+//! seal     = location... frame(directory) directory_offset:u64
+//! location = offset:u64 length:u32 checksum:u32
+//! ```
+//!
+//! Locations have one size, so only those wanted are read. The directory says where each group's are.
+
+use super::Location;
+use crate::catalog::{Extents, Span};
+use crate::files::{Dir, Name, OpenFile, encode, u32_at, u64_at};
+use crate::{Error, GroupId};
+use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+const LOCATION_BYTES: u64 = 16;
+const MAX_OPEN_SEGMENTS: usize = 16;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Table {
+    first_index: u64,
+    count: u32,
+    offset: u64,
+}
+
+type Directory = BTreeMap<GroupId, Table>;
+
+/// The seal of a segment whose batches end at `start`.
+pub fn encode_seal(segment: u64, start: u64, extents: &Extents) -> Vec<u8> {
+    let (mut seal, mut directory) = (Vec::new(), Directory::new());
+    for (&group, extent) in extents {
+        let (first_index, count) = (extent.first_index, extent.locations.len() as u32);
+        directory.insert(group, Table { first_index, count, offset: start + seal.len() as u64 });
+        for location in &extent.locations {
+            seal.extend(location.offset.to_le_bytes());
+            seal.extend(location.len.to_le_bytes());
+            seal.extend(location.checksum.to_le_bytes());
+        }
+    }
+    let directory_offset = start + seal.len() as u64;
+    Name::Segment(segment).put_frame(&mut seal, start, &encode(&directory));
+    seal.extend(directory_offset.to_le_bytes());
+    seal
+}
+
+pub struct Sealed {
+    pub file: OpenFile,
+    directory: Directory,
+}
+
+impl Sealed {
+    pub fn open(file: OpenFile) -> Result<Self, Error> {
+        let trailer = file.read(file.file.size()?.saturating_sub(8), 8)?;
+        let (directory, _) = file.decode(u64_at(&trailer, 0))?;
+        Ok(Self { file, directory })
+    }
+
+    fn table(&self, group: GroupId) -> Result<Table, Error> {
+        let absent = || self.file.damaged(format_args!("its index lacks group {group}"));
+        self.directory.get(&group).copied().ok_or_else(absent)
+    }
+
+    /// The locations of the entries from `from` on: at least one, and at most `limit`.
+    pub fn locations(&self, group: GroupId, from: u64, limit: u64) -> Result<Vec<Location>, Error> {
+        let table = self.table(group)?;
+        let skip = from.checked_sub(table.first_index).filter(|skip| *skip < table.count.into());
+        let skip = skip.ok_or_else(|| self.file.damaged(format_args!("its index lacks {from}")))?;
+        let count = limit.min(u64::from(table.count) - skip);
+        let offset = table.offset.saturating_add(skip * LOCATION_BYTES);
+        let bytes = self.file.read(offset, count * LOCATION_BYTES)?;
+        let parse = |bytes| Location {
+            offset: u64_at(bytes, 0),
+            len: u32_at(bytes, 8),
+            checksum: u32_at(bytes, 12),
+        };
+        Ok(bytes.chunks_exact(LOCATION_BYTES as usize).map(parse).collect())
+    }
+}
+
+/// Keeps the most recently used sealed segments open.
+pub struct SealedCache {
+    dir: Dir,
+    recent: RefCell<VecDeque<Arc<Sealed>>>,
+}
+
+impl SealedCache {
+    pub fn new(dir: Dir) -> Self {
+        Self { dir, recent: RefCell::default() }
+    }
+
+    pub fn get(&self, segment: u64) -> Result<Arc<Sealed>, Error> {
+        let name = Name::Segment(segment);
+        let mut recent = self.recent.borrow_mut();
+        let position = recent.iter().position(|sealed| sealed.file.name == name);
+        let sealed = match position.and_then(|position| recent.remove(position)) {
+            Some(sealed) => sealed,
+            None => Arc::new(Sealed::open(self.dir.open(name)?)?),
+        };
+        recent.truncate(MAX_OPEN_SEGMENTS - 1);
+        recent.push_front(sealed.clone());
+        Ok(sealed)
+    }
+
+    /// Closes every file, since an open one keeps its space even after it is deleted.
+    pub fn clear(&mut self) {
+        self.recent.get_mut().clear();
+    }
+
+    /// The last segment of `span`, up to `newest`, whose entries start at or before `index`.
+    pub fn find(&self, span: &Span, newest: u64, group: GroupId, index: u64) -> Result<u64, Error> {
+        let (mut low, mut high) = (*span.segments.start(), newest.min(*span.segments.end()));
+        while low < high {
+            let middle = high - (high - low) / 2;
+            if self.get(middle)?.table(group)?.first_index <= index {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        Ok(low)
+    }
+}

@@ -1,0 +1,67 @@
+//! The disk work behind one batch.
+
+use super::{Batch, sealed::encode_seal};
+use crate::catalog::{Extents, Groups};
+use crate::files::{Dir, Name, encode, preamble};
+use crate::{File, checkpoint};
+use bytes::Bytes;
+use std::{io, sync::Arc};
+
+/// The start of a segment: the preamble, and a frame with the catalog's groups.
+pub fn encode_head(segment: u64, groups: &Groups) -> Vec<u8> {
+    let mut head = preamble();
+    Name::Segment(segment).put_frame(&mut head, 0, &encode(groups));
+    head
+}
+
+/// Everything that one write job does. Running it again after a failure is harmless.
+pub struct Write {
+    /// The file of the batch's segment, unless the store is new and has none.
+    pub tail: Option<Arc<dyn File>>,
+    /// Received checkpoints, by file number, that the batch names.
+    pub bases: Vec<(u64, Bytes)>,
+    pub batch: Batch,
+    pub rollover: Option<Rollover>,
+}
+
+/// Ends the batch's segment and starts the next.
+pub struct Rollover {
+    pub extents: Extents,
+    pub next_head: Vec<u8>,
+}
+
+impl Write {
+    /// Returns the file of the tail segment.
+    pub fn run(&self, dir: &Dir) -> io::Result<Arc<dyn File>> {
+        let Batch { segment, offset, ref bytes } = self.batch;
+        let tail = match &self.tail {
+            Some(tail) => tail.clone(),
+            None => create_segment(dir, segment, &encode_head(segment, &Groups::new()))?,
+        };
+        for (number, state) in &self.bases {
+            checkpoint::write(dir, *number, state)?;
+            dir.sync()?;
+        }
+        tail.write_at(offset, bytes)?;
+        tail.sync()?;
+
+        let Some(rollover) = &self.rollover else { return Ok(tail) };
+        // The successor comes first, so a sealed segment with none proves that one was lost.
+        let next = create_segment(dir, segment + 1, &rollover.next_head)?;
+        let end = self.batch.end();
+        tail.write_at(end, &encode_seal(segment, end, &rollover.extents))?;
+        tail.sync()?;
+        Ok(next)
+    }
+}
+
+/// A segment gets its name only once its head is durable, so a bad head is always damage.
+fn create_segment(dir: &Dir, segment: u64, head: &[u8]) -> io::Result<Arc<dyn File>> {
+    let (draft, name) = (Name::Draft(segment), Name::Segment(segment));
+    let file = dir.create(draft)?;
+    file.write_at(0, head)?;
+    file.sync()?;
+    dir.disk.rename(&dir.path_of(draft), &dir.path_of(name))?;
+    dir.sync()?;
+    Ok(file)
+}

@@ -1,0 +1,240 @@
+//! Checkpoints, the archive that grows with them, and retention.
+//!
+//! A checkpoint is *queued* until the log up to it is durable, then written with its run by a
+//! background job, then named by one log record. A crash before that record leaves neither, and the
+//! caller makes both again as it replays from the checkpoint before.
+
+use super::{Background, Store};
+use crate::archive::{Search, Volume, search_volume};
+use crate::catalog::{Change, CheckpointFile};
+use crate::files::Name;
+use crate::job::Work;
+use crate::{Error, GroupId, Key, Run, checkpoint};
+use bytes::Bytes;
+use std::{io, sync::Arc};
+
+/// Each checkpoint kept costs a copy of the state; each one skipped delays trimming.
+const CHECKPOINTS_PER_RETENTION: u64 = 16;
+
+/// The checkpoint that stands for the entries before [`Store::first_index`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Base {
+    pub index: u64,
+    pub size: u64,
+}
+
+pub(super) struct Queued {
+    pub group: GroupId,
+    /// The batch that must be durable first.
+    after: u64,
+    file: CheckpointFile,
+    state: Bytes,
+    run: Arc<Run>,
+}
+
+impl Queued {
+    pub fn size(&self) -> usize {
+        self.state.len() + self.run.size()
+    }
+}
+
+/// Where the checkpoint being written goes.
+pub(super) struct Placement {
+    group: GroupId,
+    number: u64,
+    keep: usize,
+    new_volume: Option<u64>,
+}
+
+impl Store {
+    /// Queues the caller's state as of `index`, and a run for the archive, to be stored atomically.
+    ///
+    /// Neither the state nor any later run may refer to an entry before `oldest_needed_index`; pass
+    /// `index + 1` if the state refers to none. The run is searched from this call on. A checkpoint
+    /// that is not newer than the last is ignored.
+    ///
+    /// # Panics
+    /// If `index` is past the last entry.
+    pub fn checkpoint(
+        &mut self,
+        group: GroupId,
+        index: u64,
+        time_ms: u64,
+        oldest_needed_index: u64,
+        state: impl Into<Bytes>,
+        run: Run,
+    ) {
+        assert!(index <= self.last_index(group), "a checkpoint is ahead of group {group}'s log");
+        if index > self.checkpoint_index(group).unwrap_or(0) {
+            let state = state.into();
+            let (number, size) = (self.new_file_number(), state.len() as u64);
+            let file = CheckpointFile { number, size, index, time_ms, oldest_needed_index };
+            self.queued.push_back(Queued {
+                group,
+                after: self.staged(),
+                file,
+                state,
+                run: run.into(),
+            });
+        }
+    }
+
+    /// The index of the newest checkpoint, durable or not.
+    pub fn checkpoint_index(&self, group: GroupId) -> Option<u64> {
+        let queued = self.queued.iter().rfind(|queued| queued.group == group);
+        let newest = queued.map(|queued| queued.file).or(self.group(group)?.newest_checkpoint());
+        newest.map(|file| file.index)
+    }
+
+    /// The archived value of `key`. This blocks on a few small reads.
+    pub fn get(&self, group: GroupId, key: &Key) -> Result<Option<Vec<u8>>, Error> {
+        Ok(self.search(group, Search::new(*key, *key, 1))?.pop().map(|(_, value)| value))
+    }
+
+    /// The first `limit` archived records with `after < key <= end`, in key order.
+    ///
+    /// Runs can be skipped only when both keys name the same committee.
+    pub fn scan(
+        &self,
+        group: GroupId,
+        after: &Key,
+        end: &Key,
+        limit: usize,
+    ) -> Result<Vec<(Key, Vec<u8>)>, Error> {
+        if after >= end || limit == 0 {
+            return Ok(Vec::new());
+        }
+        let mut records = self.search(group, Search::new(*after, *end, limit.saturating_add(1)))?;
+        records.retain(|(key, _)| key != after);
+        records.truncate(limit);
+        Ok(records)
+    }
+
+    fn search(&self, group: GroupId, mut search: Search) -> Result<Vec<(Key, Vec<u8>)>, Error> {
+        for volume in self.group(group).iter().flat_map(|group| &group.volumes) {
+            search_volume(&self.dir, volume, &mut search)?;
+        }
+        for queued in self.queued.iter().filter(|queued| queued.group == group) {
+            search.offer_run(&queued.run);
+        }
+        Ok(search.into_records())
+    }
+
+    /// Stages the removal of history that ended before `before_time_ms`. Call it periodically.
+    ///
+    /// Let C be the newest kept checkpoint older than that time. Runs up to C go. The newest kept
+    /// checkpoint below C's oldest needed index becomes the base, and the entries up to it go. So every
+    /// run that stays still has its entries. While one of the group's checkpoints is being written,
+    /// this does nothing.
+    pub fn trim(&mut self, id: GroupId, before_time_ms: u64) -> Result<(), Error> {
+        let busy = matches!(&self.background, Some(Background::Checkpointing(p)) if p.group == id);
+        let Some(group) = self.group(id).filter(|_| !busy) else { return Ok(()) };
+        let mut kept = group.base.iter().chain(&group.checkpoints);
+        let Some(cut) = kept.rfind(|file| file.time_ms < before_time_ms) else { return Ok(()) };
+        let unneeded = |index| index < cut.oldest_needed_index && index <= cut.index;
+        let base = match group.checkpoints.iter().rfind(|file| unneeded(file.index)) {
+            Some(base) if base.index == group.last_index => Some((base.index, u64::MAX)),
+            Some(base) => Some((base.index, self.log.find(id, group, base.index + 1)?.0)),
+            None => None,
+        };
+        let runs_through = cut.index;
+        if base.is_some() || group.volumes.first().is_some_and(|v| v.last_index <= runs_through) {
+            self.stage(id, Change::Trim { runs_through, base });
+        }
+        Ok(())
+    }
+
+    /// The group's base, if its log was trimmed or replaced.
+    pub fn base(&self, group: GroupId) -> Option<Base> {
+        self.group(group)?.base.map(|file| Base { index: file.index, size: file.size })
+    }
+
+    /// Reads up to `max_bytes` of the base at `index`, or gives [`Error::NotKept`] if it has moved.
+    pub fn read_base(
+        &self,
+        group: GroupId,
+        index: u64,
+        offset: u64,
+        max_bytes: usize,
+    ) -> Result<Bytes, Error> {
+        let base =
+            self.group(group).and_then(|group| group.base).filter(|base| base.index == index);
+        let base = base.ok_or(Error::NotKept { group, index })?;
+        let end = offset.saturating_add(max_bytes as u64).min(base.size);
+        let start = offset.min(end);
+        match self.log.unwritten_bases().find(|(number, _)| *number == base.number) {
+            Some((_, state)) => Ok(state.slice(start as usize..end as usize)),
+            None => Ok(checkpoint::read(&self.dir, base.number, start..end)?.into()),
+        }
+    }
+
+    /// Stages the replacement of the group's entries, checkpoints and archive by a base from a peer.
+    ///
+    /// The group's state stays, and appends continue from `index + 1`. Like any staged change, this is
+    /// atomic with the rest of its batch.
+    pub fn install_base(&mut self, group: GroupId, index: u64, state: impl Into<Bytes>) {
+        let state = state.into();
+        let (number, size) = (self.new_file_number(), state.len() as u64);
+        self.queued.retain(|queued| queued.group != group);
+        self.log.stage_base_file(number, state);
+        let file = CheckpointFile { number, size, index, time_ms: 0, oldest_needed_index: 0 };
+        self.stage(group, Change::InstallBase(file));
+    }
+
+    fn new_file_number(&mut self) -> u64 {
+        self.next_file += 1;
+        self.next_file - 1
+    }
+
+    pub(super) fn place_checkpoint(&mut self) -> Option<(Background, Work)> {
+        let queued = self.queued.front().filter(|queued| queued.after <= self.durable())?;
+        let (id, file, state, run) =
+            (queued.group, queued.file, queued.state.clone(), queued.run.clone());
+        let group = self.group(id).expect("a group's queue goes when the group goes");
+
+        let spacing = self.options.retention_ms.map(|ms| ms / CHECKPOINTS_PER_RETENTION);
+        let keep = match (spacing, group.checkpoints.as_slice()) {
+            (None, _) => 0,
+            (Some(spacing), all @ [.., a, b]) if b.time_ms.saturating_sub(a.time_ms) < spacing => {
+                all.len() - 1
+            }
+            (Some(_), all) => all.len(),
+        };
+        // A volume never reaches across a kept checkpoint, so that a trim removes whole files.
+        let kept_index = group.checkpoints[..keep].last().map_or(0, |kept| kept.index);
+        let open_volume =
+            group.volumes.last().filter(|v| v.has_room() && v.last_index > kept_index);
+        let volume = match open_volume.cloned() {
+            _ if run.is_empty() => None,
+            Some(volume) => Some(volume),
+            None => Some(Volume::new(self.new_file_number())),
+        };
+        let new_volume = volume.as_ref().filter(|v| v.size == 0).map(|v| v.number);
+        let placement = Placement { group: id, number: file.number, keep, new_volume };
+        Some((Background::Checkpointing(placement), Work::Checkpoint { file, state, run, volume }))
+    }
+
+    pub(super) fn finish_checkpoint(
+        &mut self,
+        result: io::Result<Option<Volume>>,
+    ) -> io::Result<()> {
+        let Some(Background::Checkpointing(placement)) = self.background.take() else {
+            panic!("the job is another store's");
+        };
+        let Placement { group, number, keep, new_volume } = placement;
+        let wanted = self.queued.front().filter(|queued| queued.file.number == number);
+        match (result, wanted.map(|queued| queued.file)) {
+            (Ok(volume), Some(new)) => {
+                self.queued.pop_front();
+                self.stage(group, Change::Checkpoint { new, keep, volume });
+                Ok(())
+            }
+            // It did not fit, or its group was dropped or replaced meanwhile. Give the space back.
+            (result, _) => {
+                self.garbage.push((0, Name::Checkpoint(number)));
+                self.garbage.extend(new_volume.map(|number| (0, Name::Volume(number))));
+                result.map(drop)
+            }
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! The store's entries, states and write lane. Opening and checkpoints have their own files.
+
+mod checkpoints;
+mod open;
+
+pub use checkpoints::Base;
+pub use open::{Checkpoint, Recovered, RecoveredGroup, quarantine};
+
+use crate::catalog::{Change, Group};
+use crate::files::{Dir, Name};
+use crate::job::{Outcome, Work};
+use crate::log::Log;
+use crate::{Done, Error, GroupId, Job, MAX_ENTRY_BYTES};
+use bytes::Bytes;
+use checkpoints::{Placement, Queued};
+use std::collections::VecDeque;
+
+/// Settings that may differ from one opening of a store to the next.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// A segment is sealed at this size, which bounds what a restart reads.
+    pub segment_bytes: u64,
+    /// A segment is sealed at this many entries, which bounds its index in memory (16 bytes each).
+    pub segment_entries: usize,
+    /// How far back the caller will [`Store::trim`], if at all. With a retention, checkpoints a
+    /// sixteenth of it apart are kept as future bases. Without, only the newest is.
+    pub retention_ms: Option<u64>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { segment_bytes: 256 << 20, segment_entries: 1 << 15, retention_ms: None }
+    }
+}
+
+/// The logs, checkpoints and archives of many groups. See the [crate documentation](crate).
+///
+/// A group exists from its first change. One that does not exist reads as empty.
+pub struct Store {
+    dir: Dir,
+    options: Options,
+    log: Log,
+    write_lane_busy: bool,
+    background: Option<Background>,
+    /// Checkpoints that the log does not name yet, oldest first.
+    queued: VecDeque<Queued>,
+    /// Files to delete, each once the batch of that number is durable.
+    garbage: Vec<(u64, Name)>,
+    next_file: u64,
+    failed: bool,
+}
+
+/// What the background lane is doing.
+enum Background {
+    Deleting,
+    Checkpointing(Placement),
+}
+
+impl Store {
+    /// Stages an entry. One that is already at `index` is replaced, and all after it are dropped.
+    ///
+    /// # Panics
+    /// If it would leave a gap or replace a checkpointed entry, or is over [`MAX_ENTRY_BYTES`].
+    pub fn append(&mut self, group: GroupId, index: u64, entry: &[u8]) {
+        assert!(entry.len() <= MAX_ENTRY_BYTES, "an entry of {} bytes is too large", entry.len());
+        self.truncate(group, index);
+        self.log.stage_entry(group, index, entry);
+    }
+
+    /// Stages the removal of the entry at `from` and all after it, if there are any.
+    ///
+    /// # Panics
+    /// If it would remove a checkpointed entry.
+    pub fn truncate(&mut self, group: GroupId, from: u64) {
+        if from <= self.last_index(group) {
+            let checkpointed = self.checkpoint_index(group).unwrap_or(0);
+            assert!(from > checkpointed, "entry {from} of group {group} cannot be replaced");
+            self.stage(group, Change::Truncate { from });
+        }
+    }
+
+    /// Stages a new state for the group.
+    ///
+    /// # Panics
+    /// If it is over [`crate::MAX_STATE_BYTES`].
+    pub fn set_state(&mut self, group: GroupId, state: &[u8]) {
+        self.stage(group, Change::SetState(state.to_vec()));
+    }
+
+    /// Stages the removal of the group and all that it holds. Its id may be used again at once.
+    pub fn drop_group(&mut self, group: GroupId) {
+        self.queued.retain(|queued| queued.group != group);
+        self.stage(group, Change::Drop);
+    }
+
+    /// The groups that exist, in order.
+    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
+        self.log.catalog.groups.keys().copied()
+    }
+
+    /// The latest state of the group, or nothing if none was set.
+    pub fn state(&self, group: GroupId) -> &[u8] {
+        self.group(group).map_or(&[], |group| &group.state)
+    }
+
+    /// The index of the oldest entry kept: 1, or the one after the base.
+    pub fn first_index(&self, group: GroupId) -> u64 {
+        self.group(group).map_or(1, Group::first_index)
+    }
+
+    /// The index of the newest entry, durable or not. With no entries it is `first_index - 1`.
+    pub fn last_index(&self, group: GroupId) -> u64 {
+        self.group(group).map_or(0, |group| group.last_index)
+    }
+
+    /// Reads consecutive entries, durable or not: as many as fit in `max_bytes`, but at least one.
+    ///
+    /// Past the last entry the result is empty. Before the first it is [`Error::NotKept`].
+    pub fn read(&self, group: GroupId, from: u64, max_bytes: usize) -> Result<Vec<Bytes>, Error> {
+        self.log.read(group, from, max_bytes)
+    }
+
+    /// Reads one entry, durable or not.
+    pub fn entry(&self, group: GroupId, index: u64) -> Result<Bytes, Error> {
+        self.read(group, index, 0)?.pop().ok_or(Error::NotKept { group, index })
+    }
+
+    /// Everything staged so far is durable once [`Store::durable`] reaches this number.
+    pub fn staged(&self) -> u64 {
+        self.log.staged()
+    }
+
+    /// How many batches were made durable since the store was opened.
+    pub fn durable(&self) -> u64 {
+        self.log.durable()
+    }
+
+    /// The memory held by entries and checkpoints that wait for the disk. The store refuses no
+    /// change, so its caller must stop taking work when this grows.
+    pub fn unwritten_bytes(&self) -> usize {
+        self.log.unwritten_bytes() + self.queued.iter().map(Queued::size).sum::<usize>()
+    }
+
+    /// The space left on the disk. This is one cheap system call.
+    pub fn free_bytes(&self) -> Result<u64, Error> {
+        Ok(self.dir.disk.free_bytes()?)
+    }
+
+    /// A job that writes everything staged so far as one atomic batch, unless one is already out.
+    ///
+    /// After [`Error::Full`] it writes the batch that did not fit, and later changes wait their turn.
+    pub fn take_write(&mut self) -> Option<Job> {
+        if self.write_lane_busy || self.failed {
+            return None;
+        }
+        let write = self.log.next_write(&self.options)?;
+        self.collect_garbage();
+        self.write_lane_busy = true;
+        Some(Job { dir: self.dir.clone(), work: Work::Write(write) })
+    }
+
+    /// A job that deletes files or writes a checkpoint, unless one is already out.
+    pub fn take_background(&mut self) -> Option<Job> {
+        if self.background.is_some() || self.failed {
+            return None;
+        }
+        // Deletions go first, because on a full disk they make the room for a checkpoint.
+        let durable = self.durable();
+        let due = self.garbage.extract_if(.., |(batch, _)| *batch <= durable);
+        let names: Vec<_> = due.map(|(_, name)| name).collect();
+        let (background, work) = if names.is_empty() {
+            self.place_checkpoint()?
+        } else {
+            if names.iter().any(|name| matches!(name, Name::Segment(_))) {
+                self.log.close_sealed_segments();
+            }
+            (Background::Deleting, Work::Delete(names))
+        };
+        self.background = Some(background);
+        Some(Job { dir: self.dir.clone(), work })
+    }
+
+    /// Takes the result of a job from either lane.
+    ///
+    /// After any error but [`Error::Full`], no job is handed out and [`Store::durable`] stands still:
+    /// a sync that succeeds after one that failed says nothing about the pages the first one lost.
+    pub fn finish(&mut self, done: Done) -> Result<(), Error> {
+        if self.failed {
+            return Err(Error::Io(std::io::Error::other("an earlier write failed")));
+        }
+        let result = match done.0 {
+            Outcome::Write(result) => {
+                assert!(std::mem::take(&mut self.write_lane_busy), "the job is another store's");
+                result.map(|tail| self.log.finish_write(tail))
+            }
+            Outcome::Checkpoint(result) => self.finish_checkpoint(result),
+            Outcome::Delete(result) => {
+                self.background = None;
+                result
+            }
+        };
+        let result = result.map_err(Error::from);
+        self.failed = matches!(result, Err(Error::Io(_)));
+        result
+    }
+
+    /// Runs jobs from both lanes on this thread until none is left or one fails.
+    pub fn flush(&mut self) -> Result<(), Error> {
+        while let Some(job) = self.take_write().or_else(|| self.take_background()) {
+            self.finish(job.run())?;
+        }
+        Ok(())
+    }
+
+    fn group(&self, group: GroupId) -> Option<&Group> {
+        self.log.catalog.groups.get(&group)
+    }
+
+    fn stage(&mut self, group: GroupId, change: Change) {
+        self.log.stage(group, change);
+        self.collect_garbage();
+    }
+
+    /// A file may go only when the change that let it go can no longer be lost.
+    fn collect_garbage(&mut self) {
+        let batch = self.staged();
+        self.garbage.extend(self.log.catalog.take_garbage().into_iter().map(|name| (batch, name)));
+    }
+}
