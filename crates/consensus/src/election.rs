@@ -1,0 +1,280 @@
+//! Choosing a leader: a poll that changes nothing, then a campaign of one of two kinds.
+//!
+//! An *ordinary* election is Raft's, among sure replicas. If every member answers the poll and no
+//! sure majority is among them, the campaign is *unanimous*. Every committed entry survives on some
+//! member, so the log that all of them accept is complete. That argument needs five guards.
+//!
+//! - **Starts are fixed by the poll.** C votes for L, then wins a later term with R and commits x.
+//!   R rolls back, and grants L's delayed request. L would be unanimous without x. So all votes must
+//!   come from starts that were running when the campaign began.
+//! - **One vote a term**, even for the same candidate, or a leader that rolled back would win its
+//!   term again and write different entries in it.
+//! - **A voter is sure only once it holds the winner's first entry.** Otherwise a rolled-back voter
+//!   and a lagging one form a sure majority, and overwrite what the winner was elected to save.
+//! - **Voting gives up sureness.** A removed replica is not an elector, and its campaign in a higher
+//!   term may still hold a forgotten vote. A voter that stayed sure could complete that campaign.
+//! - **Any replica may stand.** The best log may be a learner's or a leaving replica's, and its
+//!   holder refuses everyone else.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::Rng;
+
+use crate::leader::Leader;
+use crate::local::{Local, Peer};
+use crate::message::Body;
+use crate::raft::{Raft, State};
+use crate::{Membership, NodeId, Position, StartId, Term};
+
+/// How many polls may find a sure majority, with every member willing and yet no election, before
+/// the poller stops waiting for it. That majority may be stuck under an older membership.
+const PATIENCE_POLLS: u32 = 4;
+/// How often the election timeout may double when elections fail in a row, as on slow disks.
+const MAX_BACKOFF_DOUBLINGS: u32 = 2;
+/// The gap between followers' polls once their leader's connection has closed.
+const STAGGER_MS: u64 = 20;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Poll {
+    membership: Membership,
+    number: u64,
+    /// The start of each willing replica, and whether it is sure. It includes the poller.
+    willing: BTreeMap<NodeId, (StartId, bool)>,
+    highest_term: Term,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Campaign {
+    pub membership: Membership,
+    /// The starts whose votes a unanimous campaign needs. `None` in an ordinary one.
+    electors: Option<BTreeMap<NodeId, StartId>>,
+    votes: BTreeSet<NodeId>,
+}
+
+/// When a replica stands next, and what it remembers of its tries.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Timer {
+    /// On the awake clock.
+    pub deadline: u64,
+    has_yielded: bool,
+    polls: u64,
+    patient_polls: u32,
+    leaderless_terms: u32,
+}
+
+impl Poll {
+    /// Asks those who are not yet willing.
+    pub fn ask(&self, local: &mut Local) {
+        let (last, sure) = (local.log.last(), local.sure);
+        for node in self.membership.members().filter(|node| !self.willing.contains_key(node)) {
+            local.send(node, Body::Poll { number: self.number, last, sure });
+        }
+    }
+}
+
+impl Raft {
+    pub(crate) fn restart_timer(&mut self) {
+        let doublings = self.timer.leaderless_terms.saturating_sub(1).min(MAX_BACKOFF_DOUBLINGS);
+        let timeout = self.rng.random_range(self.local.config.election_ms.clone()) << doublings;
+        self.timer.deadline = self.local.awake + timeout;
+        self.timer.has_yielded = false;
+    }
+
+    pub(crate) fn note_leader(&mut self) {
+        self.timer.leaderless_terms = 0;
+        self.timer.patient_polls = 0;
+        self.restart_timer();
+    }
+
+    pub(crate) fn enter_term(&mut self, term: Term) {
+        self.local.enter_term(term);
+        self.timer.leaderless_terms = self.timer.leaderless_terms.saturating_add(1);
+        self.timer.patient_polls = 0;
+        self.step_down();
+    }
+
+    /// Stands soon, in an order that all followers agree on, so that they do not split the vote.
+    pub(crate) fn hurry_election(&mut self, lost_leader: NodeId) {
+        let Some(membership) = self.local.membership() else { return };
+        let voters =
+            || membership.members().filter(|&n| n != lost_leader && membership.is_voter(n));
+        if let Some(place) = voters().position(|node| node == self.local.id()) {
+            // The term turns the order, so that one node does not inherit every group.
+            let rank = (place as u64 + self.local.term()) % voters().count() as u64;
+            self.timer.deadline = self.local.awake + (rank + 1) * STAGGER_MS;
+        }
+    }
+
+    pub(crate) fn start_poll(&mut self) {
+        self.step_down();
+        let local = &self.local;
+        // An outsider's log matters only while it may be the one copy of its own removal.
+        let may_stand = |membership: &&Membership| {
+            membership.contains(local.id()) || self.holds_uncommitted(membership)
+        };
+        let Some(membership) = local.membership().filter(may_stand).cloned() else { return };
+        if local.written_off.contains(&local.id()) {
+            return;
+        }
+        self.timer.polls += 1;
+        let willing = BTreeMap::from([(local.id(), (local.config.start, local.sure))]);
+        let poll =
+            Poll { membership, number: self.timer.polls, willing, highest_term: local.term() };
+        poll.ask(&mut self.local);
+        self.state = State::Polling(poll);
+        self.judge_poll();
+    }
+
+    fn holds_uncommitted(&self, membership: &Membership) -> bool {
+        let log = &self.local.log;
+        log.membership() == Some(membership) && !log.membership_is_committed()
+    }
+
+    fn may_stand_ordinarily(&self, membership: &Membership) -> bool {
+        let local = &self.local;
+        local.sure
+            && local.log.membership() == Some(membership)
+            && (membership.is_voter(local.id()) || self.holds_uncommitted(membership))
+    }
+
+    fn has_live_leader(&self) -> bool {
+        match &self.state {
+            State::Leader(_) => true,
+            State::Follower(follower) => {
+                follower.leader.is_some()
+                    && self.local.awake < follower.heard + self.local.config.election_ms.start
+            }
+            State::Polling(_) | State::Campaigning(_) => false,
+        }
+    }
+
+    pub(crate) fn handle_poll(&mut self, from: Peer, number: u64, last: Position, is_sure: bool) {
+        let (own_last, sure) = (self.local.log.last(), self.local.sure);
+        let willing = last >= own_last && !self.has_live_leader();
+        self.local.send_to_start(from, Body::PollReply { number, willing, sure });
+
+        // Two campaigns at once would split the vote, so make way for a poller that is no worse.
+        if !willing || (sure && !is_sure) {
+            return;
+        }
+        let is_better = last > own_last || is_sure != sure || from.id < self.local.id();
+        match self.state {
+            State::Polling(_) if is_better => self.state = State::default(),
+            State::Follower(_) => {}
+            _ => return,
+        }
+        if !std::mem::replace(&mut self.timer.has_yielded, true) {
+            let respite = self.local.awake + 2 * self.local.config.heartbeat_ms;
+            self.timer.deadline = self.timer.deadline.max(respite);
+        }
+    }
+
+    pub(crate) fn handle_poll_reply(
+        &mut self,
+        from: Peer,
+        term: Term,
+        number: u64,
+        willing: bool,
+        sure: bool,
+    ) {
+        let State::Polling(poll) = &mut self.state else { return };
+        if number == poll.number && poll.membership.contains(from.id) {
+            poll.highest_term = poll.highest_term.max(term);
+            if willing && poll.willing.insert(from.id, (from.start, sure)).is_none() {
+                self.judge_poll();
+            }
+        }
+    }
+
+    fn judge_poll(&mut self) {
+        let State::Polling(poll) = &self.state else { return };
+        let Poll { membership, willing, .. } = poll;
+        let term = poll.highest_term + 1;
+        let sure_majority = membership.is_quorum(|node| willing.get(&node).is_some_and(|it| it.1));
+        if sure_majority && self.may_stand_ordinarily(membership) {
+            return self.campaign(term, membership.clone(), None);
+        }
+        let electors = membership.electors(&self.local.written_off).into_iter();
+        let starts = electors.map(|node| willing.get(&node).map(|&(start, _)| (node, start)));
+        let Some(starts) = starts.collect() else { return };
+        if sure_majority && self.timer.patient_polls < PATIENCE_POLLS {
+            self.timer.patient_polls += 1;
+        } else {
+            self.campaign(term, membership.clone(), Some(starts));
+        }
+    }
+
+    pub(crate) fn handle_take_over(&mut self) {
+        if let Some(membership) = self.local.membership().filter(|it| self.may_stand_ordinarily(it))
+        {
+            self.campaign(self.local.term() + 1, membership.clone(), None);
+        }
+    }
+
+    fn campaign(
+        &mut self,
+        term: Term,
+        membership: Membership,
+        electors: Option<BTreeMap<NodeId, StartId>>,
+    ) {
+        self.enter_term(term);
+        let local = &mut self.local;
+        let request = Body::VoteRequest { last: local.log.last(), unanimous: electors.is_some() };
+        let own_id = local.id();
+        for id in membership.members().filter(|&id| id != own_id) {
+            match electors.as_ref().map(|starts| starts.get(&id)) {
+                Some(Some(&start)) => local.send_to_start(Peer { id, start }, request.clone()),
+                None if membership.is_voter(id) => local.send(id, request.clone()),
+                _ => {}
+            }
+        }
+        local.sure &= electors.is_none();
+        let votes = BTreeSet::from([own_id]);
+        self.state = State::Campaigning(Campaign { membership, electors, votes });
+    }
+
+    pub(crate) fn handle_vote_request(
+        &mut self,
+        from: Peer,
+        term: Term,
+        last: Position,
+        unanimous: bool,
+    ) {
+        let may_vote = if unanimous { !self.has_live_leader() } else { self.local.sure };
+        if may_vote && term > self.local.term() && last >= self.local.log.last() {
+            self.enter_term(term);
+            self.local.sure &= !unanimous;
+            self.local.send_to_start(from, Body::Vote);
+        }
+    }
+
+    pub(crate) fn handle_vote(&mut self, from: NodeId) {
+        if let State::Campaigning(campaign) = &mut self.state
+            && campaign.membership.contains(from)
+        {
+            campaign.votes.insert(from);
+            self.count_votes();
+        }
+    }
+
+    pub(crate) fn count_votes(&mut self) {
+        let State::Campaigning(Campaign { membership, electors, votes }) = &self.state else {
+            return;
+        };
+        let has_won = match electors {
+            Some(electors) => electors.keys().all(|node| votes.contains(node)),
+            None => membership.is_quorum(|node| votes.contains(&node)),
+        };
+        // The candidate's own vote counts only once it is durable.
+        if !has_won || !self.local.term_is_durable() {
+            return;
+        }
+        let starts = electors.as_ref().unwrap_or(const { &BTreeMap::new() });
+        let mut leader = Leader::new(&self.local, membership.clone(), starts);
+        if electors.is_none() {
+            leader.begin(&mut self.local, false);
+        }
+        self.state = State::Leader(leader);
+        self.note_leader();
+    }
+}

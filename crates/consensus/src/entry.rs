@@ -1,0 +1,70 @@
+//! What the log holds.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Index, Membership, Term};
+
+/// Names an entry. Of two logs, the one whose last position is greater is more up to date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    /// The term of the leader that wrote the entry.
+    pub term: Term,
+    /// Its place in the log.
+    pub index: Index,
+}
+
+/// One entry of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Its place in the log.
+    pub index: Index,
+    /// The term of the leader that wrote it.
+    pub term: Term,
+    /// What it says.
+    pub payload: Payload,
+}
+
+/// What an entry says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Payload {
+    /// A proposal of the host.
+    Data(Bytes),
+    /// Every leader's first entry.
+    Elected {
+        /// Whether every member voted, because no sure majority could.
+        unanimous: bool,
+        /// The membership that elected the leader, and that holds from here on.
+        membership: Membership,
+    },
+    /// One step of a membership change. It holds from when it is appended.
+    Membership(Membership),
+    /// Lets restarted replicas become sure. It means nothing to the host.
+    Marker,
+}
+
+impl Entry {
+    /// Names this entry.
+    pub fn position(&self) -> Position {
+        Position { term: self.term, index: self.index }
+    }
+
+    /// Roughly the memory it takes, and no less than its encoding.
+    pub fn size(&self) -> usize {
+        match &self.payload {
+            Payload::Data(data) => 128 + data.len(),
+            Payload::Marker => 128,
+            Payload::Elected { .. } | Payload::Membership(_) => 256,
+        }
+    }
+
+    /// The membership that it sets, if any.
+    pub fn membership(&self) -> Option<&Membership> {
+        match &self.payload {
+            Payload::Elected { membership, .. } | Payload::Membership(membership) => {
+                Some(membership)
+            }
+            Payload::Data(_) | Payload::Marker => None,
+        }
+    }
+}

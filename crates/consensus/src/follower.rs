@@ -1,0 +1,126 @@
+//! Following: take the leader's entries or base checkpoint, and say how much of them is durable.
+
+use crate::local::{Local, Peer};
+use crate::message::{Append, AppendReply, Body, Content, Gap};
+use crate::{Base, Chunk, Entry, Index, Position, Round};
+
+/// What a follower knows about the leader of its current term.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Follower {
+    pub leader: Option<Peer>,
+    /// When the leader last spoke, on the awake clock.
+    pub heard: u64,
+    /// This log is known to equal the leader's up to here.
+    matched: Index,
+    round: Round,
+    sure_at: Option<Index>,
+    /// The index of the base on its way, and its bytes so far.
+    receiving: Option<(Index, Vec<u8>)>,
+    gap: Option<Gap>,
+    reported: Index,
+    owes_reply: bool,
+}
+
+impl Follower {
+    pub fn handle_append(&mut self, local: &mut Local, leader: Peer, append: Append) {
+        self.leader = Some(leader);
+        self.heard = local.awake;
+        self.owes_reply |= append.round > self.round;
+        self.round = self.round.max(append.round);
+        if let Some(admission) = append.admission.filter(|it| it.start == local.config.start) {
+            self.sure_at = Some(admission.index);
+        }
+        let misfit = match append.content {
+            Content::Entries { previous, entries } => self.take_entries(local, previous, entries),
+            Content::Chunk(chunk) => self.take_chunk(local, *chunk),
+        };
+        local.log.commit_through(append.commit.min(self.matched));
+        if let Err(hint) = misfit {
+            self.gap = Some(Gap { attempt: append.attempt, hint, commit: local.log.commit() });
+            self.owes_reply = true;
+        }
+    }
+
+    /// Fails with the last entry here that could match the leader's log.
+    fn take_entries(
+        &mut self,
+        local: &mut Local,
+        previous: Position,
+        entries: Vec<Entry>,
+    ) -> Result<(), Position> {
+        let log = &mut local.log;
+        self.owes_reply |= entries.is_empty();
+        if previous.index > log.commit() && !log.contains(previous) {
+            return Err(log.last_possible_match(previous));
+        }
+        // Past a minority of lost disks, a leader can lack committed entries. Keep ours.
+        if log.contradicts_commit(previous) {
+            return Ok(());
+        }
+        let mut matched = previous.index;
+        for entry in entries {
+            let position = entry.position();
+            if log.contradicts_commit(position) {
+                return Ok(());
+            }
+            if position.index > log.commit() && !log.contains(position) {
+                // No honest leader contradicts itself, or sends terms that fall.
+                if position.index <= self.matched || position.term < log.position(matched).term {
+                    return Ok(());
+                }
+                log.truncate_after(matched);
+                log.push(entry);
+            }
+            matched = position.index;
+        }
+        self.matched = self.matched.max(matched);
+        Ok(())
+    }
+
+    fn take_chunk(&mut self, local: &mut Local, chunk: Chunk) -> Result<(), Position> {
+        let Chunk { summary, total, offset, data } = chunk;
+        let (log, last) = (&mut local.log, summary.last());
+        self.owes_reply = true;
+        if total > local.config.limits.base_bytes || log.contradicts_commit(last) {
+            return Ok(());
+        }
+        // A log that reaches the base stays, because entries after it may have been acknowledged.
+        if last.index > log.commit() && !log.contains(last) {
+            if last.index <= self.matched {
+                return Ok(());
+            }
+            self.receiving.take_if(|(index, _)| *index != last.index);
+            let (_, bytes) = self.receiving.get_or_insert((last.index, Vec::new()));
+            let Some(known) = (bytes.len() as u64).checked_sub(offset) else {
+                return Err(log.last_possible_match(last));
+            };
+            bytes.extend_from_slice(data.get(known as usize..).unwrap_or_default());
+            if (bytes.len() as u64) < total {
+                return Ok(());
+            }
+            log.install(Base { summary, data: std::mem::take(bytes).into() });
+        }
+        self.receiving = None;
+        self.matched = self.matched.max(last.index);
+        Ok(())
+    }
+
+    /// Sends one reply for everything since the last, if there is anything to say.
+    pub fn flush(&mut self, local: &mut Local) {
+        let Some(leader) = self.leader.filter(|_| local.term_is_durable()) else { return };
+        let holds = self.matched.min(local.log.durable());
+        if !local.sure && self.sure_at.is_some_and(|index| holds >= index) {
+            local.sure = true;
+            self.owes_reply = true;
+        }
+        if self.owes_reply || holds > self.reported {
+            let receiving =
+                self.receiving.as_ref().map(|(base, bytes)| (*base, bytes.len() as u64));
+            let (sure, round, gap) = (local.sure, self.round, self.gap.take());
+            let reply = AppendReply { sure, round, holds, receiving, gap };
+            local.send_to_start(leader, Body::AppendReply(reply));
+            self.owes_reply = false;
+            self.reported = holds;
+        }
+    }
+}

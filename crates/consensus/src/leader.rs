@@ -1,0 +1,175 @@
+//! Leading: append, count sure replicas towards commits and rounds, and know when to stop.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use crate::local::{Local, Peer};
+use crate::message::{AppendReply, Body};
+use crate::progress::Progress;
+use crate::window::Window;
+use crate::{Entry, History, Index, Membership, NodeId, Payload, Round, StartId};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Leader {
+    pub membership: Membership,
+    pub followers: BTreeMap<NodeId, Progress>,
+    /// The entries of this term that are not yet both committed and durable here.
+    pub backlog: Window,
+    pub handover: Option<Handover>,
+    /// Where its first entry is, or will be.
+    first: Index,
+    /// When it won, on the awake clock.
+    since: u64,
+}
+
+/// A transfer of leadership. Nothing is appended during one, so that the successor can catch up.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Handover {
+    /// `None` stands for the first sure voter to hold the whole log.
+    successor: Option<NodeId>,
+    deadline: u64,
+    asked: bool,
+}
+
+impl Leader {
+    /// A leader that has yet to [`begin`](Self::begin). `electors` is empty after an ordinary election.
+    pub fn new(
+        local: &Local,
+        membership: Membership,
+        electors: &BTreeMap<NodeId, StartId>,
+    ) -> Self {
+        let first = local.log.last().index + 1;
+        let followers = electors.iter().map(|(&id, &start)| (id, Progress::elector(start, first)));
+        let mut leader = Self {
+            membership,
+            followers: followers.collect(),
+            backlog: Window::default(),
+            handover: None,
+            first,
+            since: local.awake,
+        };
+        leader.track_members(local);
+        leader
+    }
+
+    pub fn begin(&mut self, local: &mut Local, unanimous: bool) {
+        self.append(local, Payload::Elected { unanimous, membership: self.membership.clone() });
+    }
+
+    pub fn is_provisional(&self, local: &Local) -> bool {
+        local.log.last().index < self.first
+    }
+
+    /// Whether its first entry is committed, and so everything that earlier leaders committed.
+    pub fn is_established(&self, local: &Local) -> bool {
+        local.log.commit() >= self.first
+    }
+
+    pub fn append(&mut self, local: &mut Local, payload: Payload) -> Index {
+        assert!(local.sure, "an unsure replica must not append");
+        let index = local.log.last().index + 1;
+        let entry = Entry { index, term: local.term(), payload };
+        if let Some(membership) = entry.membership() {
+            self.membership = membership.clone();
+            self.track_members(local);
+        }
+        self.backlog.push(index, entry.size());
+        local.log.push(entry);
+        index
+    }
+
+    fn track_members(&mut self, local: &Local) {
+        for node in self.membership.members() {
+            self.followers.entry(node).or_insert_with(|| Progress::new(local.log.last().index + 1));
+        }
+        self.followers.retain(|&node, _| node != local.id() && self.membership.contains(node));
+    }
+
+    pub fn handle_reply(&mut self, local: &mut Local, from: Peer, reply: AppendReply) {
+        if let Some(progress) = self.followers.get_mut(&from.id) {
+            progress.handle_reply(local, from.start, reply);
+            self.advance_commit(local);
+        }
+    }
+
+    pub fn advance_commit(&mut self, local: &mut Local) {
+        let held = self.reached_by_quorum(local.log.durable(), Progress::counted_index);
+        // An earlier term's entry may be overwritten even when a majority holds it.
+        if held >= self.first && held > local.log.commit() {
+            local.log.commit_through(held);
+            self.followers.values_mut().for_each(|progress| progress.note_commit(held));
+        }
+        self.backlog.release_through(local.log.commit().min(local.log.durable()));
+    }
+
+    pub fn confirmed_round(&self, local: &Local) -> Round {
+        let confirmed = self.reached_by_quorum(local.round, Progress::counted_round);
+        if self.is_established(local) { confirmed } else { 0 }
+    }
+
+    fn reached_by_quorum(&self, own: u64, reached: impl Fn(&Progress) -> u64) -> u64 {
+        // Every member but the leader has a progress.
+        self.membership.reached_by_quorum(|node| self.followers.get(&node).map_or(own, &reached))
+    }
+
+    pub fn hand_over(&mut self, local: &Local, successor: Option<NodeId>) {
+        let deadline = local.awake + local.config.election_ms.start;
+        self.handover = Some(Handover { successor, deadline, asked: false });
+    }
+
+    /// Whether it must go: it has won as a learner or an outsider, or has committed its own removal.
+    fn is_leaving(&self, local: &Local) -> bool {
+        !self.membership.is_voter(local.id())
+            && self.is_established(local)
+            && local.log.membership_is_committed()
+    }
+
+    /// Runs the timeouts, and says whether it still leads.
+    pub fn tick(&mut self, local: &Local, heartbeat: bool) -> bool {
+        if heartbeat {
+            self.followers.values_mut().for_each(|progress| progress.owes_heartbeat = true);
+        }
+        let handover_failed = self.handover.take_if(|it| it.deadline <= local.awake).is_some();
+        let support = self.reached_by_quorum(local.awake, |it| it.last_support().unwrap_or(0));
+        let has_quorum = local.awake < support.max(self.since) + local.config.election_ms.end;
+        has_quorum && !(handover_failed && self.is_leaving(local))
+    }
+
+    pub fn wants_flush(&self, local: &Local) -> bool {
+        !self.is_provisional(local) && self.followers.values().any(|it| it.wants_more(local))
+    }
+
+    pub fn flush(&mut self, local: &mut Local, history: &impl History) -> io::Result<()> {
+        let is_provisional = self.is_provisional(local);
+        if self.handover.is_none() && self.is_leaving(local) {
+            self.hand_over(local, None);
+        }
+        if self.handover.is_some() {
+            self.ask_successor(local);
+        } else if !is_provisional && self.followers.values().any(Progress::needs_marker) {
+            let marker = self.append(local, Payload::Marker);
+            self.followers.values_mut().for_each(|progress| progress.note_marker(marker));
+        }
+        let mut result = Ok(());
+        for (&node, progress) in &mut self.followers {
+            if !is_provisional {
+                result = result.and(progress.send_more(local, node, history));
+            }
+            progress.send_heartbeat(local, node);
+        }
+        result
+    }
+
+    fn ask_successor(&mut self, local: &mut Local) {
+        let Some(handover) = self.handover.as_mut().filter(|it| !it.asked) else { return };
+        let is_ready = |node: &&NodeId| {
+            handover.successor.is_none_or(|successor| successor == **node)
+                && self.followers.get(node).map(Progress::counted_index)
+                    == Some(local.log.last().index)
+        };
+        if let Some(&node) = self.membership.voters.iter().find(is_ready) {
+            local.send(node, Body::TakeOver);
+            handover.asked = true;
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Raft for one group, without I/O, for replicas whose disks may be lost or rolled back.
+//!
+//! A [`Raft`] owns no thread, socket, file or clock, and draws its timeouts from a seed, so the
+//! same calls give the same effects. Times are milliseconds on a monotonic clock.
+//!
+//! # The host's duties, in order
+//!
+//! 1. **Start.** Draw a fresh random [`StartId`], make sure that what was read from disk is durable,
+//!    and call [`Raft::new`]. Then call [`Raft::set_known_membership`] and
+//!    [`Raft::set_written_off`], and again whenever either changes.
+//! 2. **Feed it** what happened, in any order: [`Raft::handle_message`], [`Raft::handle_durable`],
+//!    [`Raft::peer_down`], [`Raft::propose`], [`Raft::request_round`] and the membership calls.
+//!    Call [`Raft::tick`] after the messages, no later than [`Raft::next_deadline`]. Extra ticks are
+//!    harmless.
+//! 3. **Call [`Raft::flush`].** It turns everything since the last flush into one write and as few
+//!    messages as it can. Nothing is written or replicated without it.
+//! 4. **Drain [`Raft::poll_effect`].** Send each message at once; it may be lost, repeated or
+//!    reordered. Perform [`Write`]s in order, and report each to [`Raft::handle_durable`] once it is
+//!    synced and [`History`] can read it. If a write fails, stop the replica.
+//! 5. **Apply [`Raft::take_committed`].** It gives only what is both committed and durable here.
+//!    Store [`Raft::summary`] in each checkpoint.
+//!
+//! Two duties come with leading:
+//!
+//! - On [`Role::Provisional`], find out whether the group has moved. Then call either
+//!   [`Raft::confirm`] or [`Raft::set_known_membership`].
+//! - Call [`Raft::leave_joint`] only once the joint membership is recorded outside the group.
+//!
+//! # Restarts
+//!
+//! Raft assumes that no replica forgets a vote or an entry. A replica cannot tell that its disk was
+//! rolled back, so every start is treated as if it had been. The replica is *unsure*: its votes and
+//! acknowledgements count for nothing. Replies name the start they answer, so no start inherits the
+//! replies to another. A leader *admits* a start, which makes it sure, in one of two ways.
+//!
+//! - **By marker.** The leader appends a [`Payload::Marker`] after it has seen the start. Once sure
+//!   replicas commit it, and the replica holds the log up to it, the replica is sure.
+//! - **By unanimous election.** With no sure majority, *every* member must vote for one candidate.
+//!   Each voter is sure once it holds the winner's first entry. Founding is such an election.
+//!
+//! No committed entry is lost while, in each voter set and at each moment, the replicas that have
+//! lost data and are not yet sure again are a minority. A written-off replica counts among them.
+//! The arguments stand at the top of `election.rs` and `progress.rs`.
+//!
+//! # Left out
+//!
+//! There are no leases, so no answer rests on a clock. Followers do not forward proposals or reads.
+//! The host frames, versions and authenticates what it sends and stores.
+
+#![warn(missing_docs)]
+
+mod config;
+mod election;
+mod entry;
+mod follower;
+mod leader;
+mod local;
+mod log;
+mod membership;
+pub mod message;
+mod progress;
+mod raft;
+mod requests;
+mod status;
+mod storage;
+mod window;
+
+pub use config::{Config, Limits};
+pub use entry::{Entry, Payload, Position};
+pub use local::Effect;
+pub use membership::{MAX_LEARNERS, MAX_VOTERS, Membership};
+pub use message::Message;
+pub use raft::Raft;
+pub use requests::Refusal;
+pub use status::{FollowerStatus, Role, Status};
+pub use storage::{Base, Chunk, Committed, HardState, History, Restored, Summary, Write};
+
+/// Names a node, and so its replica of the group.
+pub type NodeId = u32;
+/// Names one run of a replica. It is random, because a stored counter would roll back with the disk.
+pub type StartId = u64;
+/// A Raft term. Each has at most one leader.
+pub type Term = u64;
+/// A place in the log. The first entry is at 1.
+pub type Index = u64;
+/// Numbers one check by a leader that it still leads. See [`Raft::request_round`].
+pub type Round = u64;

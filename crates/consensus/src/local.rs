@@ -1,0 +1,159 @@
+//! What a replica keeps in every role, and the way out to its host.
+//!
+//! Two rules keep promises behind the disk. No message leaves before the term that it carries is
+//! durable, and a follower reports only durable entries. A leader's entries need not wait for its
+//! own write, because it counts itself only as far as that write has finished.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use crate::log::Log;
+use crate::message::Body;
+use crate::{Config, HardState, Membership, Message, NodeId, Role, Round, StartId, Term, Write};
+
+/// The most messages that wait for a slow write of the term. Later ones are dropped.
+const MAX_HELD_MESSAGES: usize = 256;
+
+/// Something for the host to do.
+#[derive(Clone, Debug)]
+pub enum Effect {
+    /// Send this now.
+    Send {
+        /// The receiver, which is never this node.
+        to: NodeId,
+        /// The message.
+        message: Message,
+    },
+    /// Write this, after every earlier write.
+    Persist(Write),
+    /// The role, the term or the known leader has changed. Proposals made in an earlier term may
+    /// still commit: the entry applied at their index tells, by its term.
+    RoleChanged {
+        /// The new role.
+        role: Role,
+        /// The current term.
+        term: Term,
+        /// The leader, which may be this node.
+        leader: Option<NodeId>,
+    },
+}
+
+/// One start of another replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Peer {
+    pub id: NodeId,
+    pub start: StartId,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Local {
+    pub config: Config,
+    pub log: Log,
+    pub sure: bool,
+    pub known_membership: Option<Membership>,
+    pub written_off: BTreeSet<NodeId>,
+    /// Milliseconds spent running. It stands still while the process is paused.
+    pub awake: u64,
+    /// The newest round asked for. It rises across terms, so no number is used twice.
+    pub round: Round,
+    pub effects: VecDeque<Effect>,
+    term: Term,
+    term_write: TermWrite,
+    held: Vec<Effect>,
+    last_sequence: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum TermWrite {
+    Needed,
+    UnderWay(u64),
+    Durable,
+}
+
+impl Local {
+    pub fn new(config: Config, hard_state: HardState, log: Log) -> Self {
+        let term = hard_state.term.max(log.last().term);
+        Self {
+            config,
+            log,
+            sure: false,
+            known_membership: None,
+            written_off: BTreeSet::new(),
+            awake: 0,
+            round: 0,
+            effects: VecDeque::new(),
+            term,
+            term_write: TermWrite::Durable,
+            held: Vec::new(),
+            last_sequence: 0,
+        }
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.config.id
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    pub fn term_is_durable(&self) -> bool {
+        self.term_write == TermWrite::Durable
+    }
+
+    pub fn enter_term(&mut self, term: Term) {
+        assert!(term > self.term, "term {term} does not follow {}", self.term);
+        self.term = term;
+        self.term_write = TermWrite::Needed;
+        self.held.clear();
+    }
+
+    /// The newer of the log's membership and the host's. The host's is committed, so it wins a tie.
+    pub fn membership(&self) -> Option<&Membership> {
+        let both = [self.log.membership(), self.known_membership.as_ref()];
+        both.into_iter().flatten().max_by_key(|membership| membership.version)
+    }
+
+    pub fn send(&mut self, to: NodeId, body: Body) {
+        self.post(to, None, body);
+    }
+
+    /// Sends a message that only this start of `peer` will accept.
+    pub fn send_to_start(&mut self, peer: Peer, body: Body) {
+        self.post(peer.id, Some(peer.start), body);
+    }
+
+    fn post(&mut self, to: NodeId, to_start: Option<StartId>, body: Body) {
+        let message = Message { from_start: self.config.start, to_start, term: self.term, body };
+        if self.term_is_durable() {
+            self.effects.push_back(Effect::Send { to, message });
+        } else if self.held.len() < MAX_HELD_MESSAGES {
+            self.held.push(Effect::Send { to, message });
+        }
+    }
+
+    pub fn has_unwritten(&self) -> bool {
+        self.term_write == TermWrite::Needed || self.log.has_unwritten()
+    }
+
+    pub fn write(&mut self) {
+        if !self.has_unwritten() {
+            return;
+        }
+        self.last_sequence += 1;
+        let mut write = self.log.begin_write(self.last_sequence);
+        if self.term_write == TermWrite::Needed {
+            self.term_write = TermWrite::UnderWay(write.sequence);
+            write.hard_state = Some(HardState { term: self.term });
+        }
+        self.effects.push_back(Effect::Persist(write));
+    }
+
+    pub fn finish_writes(&mut self, through: u64) {
+        assert!(through <= self.last_sequence, "write {through} was never asked for");
+        self.log.finish_writes(through);
+        if matches!(self.term_write, TermWrite::UnderWay(sequence) if sequence <= through) {
+            self.term_write = TermWrite::Durable;
+            self.effects.extend(self.held.drain(..));
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! The log as a replica sees it: a recent tail in memory, and the rest behind [`History`].
+//!
+//! Four indexes trail the last one. Entries up to `written` have been handed to the host, those up
+//! to `durable` are synced, those up to `commit` are final, and those up to `applied` have been
+//! given back. `applied` passes neither `commit` nor `durable`. Only durable entries leave memory.
+
+use std::collections::VecDeque;
+use std::io;
+
+use crate::{Base, Committed, Entry, History, Index, Limits, Membership, Position, Summary, Write};
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Log {
+    tail: VecDeque<Entry>,
+    tail_bytes: usize,
+    /// The first entry of each recent term, so that comparing logs reads no entries.
+    terms: Vec<Position>,
+    /// The membership as of the last batch applied, and each one since, by where it begins.
+    memberships: Vec<(Index, Membership)>,
+    last: Index,
+    written: Index,
+    durable: Index,
+    commit: Index,
+    applied: Index,
+    /// For each write under way, its sequence number and how far it makes the log durable.
+    writes: VecDeque<(u64, Index)>,
+    base_to_write: Option<Base>,
+    base_to_apply: Option<Base>,
+}
+
+impl Log {
+    pub fn restore(summary: Summary, entries: Vec<Entry>) -> Self {
+        assert!(summary == Summary::default() || summary.is_valid(), "bad checkpoint: {summary:?}");
+        let mut log = Self { applied: summary.index, ..Self::after(summary) };
+        entries.into_iter().for_each(|entry| log.push(entry));
+        Self { written: log.last, durable: log.last, ..log }
+    }
+
+    fn after(Summary { index, terms, membership }: Summary) -> Self {
+        let memberships = membership.map(|membership| (index, membership)).into_iter().collect();
+        Self { terms, memberships, last: index, written: index, commit: index, ..Self::default() }
+    }
+
+    pub fn last(&self) -> Position {
+        Position { term: self.terms.last().map_or(0, |first| first.term), index: self.last }
+    }
+
+    pub fn durable(&self) -> Index {
+        self.durable
+    }
+
+    pub fn commit(&self) -> Index {
+        self.commit
+    }
+
+    pub fn applied(&self) -> Index {
+        self.applied
+    }
+
+    pub fn membership(&self) -> Option<&Membership> {
+        self.memberships.last().map(|(_, membership)| membership)
+    }
+
+    pub fn membership_is_committed(&self) -> bool {
+        self.memberships.last().is_none_or(|(index, _)| *index <= self.commit)
+    }
+
+    /// The entry at `index`, which must not be past the end. Its term is 0 if it is forgotten.
+    pub fn position(&self, index: Index) -> Position {
+        assert!(index <= self.last, "no entry {index} in a log that ends at {}", self.last);
+        let first = self.terms.iter().rfind(|first| first.index <= index);
+        Position { term: first.map_or(0, |first| first.term), index }
+    }
+
+    pub fn contains(&self, position: Position) -> bool {
+        position.index <= self.last && self.position(position.index) == position
+    }
+
+    /// Whether a log with an entry at `position` would disagree with what is committed here.
+    pub fn contradicts_commit(&self, position: Position) -> bool {
+        position.index <= self.commit
+            && position.term != 0
+            && ![0, position.term].contains(&self.position(position.index).term)
+    }
+
+    /// The last entry that could also be in a log that ends at `end`.
+    pub fn last_possible_match(&self, end: Position) -> Position {
+        let too_new = self.terms.iter().find(|first| first.term > end.term);
+        self.position(too_new.map_or(self.last, |first| first.index - 1).min(end.index))
+    }
+
+    pub fn push(&mut self, entry: Entry) {
+        let last = self.last();
+        let follows = entry.index == last.index + 1 && entry.term >= last.term;
+        assert!(follows, "{:?} cannot follow {last:?}", entry.position());
+        if entry.term > last.term {
+            self.terms.push(entry.position());
+        }
+        if let Some(membership) = entry.membership().filter(|&new| Some(new) != self.membership()) {
+            self.memberships.push((entry.index, membership.clone()));
+        }
+        self.last = entry.index;
+        self.tail_bytes += entry.size();
+        self.tail.push_back(entry);
+    }
+
+    /// Drops the entries after `index`. The disk drops them when the next entry is written.
+    pub fn truncate_after(&mut self, index: Index) {
+        assert!(index >= self.commit, "truncating at {index}, below commit {}", self.commit);
+        if index >= self.last {
+            return;
+        }
+        while let Some(entry) = self.tail.back().filter(|entry| entry.index > index) {
+            self.tail_bytes -= entry.size();
+            self.tail.pop_back();
+        }
+        self.terms.retain(|first| first.index <= index);
+        self.memberships.retain(|(since, _)| *since <= index);
+        self.last = index;
+        self.written = self.written.min(index);
+        self.durable = self.durable.min(index);
+        self.writes.iter_mut().for_each(|(_, reach)| *reach = index.min(*reach));
+    }
+
+    /// Replaces the whole log. None of it is durable until the base is.
+    pub fn install(&mut self, base: Base) {
+        assert!(base.summary.index > self.commit, "a base must not undo commits");
+        let fresh = Self::after(base.summary.clone());
+        let (base_to_write, base_to_apply) = (Some(base.clone()), Some(base));
+        *self = Self { applied: self.applied, base_to_write, base_to_apply, ..fresh };
+    }
+
+    pub fn commit_through(&mut self, index: Index) {
+        assert!(index <= self.last, "committing {index} in a log that ends at {}", self.last);
+        self.commit = self.commit.max(index);
+    }
+
+    pub fn has_unwritten(&self) -> bool {
+        self.written < self.last || self.base_to_write.is_some()
+    }
+
+    pub fn begin_write(&mut self, sequence: u64) -> Write {
+        let entries = self.tail_from(self.written + 1).cloned().collect();
+        self.written = self.last;
+        self.writes.push_back((sequence, self.last));
+        Write { sequence, hard_state: None, base: self.base_to_write.take(), entries }
+    }
+
+    pub fn finish_writes(&mut self, through: u64) {
+        while let Some(&(_, reach)) = self.writes.front().filter(|write| write.0 <= through) {
+            self.durable = reach;
+            self.writes.pop_front();
+        }
+    }
+
+    pub fn is_in_memory(&self, index: Index) -> bool {
+        index >= self.first_in_memory()
+    }
+
+    /// At least one of the entries `from..=through`, which must exist.
+    pub fn read(
+        &self,
+        from: Index,
+        through: Index,
+        max_bytes: usize,
+        history: &impl History,
+    ) -> io::Result<Vec<Entry>> {
+        if self.is_in_memory(from) {
+            return Ok(batch(self.tail_from(from).cloned(), through, max_bytes));
+        }
+        // Past the start of the tail, the disk may still hold entries that were superseded.
+        let through = through.min(self.first_in_memory() - 1);
+        let entries = batch(history.entries(from, max_bytes)?.into_iter(), through, max_bytes);
+        let fits = |(entry, index): (&Entry, Index)| {
+            entry.index == index && [0, entry.term].contains(&self.position(index).term)
+        };
+        if entries.is_empty() || !entries.iter().zip(from..).all(fits) {
+            let reason = format!("the stored log does not match at entry {from}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+        }
+        Ok(entries)
+    }
+
+    pub fn has_committed(&self) -> bool {
+        self.applied < self.commit.min(self.durable)
+    }
+
+    pub fn take_committed(
+        &mut self,
+        max_bytes: usize,
+        history: &impl History,
+    ) -> io::Result<Option<Committed>> {
+        if !self.has_committed() {
+            return Ok(None);
+        }
+        if let Some(base) = self.base_to_apply.take() {
+            self.applied = base.summary.index;
+            return Ok(Some(Committed::Base(base)));
+        }
+        let through = self.commit.min(self.durable);
+        let entries = self.read(self.applied + 1, through, max_bytes, history)?;
+        self.forget_applied();
+        self.applied += entries.len() as u64;
+        Ok(Some(Committed::Entries(entries)))
+    }
+
+    pub fn summary(&self, index: Index) -> Summary {
+        let terms = &self.terms[..self.terms.partition_point(|first| first.index <= index)];
+        let membership = self.memberships.iter().rfind(|(since, _)| *since <= index);
+        let summary = Summary {
+            index,
+            terms: terms[terms.len().saturating_sub(Summary::MAX_TERMS)..].to_vec(),
+            membership: membership.map(|(_, membership)| membership.clone()),
+        };
+        assert!(index <= self.applied && summary.is_valid(), "{index} is not in the last batch");
+        summary
+    }
+
+    /// Entries that wait to be applied get more room, as dropping them costs a read from disk.
+    pub fn evict(&mut self, limits: &Limits) {
+        while let Some(oldest) = self.tail.front().filter(|entry| entry.index <= self.durable) {
+            let is_applied = oldest.index <= self.applied;
+            let room = if is_applied { limits.tail_bytes } else { limits.backlog_bytes };
+            if self.tail_bytes <= room {
+                break;
+            }
+            self.tail_bytes -= oldest.size();
+            self.tail.pop_front();
+        }
+    }
+
+    /// Drops the terms and memberships that no summary from `applied` on will mention.
+    fn forget_applied(&mut self) {
+        let terms = self.terms.partition_point(|first| first.index <= self.applied);
+        self.terms.drain(..terms.saturating_sub(Summary::MAX_TERMS));
+        let memberships = self.memberships.partition_point(|(since, _)| *since <= self.applied);
+        self.memberships.drain(..memberships.saturating_sub(1));
+    }
+
+    fn first_in_memory(&self) -> Index {
+        self.last + 1 - self.tail.len() as u64
+    }
+
+    fn tail_from(&self, index: Index) -> impl Iterator<Item = &Entry> {
+        self.tail.range((index - self.first_in_memory()) as usize..)
+    }
+}
+
+/// The first entry, and those after it that fit in `max_bytes`.
+fn batch(entries: impl Iterator<Item = Entry>, through: Index, max_bytes: usize) -> Vec<Entry> {
+    let mut bytes = 0;
+    let fits = |entry: &Entry| {
+        let is_first = bytes == 0;
+        bytes += entry.size();
+        entry.index <= through && (is_first || bytes <= max_bytes)
+    };
+    entries.take_while(fits).collect()
+}

@@ -1,0 +1,89 @@
+//! Who is in the group, and what counts as a quorum of them.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+/// The most voters in one set.
+pub const MAX_VOTERS: usize = 9;
+/// The most learners.
+pub const MAX_LEARNERS: usize = 9;
+
+/// The replicas of a group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// Rises by one with each step of a change.
+    pub version: u64,
+    /// A quorum needs a majority of these.
+    pub voters: BTreeSet<NodeId>,
+    /// While joint, the former voters, of which a quorum needs a majority too. Otherwise empty.
+    pub outgoing: BTreeSet<NodeId>,
+    /// They receive the log, and count only in a unanimous election.
+    pub learners: BTreeSet<NodeId>,
+}
+
+impl Membership {
+    /// The first membership of a group: version 0, and voters only.
+    pub fn founding(voters: impl IntoIterator<Item = NodeId>) -> Self {
+        let voters = voters.into_iter().collect();
+        Self { version: 0, voters, outgoing: BTreeSet::new(), learners: BTreeSet::new() }
+    }
+
+    /// Whether it has a voter, keeps to the limits, and lists no voter as a learner.
+    pub fn is_valid(&self) -> bool {
+        (1..=MAX_VOTERS).contains(&self.voters.len())
+            && self.outgoing.len() <= MAX_VOTERS
+            && self.learners.len() <= MAX_LEARNERS
+            && !self.learners.iter().any(|&node| self.is_voter(node))
+    }
+
+    /// Whether a quorum needs two majorities.
+    pub fn is_joint(&self) -> bool {
+        !self.outgoing.is_empty()
+    }
+
+    /// Whether `node` is in either voter set.
+    pub fn is_voter(&self, node: NodeId) -> bool {
+        self.voters.contains(&node) || self.outgoing.contains(&node)
+    }
+
+    /// Whether `node` is a voter or a learner.
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.is_voter(node) || self.learners.contains(&node)
+    }
+
+    /// Every voter and learner, once each.
+    pub fn members(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.voters.union(&self.outgoing).chain(&self.learners).copied()
+    }
+
+    /// The greatest number that a quorum has reached, given what each voter has.
+    pub(crate) fn reached_by_quorum(&self, reached: impl Fn(NodeId) -> u64) -> u64 {
+        let by_majority = |set: &BTreeSet<NodeId>| {
+            let mut values = [0; MAX_VOTERS];
+            let values = &mut values[..set.len()];
+            values.iter_mut().zip(set).for_each(|(value, &node)| *value = reached(node));
+            values.sort_unstable();
+            values[(set.len() - 1) / 2]
+        };
+        self.voter_sets().map(by_majority).min().unwrap_or(0)
+    }
+
+    pub(crate) fn is_quorum(&self, agrees: impl Fn(NodeId) -> bool) -> bool {
+        self.reached_by_quorum(|node| agrees(node).into()) == 1
+    }
+
+    /// Whose votes a unanimous election needs. A write-off is a lost disk, so once write-offs reach
+    /// half of a voter set, the rest may lack a committed entry and nobody is excused.
+    pub(crate) fn electors(&self, written_off: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let excused =
+            self.voter_sets().all(|set| 2 * set.intersection(written_off).count() < set.len());
+        self.members().filter(|node| !(excused && written_off.contains(node))).collect()
+    }
+
+    fn voter_sets(&self) -> impl Iterator<Item = &BTreeSet<NodeId>> {
+        [&self.voters, &self.outgoing].into_iter().filter(|set| !set.is_empty())
+    }
+}

@@ -1,0 +1,248 @@
+//! A leader's view of one follower: what to send it, and whether it counts.
+//!
+//! Entries are streamed without waiting, up to a window. A heartbeat names the last entry sent, so
+//! any loss shows up as a gap, and the stream rewinds.
+//!
+//! # Why a restarted follower needs a marker
+//!
+//! B votes for E, and restarts with an old disk. Suppose that B could rejoin by hearing from leader
+//! A, or even from a majority. Then A commits with B, while E completes its election with B's
+//! forgotten vote, and overwrites the commit. A marker is appended after B's start was seen, so after
+//! E's log was fixed for its campaign. Once sure replicas commit it, each majority has a member that
+//! either refuses E's log or had already left A's term. Holding the log up to the marker also gives
+//! B back every entry that it may have acknowledged.
+
+use std::io;
+
+use crate::local::Local;
+use crate::message::{Admission, Append, AppendReply, Body, Content, Gap};
+use crate::window::Window;
+use crate::{Chunk, Entry, History, Index, NodeId, Round, StartId};
+
+/// How far one start of a follower is from counting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Standing {
+    /// It has not replied to this leader.
+    Unheard,
+    NeedsMarker,
+    /// Its marker, at this index, is not yet committed.
+    Marked(Index),
+    /// It is sure once it holds the log up to this index.
+    Admitted(Index),
+    Sure,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Progress {
+    start: Option<StartId>,
+    standing: Standing,
+    /// When it last replied, on the awake clock.
+    pub heard: Option<u64>,
+    pub matched: Index,
+    confirmed_round: Round,
+    next: Index,
+    attempt: u64,
+    in_flight: Window,
+    transfer: Option<Transfer>,
+    /// Set when it or the history failed. Until its next reply, it gets only heartbeats.
+    pub paused: bool,
+    pub owes_heartbeat: bool,
+    sent_round: Round,
+}
+
+/// A base checkpoint on its way to the follower.
+#[derive(Clone, Debug)]
+struct Transfer {
+    /// An empty chunk at the offset to send next, which serves as the heartbeat.
+    cursor: Chunk,
+    received: u64,
+}
+
+impl Progress {
+    pub fn new(next: Index) -> Self {
+        Self {
+            start: None,
+            standing: Standing::Unheard,
+            heard: None,
+            matched: 0,
+            confirmed_round: 0,
+            next,
+            attempt: 0,
+            in_flight: Window::default(),
+            transfer: None,
+            paused: false,
+            owes_heartbeat: true,
+            sent_round: 0,
+        }
+    }
+
+    /// A start that voted in the unanimous election whose first entry will be at `first`.
+    pub fn elector(start: StartId, first: Index) -> Self {
+        Self { start: Some(start), standing: Standing::Admitted(first), ..Self::new(first) }
+    }
+
+    pub fn is_sure(&self) -> bool {
+        self.standing == Standing::Sure
+    }
+
+    /// How much of the log it adds to a quorum.
+    pub fn counted_index(&self) -> Index {
+        if self.is_sure() { self.matched } else { 0 }
+    }
+
+    /// The newest round that it answered while sure.
+    pub fn counted_round(&self) -> Round {
+        self.confirmed_round
+    }
+
+    /// When it last showed that it counts, or will once it has caught up.
+    pub fn last_support(&self) -> Option<u64> {
+        self.heard.filter(|_| matches!(self.standing, Standing::Sure | Standing::Admitted(_)))
+    }
+
+    pub fn needs_marker(&self) -> bool {
+        self.standing == Standing::NeedsMarker
+    }
+
+    pub fn note_marker(&mut self, index: Index) {
+        if self.needs_marker() {
+            self.standing = Standing::Marked(index);
+        }
+    }
+
+    pub fn note_commit(&mut self, commit: Index) {
+        if let Standing::Marked(marker) = self.standing
+            && marker <= commit
+        {
+            self.standing = Standing::Admitted(marker);
+            self.owes_heartbeat = true;
+        }
+    }
+
+    pub fn handle_reply(&mut self, local: &Local, start: StartId, reply: AppendReply) {
+        let last = local.log.last().index;
+        if reply.holds > last || reply.round > local.round {
+            return;
+        }
+        if self.start.is_some_and(|known| known != start) {
+            // The new start may have lost anything that the old one held.
+            *self = Self { attempt: self.attempt, ..Self::new(last + 1) };
+        }
+        self.start = Some(start);
+        self.heard = Some(local.awake);
+        self.paused = false;
+        if reply.sure {
+            self.standing = Standing::Sure;
+            self.confirmed_round = self.confirmed_round.max(reply.round);
+        } else if self.standing == Standing::Unheard {
+            self.standing = Standing::NeedsMarker;
+        }
+        self.matched = self.matched.max(reply.holds);
+        self.next = self.next.max(self.matched + 1);
+        self.in_flight.release_through(self.matched);
+
+        self.transfer.take_if(|transfer| transfer.cursor.summary.index <= self.matched);
+        let gap = reply.gap.filter(|gap| gap.attempt == self.attempt);
+        self.attempt += u64::from(gap.is_some());
+        if let Some(Transfer { cursor, received }) = &mut self.transfer {
+            if let Some((_, bytes)) = reply.receiving.filter(|it| it.0 == cursor.summary.index) {
+                *received = bytes.min(cursor.offset);
+            }
+            if gap.is_some() {
+                cursor.offset = *received;
+            }
+        } else if let Some(gap) = gap {
+            self.rewind(local, gap);
+        }
+    }
+
+    fn rewind(&mut self, local: &Local, gap: Gap) {
+        let guess = local.log.last_possible_match(gap.hint);
+        // Where the terms are forgotten, only the follower's commit index can show a match.
+        let guess = if guess.term == 0 { 0 } else { guess.index };
+        self.next = guess.max(gap.commit.min(local.log.last().index)).max(self.matched) + 1;
+        self.in_flight = Window::default();
+        self.owes_heartbeat = true;
+    }
+
+    /// Whether it lacks something that its window has room for.
+    pub fn wants_more(&self, local: &Local) -> bool {
+        let room = local.config.limits.in_flight_bytes;
+        !self.paused
+            && match &self.transfer {
+                Some(Transfer { cursor, received }) => {
+                    cursor.offset < cursor.total && cursor.offset - received < room as u64
+                }
+                None => self.next <= local.log.last().index && self.in_flight.bytes() < room,
+            }
+    }
+
+    /// Fills the window, but reads the disk at most once, so that catching up shares the thread.
+    pub fn send_more(
+        &mut self,
+        local: &mut Local,
+        to: NodeId,
+        history: &impl History,
+    ) -> io::Result<()> {
+        while self.wants_more(local) {
+            let from_disk = !local.log.is_in_memory(self.next);
+            let content = if from_disk && self.next <= history.base() {
+                self.next_chunk(local, history)
+            } else {
+                self.next_entries(local, history)
+            };
+            let content = content.inspect_err(|_| self.paused = true)?;
+            self.send(local, to, content);
+            if from_disk {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn next_entries(&mut self, local: &Local, history: &impl History) -> io::Result<Content> {
+        let (log, max_bytes) = (&local.log, local.config.limits.append_bytes);
+        let previous = log.position(self.next - 1);
+        let entries = log.read(self.next, log.last().index, max_bytes, history)?;
+        self.next += entries.len() as u64;
+        self.in_flight.push(self.next - 1, entries.iter().map(Entry::size).sum());
+        self.transfer = None;
+        Ok(Content::Entries { previous, entries })
+    }
+
+    fn next_chunk(&mut self, local: &Local, history: &impl History) -> io::Result<Content> {
+        // If the host has trimmed again, start over with the new base.
+        let transfer = self.transfer.take().filter(|it| it.cursor.summary.index == history.base());
+        let (offset, received) = transfer.map_or((0, 0), |it| (it.cursor.offset, it.received));
+        let chunk = history.base_chunk(offset, local.config.limits.append_bytes)?;
+        let offset = offset + chunk.data.len() as u64;
+        let cursor = Chunk { offset, data: Default::default(), ..chunk.clone() };
+        self.transfer = Some(Transfer { cursor, received });
+        Ok(Content::Chunk(Box::new(chunk)))
+    }
+
+    /// Sends a heartbeat if one is due, or if a new round has not ridden on entries.
+    pub fn send_heartbeat(&mut self, local: &mut Local, to: NodeId) {
+        let owes_round = self.sent_round < local.round && !self.paused;
+        if !std::mem::take(&mut self.owes_heartbeat) && !owes_round {
+            return;
+        }
+        let content = match &self.transfer {
+            Some(transfer) => Content::Chunk(Box::new(transfer.cursor.clone())),
+            None => {
+                Content::Entries { previous: local.log.position(self.next - 1), entries: vec![] }
+            }
+        };
+        self.send(local, to, content);
+    }
+
+    fn send(&mut self, local: &mut Local, to: NodeId, content: Content) {
+        let admission = match (self.start, self.standing) {
+            (Some(start), Standing::Admitted(index)) => Some(Admission { start, index }),
+            _ => None,
+        };
+        let (commit, round, attempt) = (local.log.commit(), local.round, self.attempt);
+        local.send(to, Body::Append(Append { commit, round, attempt, admission, content }));
+        self.sent_round = round;
+    }
+}

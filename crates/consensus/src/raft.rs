@@ -1,0 +1,280 @@
+//! The replica: its events in, its effects out, and the changes of role between.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::election::{Campaign, Poll, Timer};
+use crate::follower::Follower;
+use crate::leader::Leader;
+use crate::local::{Local, Peer};
+use crate::log::Log;
+use crate::message::{Append, Body};
+use crate::{
+    Committed, Config, Effect, History, Index, Membership, Message, NodeId, Restored, Role,
+    Summary, Term,
+};
+
+/// One replica of one group. The [crate's front page](crate) says how to drive it.
+#[derive(Clone, Debug)]
+pub struct Raft {
+    pub(crate) local: Local,
+    pub(crate) state: State,
+    pub(crate) timer: Timer,
+    pub(crate) rng: SmallRng,
+    /// When each member last said anything, on the awake clock.
+    pub(crate) heard: BTreeMap<NodeId, u64>,
+    /// The host's clock at its latest call.
+    pub(crate) now: u64,
+    next_heartbeat: u64,
+    announced: (Role, Term, Option<NodeId>),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum State {
+    Follower(Follower),
+    Polling(Poll),
+    Campaigning(Campaign),
+    Leader(Leader),
+}
+
+impl Default for State {
+    fn default() -> Self {
+        Self::Follower(Follower::default())
+    }
+}
+
+impl Raft {
+    /// Starts as an unsure follower.
+    ///
+    /// # Panics
+    /// If a timing is zero or empty, or `restored` is not a log that a replica could have written.
+    pub fn new(config: Config, restored: Restored, now: u64) -> Self {
+        let (heartbeat, election) = (config.heartbeat_ms, &config.election_ms);
+        assert!(0 < heartbeat && heartbeat < election.start && !election.is_empty(), "{config:?}");
+        let rng = SmallRng::seed_from_u64(config.seed);
+        let log = Log::restore(restored.summary, restored.entries);
+        let local = Local::new(config, restored.hard_state, log);
+        let mut raft = Self {
+            announced: (Role::Follower, local.term(), None),
+            local,
+            state: State::default(),
+            timer: Timer::default(),
+            rng,
+            heard: BTreeMap::new(),
+            now,
+            next_heartbeat: now,
+        };
+        raft.restart_timer();
+        raft
+    }
+
+    /// Gives the newest committed membership that the host knows from outside the log: the founding
+    /// one, or a witnessed one. An older version than the last is ignored. A replica with neither this
+    /// nor a log never stands, and a leader or candidate under an older membership steps down.
+    ///
+    /// # Panics
+    /// If the membership is not [valid](Membership::is_valid).
+    pub fn set_known_membership(&mut self, membership: Membership) {
+        assert!(membership.is_valid(), "invalid membership: {membership:?}");
+        let known = self.local.known_membership.as_ref();
+        if known.is_some_and(|known| known.version >= membership.version) {
+            return;
+        }
+        self.local.known_membership = Some(membership);
+        let is_current = match &self.state {
+            State::Follower(_) => true,
+            State::Polling(_) => false,
+            State::Campaigning(Campaign { membership, .. })
+            | State::Leader(Leader { membership, .. }) => {
+                self.local.membership() == Some(membership)
+            }
+        };
+        if !is_current {
+            self.step_down();
+        }
+    }
+
+    /// Names every node that is gone for good. Their messages are dropped, and a unanimous election
+    /// goes ahead without them while they are a minority of each voter set.
+    pub fn set_written_off(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.local.written_off = BTreeSet::from_iter(nodes);
+    }
+
+    /// Takes a message from an authenticated peer. One that makes no sense is dropped.
+    pub fn handle_message(&mut self, now: u64, from: NodeId, message: Message) {
+        self.advance_clock(now);
+        let local = &self.local;
+        if from == local.id()
+            || local.written_off.contains(&from)
+            || message.to_start.is_some_and(|start| start != local.config.start)
+            || !message.is_well_formed()
+        {
+            return;
+        }
+        if local.membership().is_some_and(|membership| membership.contains(from)) {
+            self.heard.insert(from, local.awake);
+        }
+        let (from, term) = (Peer { id: from, start: message.from_start }, message.term);
+        let is_current = term == local.term();
+        match message.body {
+            Body::Append(append) => self.handle_append(from, term, append),
+            Body::AppendReply(reply) if is_current => {
+                if let State::Leader(leader) = &mut self.state {
+                    leader.handle_reply(&mut self.local, from, reply);
+                }
+            }
+            Body::Outdated if term > local.term() => self.enter_term(term),
+            Body::Poll { number, last, sure } => self.handle_poll(from, number, last, sure),
+            Body::PollReply { number, willing, sure } => {
+                self.handle_poll_reply(from, term, number, willing, sure);
+            }
+            Body::VoteRequest { last, unanimous } => {
+                self.handle_vote_request(from, term, last, unanimous);
+            }
+            Body::Vote if is_current => self.handle_vote(from.id),
+            Body::TakeOver if is_current => self.handle_take_over(),
+            Body::AppendReply(_) | Body::Outdated | Body::Vote | Body::TakeOver => {}
+        }
+    }
+
+    fn handle_append(&mut self, from: Peer, term: Term, append: Append) {
+        if term < self.local.term() {
+            return self.local.send_to_start(from, Body::Outdated);
+        } else if term > self.local.term() {
+            self.enter_term(term);
+        } else if matches!(self.state, State::Polling(_) | State::Campaigning(_)) {
+            self.step_down();
+        }
+        if let State::Follower(follower) = &mut self.state {
+            follower.handle_append(&mut self.local, from, append);
+            self.note_leader();
+        }
+    }
+
+    /// Reports that every [`Write`](crate::Write) up to this sequence number is durable.
+    ///
+    /// # Panics
+    /// If this start never asked for that write.
+    pub fn handle_durable(&mut self, sequence: u64) {
+        let term_was_durable = self.local.term_is_durable();
+        self.local.finish_writes(sequence);
+        if let State::Leader(leader) = &mut self.state {
+            leader.advance_commit(&mut self.local);
+        } else if !term_was_durable && self.local.term_is_durable() {
+            // The votes or requests leave only now, so the election's time starts now.
+            self.restart_timer();
+            self.count_votes();
+        }
+    }
+
+    /// Hints that the connection to `node` has closed. If it was the leader, an election follows in
+    /// tens of milliseconds, unless the other replicas still hear it. A wrong hint is harmless.
+    pub fn peer_down(&mut self, now: u64, node: NodeId) {
+        self.advance_clock(now);
+        match &mut self.state {
+            State::Follower(follower) => {
+                if follower.leader.take_if(|leader| leader.id == node).is_some() {
+                    self.hurry_election(node);
+                }
+            }
+            State::Leader(leader) => {
+                leader.followers.entry(node).and_modify(|progress| progress.paused = true);
+            }
+            State::Polling(_) | State::Campaigning(_) => {}
+        }
+    }
+
+    /// Runs the timers that are due.
+    pub fn tick(&mut self, now: u64) {
+        self.advance_clock(now);
+        let heartbeat = now >= self.next_heartbeat;
+        if heartbeat {
+            self.next_heartbeat = (now + 1).next_multiple_of(self.local.config.heartbeat_ms);
+            let oldest = self.local.awake.saturating_sub(self.local.config.election_ms.end);
+            self.heard.retain(|_, heard| *heard >= oldest);
+        }
+        if let State::Leader(leader) = &mut self.state {
+            if !leader.tick(&self.local, heartbeat) {
+                self.step_down();
+            }
+        } else if self.until_election() == Some(0) {
+            self.start_poll();
+        } else if heartbeat && let State::Polling(poll) = &self.state {
+            poll.ask(&mut self.local);
+        }
+    }
+
+    /// When to go round the loop again if nothing else happens. It is at most one heartbeat away,
+    /// and is not in the future while there is more to write, send or apply.
+    pub fn next_deadline(&self) -> u64 {
+        let has_work = self.local.has_unwritten()
+            || self.local.log.has_committed()
+            || matches!(&self.state, State::Leader(leader) if leader.wants_flush(&self.local));
+        let wait = if has_work { Some(0) } else { self.until_election() };
+        wait.map_or(self.next_heartbeat, |wait| self.next_heartbeat.min(self.now + wait))
+    }
+
+    fn until_election(&self) -> Option<u64> {
+        let is_running = !matches!(self.state, State::Leader(_)) && self.local.term_is_durable();
+        is_running.then(|| self.timer.deadline.saturating_sub(self.local.awake))
+    }
+
+    /// The host calls at least once a heartbeat, so a much longer gap means that this process was
+    /// paused. Its peers were not silent for that time; it was deaf.
+    fn advance_clock(&mut self, now: u64) {
+        self.local.awake += now.saturating_sub(self.now).min(2 * self.local.config.heartbeat_ms);
+        self.now = self.now.max(now);
+    }
+
+    /// Turns what has happened since the last flush into effects. It reads `history` at most once for
+    /// each lagging follower.
+    ///
+    /// # Errors
+    /// The first error from `history`. All other work is still done, and the read is tried again later.
+    pub fn flush(&mut self, now: u64, history: &impl History) -> io::Result<()> {
+        self.advance_clock(now);
+        let mut result = Ok(());
+        match &mut self.state {
+            State::Leader(leader) => result = leader.flush(&mut self.local, history),
+            State::Follower(follower) => follower.flush(&mut self.local),
+            State::Polling(_) | State::Campaigning(_) => {}
+        }
+        self.local.write();
+        self.local.log.evict(&self.local.config.limits);
+        result
+    }
+
+    /// The next thing for the host to do. Changes of role since the last drain are merged into one.
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        let (role, term, leader) = (self.role(), self.term(), self.leader());
+        if std::mem::replace(&mut self.announced, (role, term, leader)) != (role, term, leader) {
+            return Some(Effect::RoleChanged { role, term, leader });
+        }
+        self.local.effects.pop_front()
+    }
+
+    /// The next batch to apply, if any. The replica takes it as applied.
+    ///
+    /// # Errors
+    /// If `history` fails. Nothing is skipped, and the call may be repeated.
+    pub fn take_committed(&mut self, history: &impl History) -> io::Result<Option<Committed>> {
+        self.local.log.take_committed(self.local.config.limits.apply_bytes, history)
+    }
+
+    /// What to store in a checkpoint at `index`. That is the index of an entry in the latest batch
+    /// from [`take_committed`](Self::take_committed); ask before handling more messages.
+    ///
+    /// # Panics
+    /// It may for any other index.
+    pub fn summary(&self, index: Index) -> Summary {
+        self.local.log.summary(index)
+    }
+
+    pub(crate) fn step_down(&mut self) {
+        self.state = State::default();
+        self.restart_timer();
+    }
+}

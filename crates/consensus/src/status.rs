@@ -1,0 +1,133 @@
+//! What a host can see of a replica.
+
+use serde::{Deserialize, Serialize};
+
+use crate::raft::{Raft, State};
+use crate::{Index, Membership, NodeId, Term};
+
+/// What a replica is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// It follows a leader, or waits for one.
+    Follower,
+    /// It is polling or campaigning.
+    Candidate,
+    /// It has won a unanimous election, and waits for [`Raft::confirm`].
+    Provisional,
+    /// It takes proposals. Its state is current once it has applied its own first entry.
+    Leader,
+}
+
+/// A full report on a replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// See [`Raft::role`].
+    pub role: Role,
+    /// See [`Raft::term`].
+    pub term: Term,
+    /// See [`Raft::leader`].
+    pub leader: Option<NodeId>,
+    /// See [`Raft::is_sure`].
+    pub sure: bool,
+    /// See [`Raft::last_index`].
+    pub last_index: Index,
+    /// See [`Raft::commit_index`].
+    pub commit_index: Index,
+    /// The last entry given by [`Raft::take_committed`].
+    pub applied_index: Index,
+    /// With no leader: the silent members, without which there can be no unanimous election.
+    pub waiting_for: Vec<NodeId>,
+    /// On a leader: every other member.
+    pub followers: Vec<FollowerStatus>,
+}
+
+/// A leader's view of another member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FollowerStatus {
+    /// The member.
+    pub id: NodeId,
+    /// It durably holds the log up to here.
+    pub match_index: Index,
+    /// Whether it counts.
+    pub sure: bool,
+    /// When it last replied to this leader, on the host's clock, less any local pause since.
+    pub heard_at: Option<u64>,
+}
+
+impl Raft {
+    /// What this replica is doing.
+    pub fn role(&self) -> Role {
+        match &self.state {
+            State::Follower(_) => Role::Follower,
+            State::Polling(_) | State::Campaigning(_) => Role::Candidate,
+            State::Leader(leader) if leader.is_provisional(&self.local) => Role::Provisional,
+            State::Leader(_) => Role::Leader,
+        }
+    }
+
+    /// The newest term that it has entered.
+    pub fn term(&self) -> Term {
+        self.local.term()
+    }
+
+    /// The leader that it has lately heard from, or itself. A hint only; the leader may be provisional.
+    pub fn leader(&self) -> Option<NodeId> {
+        match &self.state {
+            State::Follower(follower) => follower.leader.map(|leader| leader.id),
+            State::Polling(_) | State::Campaigning(_) => None,
+            State::Leader(_) => Some(self.local.id()),
+        }
+    }
+
+    /// Whether its votes and acknowledgements count.
+    pub fn is_sure(&self) -> bool {
+        self.local.sure
+    }
+
+    /// The end of its log.
+    pub fn last_index(&self) -> Index {
+        self.local.log.last().index
+    }
+
+    /// The last entry that it knows to be committed.
+    pub fn commit_index(&self) -> Index {
+        self.local.log.commit()
+    }
+
+    /// The newer of the log's last membership, which may be uncommitted, and the host's known one.
+    pub fn membership(&self) -> Option<&Membership> {
+        self.local.membership()
+    }
+
+    /// Everything at once. Unlike the calls above, it allocates.
+    pub fn status(&self) -> Status {
+        Status {
+            role: self.role(),
+            term: self.term(),
+            leader: self.leader(),
+            sure: self.is_sure(),
+            last_index: self.last_index(),
+            commit_index: self.commit_index(),
+            applied_index: self.local.log.applied(),
+            waiting_for: self.waiting_for(),
+            followers: self.followers(),
+        }
+    }
+
+    fn waiting_for(&self) -> Vec<NodeId> {
+        let leaderless = self.membership().filter(|_| self.leader().is_none());
+        let electors = leaderless.into_iter().flat_map(|it| it.electors(&self.local.written_off));
+        electors.filter(|node| *node != self.local.id() && !self.heard.contains_key(node)).collect()
+    }
+
+    fn followers(&self) -> Vec<FollowerStatus> {
+        let State::Leader(leader) = &self.state else { return Vec::new() };
+        let statuses = leader.followers.iter().map(|(&id, progress)| FollowerStatus {
+            id,
+            match_index: progress.matched,
+            sure: progress.is_sure(),
+            heard_at: progress.heard.map(|heard| self.now - (self.local.awake - heard)),
+        });
+        statuses.collect()
+    }
+}
