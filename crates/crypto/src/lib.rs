@@ -5,6 +5,7 @@ mod bulk;
 mod challenge;
 pub mod fixed;
 mod key;
+mod schema;
 #[cfg(feature = "loadgen")]
 pub mod loadgen;
 mod secret;

@@ -1,0 +1,137 @@
+//! The check made once, on the node where a request enters and off the shard's thread.
+//!
+//! It needs no state: each signature is checked against the key that the request itself names. The
+//! shard then looks for that very key in the epoch, so no cached membership can go stale here.
+
+use crate::{
+    Endorsement, LinkError, MAX_MEMBERS, MAX_PAGE, MAX_PAYLOAD_BYTES, MAX_WAIT_MS, Refusal,
+    Request, Terms,
+};
+use quorate_crypto::{BulkVerifier, Claim, PublicKey, Signature};
+use serde::{Deserialize, Serialize};
+use std::ops::{Deref, Range};
+
+/// A well-formed request whose signatures are valid. Only [`admit`] makes one, here or on a peer.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Verified(Request);
+
+impl Verified {
+    pub fn into_request(self) -> Request {
+        self.0
+    }
+}
+
+impl Deref for Verified {
+    type Target = Request;
+    fn deref(&self) -> &Request {
+        &self.0
+    }
+}
+
+/// Judges each request alone, though all their signatures go to the verifier in one call.
+pub fn admit(
+    requests: Vec<Request>,
+    verifier: &BulkVerifier,
+) -> impl ExactSizeIterator<Item = Result<Verified, Refusal>> + use<> {
+    let mut verdicts: Vec<_> =
+        requests.iter().map(|request| check_alone(request, verifier)).collect();
+    let mut messages = Vec::with_capacity(requests.len() * crate::Vote::MESSAGE_BYTES);
+    let mut signed = Vec::with_capacity(requests.len());
+    for (at, request) in requests.iter().enumerate().filter(|(at, _)| verdicts[*at].is_ok()) {
+        signed.extend(author(request, &mut messages).map(|author| (at, author)));
+    }
+    let claims: Vec<_> = signed
+        .iter()
+        .map(|(_, (key, message, signature))| Claim {
+            key,
+            message: &messages[message.clone()],
+            signature,
+        })
+        .collect();
+    for ((at, _), valid) in signed.iter().zip(verifier.verify(&claims)) {
+        if !valid {
+            verdicts[*at] = Err(Refusal::BadSignature);
+        }
+    }
+    requests.into_iter().zip(verdicts).map(|(request, verdict)| verdict.map(|()| Verified(request)))
+}
+
+/// The single signer of a request, whose message is appended to `messages`.
+fn author<'a>(
+    request: &'a Request,
+    messages: &mut Vec<u8>,
+) -> Option<(&'a PublicKey, Range<usize>, &'a Signature)> {
+    let start = messages.len();
+    let (key, signature) = match request {
+        Request::Vote(vote) => {
+            messages.extend_from_slice(&vote.message());
+            (&vote.voter, &vote.signature)
+        }
+        Request::Open(open) => {
+            messages.extend(open.body.message());
+            (&open.body.opener, &open.signature)
+        }
+        Request::Propose(proposal) => {
+            messages.extend(proposal.body.message());
+            (&proposal.body.proposer, &proposal.signature)
+        }
+        _ => return None,
+    };
+    Some((key, start..messages.len(), signature))
+}
+
+fn check_alone(request: &Request, verifier: &BulkVerifier) -> Result<(), Refusal> {
+    at_most("wait_ms", request.wait_ms() as usize, MAX_WAIT_MS as usize)?;
+    match request {
+        Request::Open(open) => {
+            at_most("the payload's size", open.body.payload.0.len(), MAX_PAYLOAD_BYTES)?;
+            check_terms(&open.body.terms)
+        }
+        Request::Propose(proposal) if proposal.body.next.number() == 1 => {
+            Err(Refusal::invalid("epoch 1 is founded, not proposed"))
+        }
+        Request::Propose(proposal) => {
+            check_terms(&proposal.body.terms)?;
+            proposal.body.next.check_keys().map_err(Refusal::invalid)
+        }
+        Request::Found(link) => {
+            link.check(None, verifier).map_err(|why| match why {
+                LinkError::BadSignature(_) => Refusal::BadSignature,
+                why => Refusal::invalid(format!("the genesis: {why}")),
+            })?;
+            link.epoch().check_keys().map_err(Refusal::invalid)
+        }
+        Request::Order(order) => {
+            at_most("the number of signatures", order.approvals.len(), MAX_MEMBERS)?;
+            order.order.check().map_err(Refusal::invalid)?;
+            let forged = Endorsement::first_forged(&order.approvals, &order.message(), verifier);
+            forged.map_or(Ok(()), |_| Err(Refusal::BadSignature))
+        }
+        Request::Chain { limit, .. }
+        | Request::Pending { limit, .. }
+        | Request::History { limit, .. }
+        | Request::Committees { limit, .. }
+            if !(1..=MAX_PAGE).contains(limit) =>
+        {
+            Err(Refusal::invalid(format!("limit must be from 1 to {MAX_PAGE}")))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn check_terms(terms: &Terms) -> Result<(), Refusal> {
+    if terms.submit_by_ms > terms.deadline_ms {
+        return Err(Refusal::invalid("submit_by_ms is after deadline_ms"));
+    }
+    if terms.deadline_ms >> 48 != 0 {
+        return Err(Refusal::invalid("deadline_ms is not a time in milliseconds"));
+    }
+    Ok(())
+}
+
+fn at_most(what: &str, value: usize, limit: usize) -> Result<(), Refusal> {
+    if value > limit {
+        return Err(Refusal::invalid(format!("{what} is {value}, and the limit is {limit}")));
+    }
+    Ok(())
+}

@@ -1,0 +1,106 @@
+//! The two ways in which a request is not done.
+
+use crate::reply::{Outcome, Tally};
+use crate::{Choice, EpochNumber, Generation, Millis, NodeId, ShardId};
+use quorate_crypto::Hash;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Failure {
+    /// The request had no effect.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The request may or may not have had an effect. Send it again: a retry returns the first result.
+    #[error(transparent)]
+    Unknown(#[from] Unknown),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    #[error("invalid: {reason}")]
+    Invalid { reason: String },
+    #[error("the signature is not valid for this key and request")]
+    BadSignature,
+    #[error("no such committee")]
+    NoSuchCommittee,
+    #[error("no such decision or proposal")]
+    NoSuchItem,
+    #[error("the name belongs to another committee, whose genesis is {genesis}")]
+    NameTaken { genesis: Hash },
+    #[error("stale: names epoch {named}, the committee is at {live}")]
+    Stale { named: EpochNumber, live: EpochNumber },
+    #[error("the proposal's parent is not epoch {live} of this committee")]
+    WrongParent { live: EpochNumber },
+    #[error("the vote is signed for another epoch than {epoch}, which judges this item")]
+    WrongEpoch { epoch: EpochNumber },
+    #[error("the request names another generation; the shard is at generation {current}")]
+    WrongGeneration { current: Generation },
+    #[error("this key may not open decisions in epoch {epoch}")]
+    NotAnOpener { epoch: EpochNumber },
+    #[error("this key has no vote in epoch {epoch}")]
+    NotAVoter { epoch: EpochNumber },
+    #[error("only the opener or proposer may withdraw")]
+    NotTheAuthor,
+    #[error("this key has already voted ({choice:?}), and votes are final")]
+    AlreadyVoted { choice: Choice },
+    #[error("the decision has ended: {}", tally.outcome)]
+    DecisionEnded { tally: Tally },
+    #[error("the proposal has ended: {outcome}")]
+    ProposalEnded { outcome: Outcome },
+    #[error(
+        "interrupted: the shard lost data after this was signed, so it will never be judged or opened again"
+    )]
+    Interrupted,
+    #[error("epoch {epoch} is frozen and opens no decisions")]
+    Frozen { epoch: EpochNumber },
+    #[error("too late: the time to submit this passed, and the service's time is {now_ms}")]
+    TooLate { now_ms: Millis },
+    #[error("{field} is too far ahead; the latest allowed now is {latest_ms}")]
+    TooFarAhead { field: String, latest_ms: Millis },
+    #[error("the limit `{name}` of {limit} is reached")]
+    LimitReached { name: String, limit: u64 },
+    #[error(
+        "those events are no longer held; list what is pending and watch from the cursor it gives"
+    )]
+    CursorExpired,
+    #[error("the signatures of that decision are past the retention period")]
+    PastRetention,
+    #[error("the order is refused: {reason}")]
+    OrderRefused { reason: String },
+}
+
+impl Refusal {
+    pub fn invalid(reason: impl ToString) -> Self {
+        Self::Invalid { reason: reason.to_string() }
+    }
+
+    pub fn order(reason: impl ToString) -> Self {
+        Self::OrderRefused { reason: reason.to_string() }
+    }
+
+    pub fn limit(name: &str, limit: impl Into<u64>) -> Self {
+        Self::LimitReached { name: name.into(), limit: limit.into() }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+pub enum Unknown {
+    #[error("busy, retry")]
+    Busy,
+    #[error("the disk of node {node} is nearly full; retry when it has room")]
+    DiskFull { node: NodeId },
+    #[error("shard {shard} has no leader that this node can reach")]
+    NoLeader { shard: ShardId },
+    #[error("shard {shard} has no sure majority and waits for nodes {nodes:?}")]
+    WaitingForReplicas { shard: ShardId, nodes: Vec<NodeId> },
+    #[error("shard {shard} waits for a majority of the fleet to witness it")]
+    WaitingForWitnesses { shard: ShardId },
+    #[error("no answer in time")]
+    TimedOut,
+    #[error("the connection failed: {reason}")]
+    Disconnected { reason: String },
+}

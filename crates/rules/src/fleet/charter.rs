@@ -1,0 +1,83 @@
+//! The founding document of a network.
+
+use super::{FleetError, Node, Roster};
+use crate::canonical::Canonical;
+use crate::proof::Trust;
+use crate::{Config, Epoch, Limits, Name, Nonce};
+use quorate_crypto::Hash;
+use serde::{Deserialize, Serialize};
+
+const MAX_SHARDS: u32 = 4096;
+const DEFAULT_LEAST_SHARDS: u32 = 20;
+
+/// Every node holds the same charter for ever. Its hash is the network's id.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Charter {
+    pub nonce: Nonce,
+    pub shards: u32,
+    /// Replicas of each shard: 1, 3 or 5.
+    pub replicas: u32,
+    pub limits: Limits,
+    /// The first epoch of the fleet committee.
+    pub fleet: Config,
+    pub nodes: Vec<Node>,
+}
+
+impl Charter {
+    /// One shard for each cell, and enough for a small cluster to grow twentyfold.
+    pub fn default_shards(nodes: u32, replicas: u32) -> u32 {
+        (nodes / replicas.max(1)).clamp(DEFAULT_LEAST_SHARDS, MAX_SHARDS)
+    }
+
+    /// Must pass before the other methods are used.
+    pub fn check(&self) -> Result<(), FleetError> {
+        if ![1, 3, 5].contains(&self.replicas) {
+            return Err(FleetError::Replicas(self.replicas));
+        }
+        if !(1..=MAX_SHARDS).contains(&self.shards) {
+            return Err(FleetError::Shards { shards: self.shards, most: MAX_SHARDS });
+        }
+        Epoch::first(Hash::ZERO, Name::fleet(), self.fleet.clone())?.check_keys()?;
+        Roster::check_nodes(&self.nodes, self.replicas)
+    }
+
+    pub fn network(&self) -> Hash {
+        let Limits {
+            max_life_ms,
+            open_per_member,
+            proposals_per_member,
+            decisions_per_shard,
+            foundings_per_min,
+            rotations_per_min,
+        } = self.limits;
+        let head = Canonical::new("quorate/1/charter")
+            .raw(&self.nonce.0)
+            .number(self.shards)
+            .number(self.replicas)
+            .number(max_life_ms)
+            .number(open_per_member)
+            .number(proposals_per_member)
+            .number(decisions_per_shard)
+            .number(foundings_per_min)
+            .number(rotations_per_min);
+        self.fleet.write(head).list(&self.nodes, |to, node| node.write(to)).hash()
+    }
+
+    pub fn fleet_genesis(&self) -> Epoch {
+        Epoch::first(self.network(), Name::fleet(), self.fleet.clone())
+            .expect("the charter was checked")
+    }
+
+    /// Version 0 of the roster.
+    pub fn roster(&self) -> Roster {
+        Roster::first(self)
+    }
+
+    /// Trusts the founding nodes.
+    pub fn trust(&self) -> Trust {
+        let genesis = self.fleet_genesis();
+        let nodes = self.nodes.iter().map(|node| node.key).collect();
+        Trust { network: genesis.network(), nodes, fleet_genesis: genesis.hash() }
+    }
+}

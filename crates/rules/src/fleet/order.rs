@@ -1,0 +1,92 @@
+//! What the fleet committee can tell the fleet.
+
+use super::{FleetError, MAX_NODES, Node};
+use crate::canonical::Canonical;
+use crate::{Endorsement, Epoch, Millis, NodeId, Refusal, ShardId};
+use quorate_crypto::Hash;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Order {
+    /// Makes the next version of the roster. A node in `put` joins, or replaces the key, addresses
+    /// and zone of the node with its number.
+    ChangeRoster { from_version: u64, put: Vec<Node>, remove: Vec<NodeId> },
+    /// Declares these nodes and their disks gone for good.
+    WriteOff { nodes: Vec<NodeId> },
+    /// Restarts a shard that lost most of its replicas, from what the witnesses hold.
+    Rebuild { shard: ShardId, lineage: u32, replicas: Vec<NodeId> },
+}
+
+impl Order {
+    /// A detached order needs no shard, so it works while the fleet committee's own shard is down.
+    pub fn is_detached(&self) -> bool {
+        !matches!(self, Self::ChangeRoster { .. })
+    }
+
+    pub(crate) fn check(&self) -> Result<(), FleetError> {
+        let named = match self {
+            Self::ChangeRoster { put, remove, .. } => put.len() + remove.len(),
+            Self::WriteOff { nodes } | Self::Rebuild { replicas: nodes, .. } => nodes.len(),
+        };
+        if (1..=MAX_NODES).contains(&named) { Ok(()) } else { Err(FleetError::OrderSize) }
+    }
+
+    fn write(&self, to: Canonical) -> Canonical {
+        let id = |to: Canonical, id: &NodeId| to.number(*id);
+        match self {
+            Self::ChangeRoster { from_version, put, remove } => to
+                .number(1u8)
+                .number(*from_version)
+                .list(put, |to, node| node.write(to))
+                .list(remove, id),
+            Self::WriteOff { nodes } => to.number(2u8).list(nodes, id),
+            Self::Rebuild { shard, lineage, replicas } => {
+                to.number(3u8).number(*shard).number(*lineage).list(replicas, id)
+            }
+        }
+    }
+}
+
+/// An order with the signatures collected for it so far.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignedOrder {
+    pub order: Order,
+    /// The fleet committee's live epoch. A rotation voids orders that were not yet submitted.
+    pub epoch_hash: Hash,
+    /// The last moment at which the service may accept the order.
+    pub deadline_ms: Millis,
+    pub approvals: Vec<Endorsement>,
+}
+
+impl SignedOrder {
+    /// What each approving member signs.
+    pub fn message(&self) -> Vec<u8> {
+        let body =
+            Canonical::new("quorate/1/order-body").raw(&self.epoch_hash.0).number(self.deadline_ms);
+        Canonical::new("quorate/1/order").raw(&self.order.write(body).hash().0).finish()
+    }
+
+    /// Whether `fleet` gave this order. Admission has already checked each signature.
+    pub fn check_authority(&self, fleet: &Epoch, now: Millis) -> Result<(), Refusal> {
+        if self.epoch_hash != fleet.hash() {
+            return Err(Refusal::WrongEpoch { epoch: fleet.number() });
+        }
+        if fleet.config().frozen {
+            return Err(Refusal::Frozen { epoch: fleet.number() });
+        }
+        if now > self.deadline_ms {
+            return Err(Refusal::TooLate { now_ms: now });
+        }
+        let (weight, needed) =
+            (fleet.weight_among(self.approvals.iter().map(|by| &by.key)), fleet.config().threshold);
+        if weight < needed {
+            return Err(Refusal::order(format!(
+                "it has {weight} of the {needed} approvals that it needs"
+            )));
+        }
+        Ok(())
+    }
+}

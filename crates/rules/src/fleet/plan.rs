@@ -1,0 +1,130 @@
+//! Where shards belong. No node decides this: each computes it from the roster.
+//!
+//! Nodes are grouped into *cells* of one to two shards' worth of replicas, spread over zones and
+//! machines, and a shard lives within a cell. So a node has a few steady peers at any fleet size.
+//! A new plan starts from the last one and moves as little as it can.
+
+use super::Node;
+use crate::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+/// How far down the list of free nodes a cell looks for another machine and zone.
+const LOOKAHEAD: usize = 64;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Plan {
+    cells: Vec<Vec<NodeId>>,
+    shards: Vec<Vec<NodeId>>,
+}
+
+impl Plan {
+    pub fn empty(shards: u32) -> Self {
+        Self { cells: Vec::new(), shards: vec![Vec::new(); shards as usize] }
+    }
+
+    pub fn replicas(&self, shard: ShardId) -> &[NodeId] {
+        &self.shards[shard as usize]
+    }
+
+    /// The plan for `nodes`, of which there are at least `replicas`.
+    pub fn adapt(&self, nodes: &[Node], replicas: usize) -> Self {
+        let nodes: BTreeMap<_, _> = nodes.iter().map(|node| (node.id, node)).collect();
+        let cells = self.regroup(&nodes, replicas);
+        let mut shards = vec![Vec::new(); self.shards.len()];
+        for (cell, homed) in cells.iter().zip(self.rehome(&cells)) {
+            // Turning the cell by one for each shard spreads both leaders and spare nodes.
+            for (turn, shard) in homed.into_iter().enumerate() {
+                let mut free =
+                    cell.iter().cycle().skip(turn).take(cell.len()).map(|id| nodes[id]).collect();
+                fill(&mut shards[shard], replicas, &mut free, &nodes);
+            }
+        }
+        Self { cells, shards }
+    }
+
+    /// Keeps the fullest old cells, fills them up, and makes new cells of the nodes left over.
+    fn regroup(&self, nodes: &BTreeMap<NodeId, &Node>, replicas: usize) -> Vec<Vec<NodeId>> {
+        let count = nodes.len() / replicas;
+        let survivors = |cell: &Vec<NodeId>| {
+            cell.iter().copied().filter(|id| nodes.contains_key(id)).take(replicas).collect()
+        };
+        let mut cells: Vec<Vec<_>> = self.cells.iter().map(survivors).collect();
+        cells.sort_by_key(|cell| std::cmp::Reverse(cell.len()));
+        cells.resize(count, Vec::new());
+        let taken: BTreeSet<_> = cells.iter().flatten().copied().collect();
+        let mut free = interleave(nodes.values().copied().filter(|node| !taken.contains(&node.id)));
+        for cell in &mut cells {
+            fill(cell, replicas, &mut free, nodes);
+        }
+        for (at, spare) in free.into_iter().enumerate() {
+            cells[at % count].push(spare.id);
+        }
+        cells
+    }
+
+    /// The shards of each cell, evenly many, leaving a shard with its old replicas where there is room.
+    fn rehome(&self, cells: &[Vec<NodeId>]) -> Vec<Vec<usize>> {
+        let cell_of: BTreeMap<_, _> = cells
+            .iter()
+            .enumerate()
+            .flat_map(|(at, cell)| cell.iter().map(move |id| (*id, at)))
+            .collect();
+        let (each, extra) = (self.shards.len() / cells.len(), self.shards.len() % cells.len());
+        let room = |cell: usize| each + usize::from(cell < extra);
+        let mut homed = vec![Vec::new(); cells.len()];
+        let mut homeless = Vec::new();
+        for (shard, old) in self.shards.iter().enumerate() {
+            match old
+                .iter()
+                .filter_map(|id| cell_of.get(id))
+                .find(|cell| homed[**cell].len() < room(**cell))
+            {
+                Some(cell) => homed[*cell].push(shard),
+                None => homeless.push(shard),
+            }
+        }
+        let mut homeless = homeless.into_iter();
+        for (cell, shards) in homed.iter_mut().enumerate() {
+            shards.extend(homeless.by_ref().take(room(cell) - shards.len()));
+        }
+        homed
+    }
+}
+
+/// Orders nodes so that neighbours differ in zone, and then in machine.
+fn interleave<'a>(nodes: impl Iterator<Item = &'a Node>) -> VecDeque<&'a Node> {
+    fn deal<'a>(
+        nodes: impl Iterator<Item = &'a Node>,
+        pile: impl Fn(&'a Node) -> &'a str,
+    ) -> Vec<&'a Node> {
+        let mut heights = BTreeMap::new();
+        let mut dealt: Vec<_> = nodes
+            .map(|node| {
+                (*heights.entry(pile(node)).and_modify(|height| *height += 1).or_insert(0), node)
+            })
+            .collect();
+        dealt.sort_by_key(|(height, _)| *height);
+        dealt.into_iter().map(|(_, node)| node).collect()
+    }
+    deal(deal(nodes, Node::machine).into_iter(), |node| &node.zone).into()
+}
+
+/// Grows `group` to `size` from `free`, avoiding a shared machine first and a shared zone second.
+fn fill(
+    group: &mut Vec<NodeId>,
+    size: usize,
+    free: &mut VecDeque<&Node>,
+    nodes: &BTreeMap<NodeId, &Node>,
+) {
+    while group.len() < size {
+        let crowding = |candidate: &Node| {
+            let sharing = |same: fn(&Node, &Node) -> bool| {
+                group.iter().filter(|id| same(nodes[id], candidate)).count()
+            };
+            (sharing(|a, b| a.machine() == b.machine()), sharing(|a, b| a.zone == b.zone))
+        };
+        let best = (0..free.len().min(LOOKAHEAD)).min_by_key(|at| crowding(free[*at]));
+        group.push(best.and_then(|at| free.remove(at)).expect("there are enough nodes").id);
+    }
+}

@@ -1,0 +1,185 @@
+//! The nodes of a network at one version.
+
+use super::plan::Plan;
+use super::{Charter, Order};
+use crate::canonical::Canonical;
+use crate::{EpochError, NodeId, ShardId};
+use quorate_crypto::{Algorithm, PublicKey};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Nodes in one roster.
+pub const MAX_NODES: usize = 10_000;
+const MAX_LABEL_BYTES: usize = 255;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Node {
+    pub id: NodeId,
+    /// Authenticates the node to its peers and signs its receipts.
+    pub key: PublicKey,
+    /// `host:port` for other nodes. Nodes with the same host share a machine.
+    pub peer_address: String,
+    /// `host:port` for clients, serving both gRPC and HTTP.
+    pub client_address: String,
+    pub zone: String,
+}
+
+impl Node {
+    pub fn machine(&self) -> &str {
+        self.peer_address.rsplit_once(':').map_or("", |(host, _)| host)
+    }
+
+    pub(super) fn write(&self, to: Canonical) -> Canonical {
+        to.number(self.id)
+            .key(&self.key)
+            .text(&self.peer_address)
+            .text(&self.client_address)
+            .text(&self.zone)
+    }
+
+    fn check(&self) -> Result<(), FleetError> {
+        let label = |text: &str| {
+            text.len() <= MAX_LABEL_BYTES && text.bytes().all(|byte| byte.is_ascii_graphic())
+        };
+        let address = |text: &str| {
+            label(text)
+                && text
+                    .rsplit_once(':')
+                    .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+        };
+        let flaw = if !address(&self.peer_address) || !address(&self.client_address) {
+            "an address is not host:port"
+        } else if !label(&self.zone) {
+            "a zone is at most 255 ASCII characters, with no spaces"
+        } else if self.key.algorithm() != Algorithm::Ed25519 {
+            "a node's key must be Ed25519"
+        } else {
+            return Ok(());
+        };
+        Err(FleetError::Node(self.id, flaw))
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum FleetError {
+    #[error("a shard has 1, 3 or 5 replicas, not {0}")]
+    Replicas(u32),
+    #[error("a network has 1 to {most} shards, not {shards}")]
+    Shards { shards: u32, most: u32 },
+    #[error("the roster would have {nodes} nodes, and needs {least} to {MAX_NODES}")]
+    Size { nodes: usize, least: u32 },
+    #[error("node {0}: {1}")]
+    Node(NodeId, &'static str),
+    #[error("an order names 1 to {MAX_NODES} nodes")]
+    OrderSize,
+    #[error("the order changes roster version {named}, and the roster is at {current}")]
+    Version { named: u64, current: u64 },
+    #[error("the fleet committee: {0}")]
+    Committee(#[from] EpochError),
+}
+
+/// A pure function of the charter and the orders since, so every node computes the same one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    version: u64,
+    /// In order of their numbers.
+    nodes: Vec<Node>,
+    next_id: NodeId,
+    replicas: u32,
+    plan: Plan,
+}
+
+impl Roster {
+    pub(super) fn first(charter: &Charter) -> Self {
+        let plan = Plan::empty(charter.shards);
+        let nothing =
+            Self { version: 0, nodes: Vec::new(), next_id: 0, replicas: charter.replicas, plan };
+        nothing.with_nodes(0, charter.nodes.clone())
+    }
+
+    /// The roster after `order`. Orders of other kinds leave it as it is.
+    pub fn apply(&self, order: &Order) -> Result<Self, FleetError> {
+        let Order::ChangeRoster { from_version, put, remove } = order else {
+            return Ok(self.clone());
+        };
+        if *from_version != self.version {
+            return Err(FleetError::Version { named: *from_version, current: self.version });
+        }
+        let mut nodes: BTreeMap<_, _> = self.nodes.iter().map(|node| (node.id, node)).collect();
+        for id in remove {
+            nodes.remove(id).ok_or(FleetError::Node(*id, "it is not in the roster"))?;
+        }
+        let mut named = BTreeSet::new();
+        for node in put {
+            if !named.insert(node.id) {
+                return Err(FleetError::Node(node.id, "the order names it twice"));
+            }
+            if nodes.insert(node.id, node).is_none() && node.id < self.next_id {
+                return Err(FleetError::Node(node.id, "its number was used before"));
+            }
+        }
+        let nodes: Vec<_> = nodes.into_values().cloned().collect();
+        Self::check_nodes(&nodes, self.replicas)?;
+        Ok(self.with_nodes(self.version + 1, nodes))
+    }
+
+    fn with_nodes(&self, version: u64, mut nodes: Vec<Node>) -> Self {
+        nodes.sort_by_key(|node| node.id);
+        let next_id = nodes.last().map_or(0, |node| node.id + 1).max(self.next_id);
+        let plan = self.plan.adapt(&nodes, self.replicas as usize);
+        Self { version, nodes, next_id, replicas: self.replicas, plan }
+    }
+
+    pub(super) fn check_nodes(nodes: &[Node], replicas: u32) -> Result<(), FleetError> {
+        if !(replicas as usize..=MAX_NODES).contains(&nodes.len()) {
+            return Err(FleetError::Size { nodes: nodes.len(), least: replicas });
+        }
+        let (mut ids, mut keys, mut addresses) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for node in nodes {
+            node.check()?;
+            if node.id == NodeId::MAX {
+                return Err(FleetError::Node(node.id, "its number is too large"));
+            }
+            if !(ids.insert(node.id)
+                && keys.insert(node.key)
+                && addresses.insert(&node.peer_address))
+            {
+                return Err(FleetError::Node(
+                    node.id,
+                    "another node has its number, key or peer address",
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    /// A node's place in [`Roster::nodes`].
+    pub fn position(&self, id: NodeId) -> Option<usize> {
+        self.nodes.binary_search_by_key(&id, |node| node.id).ok()
+    }
+
+    pub fn node(&self, id: NodeId) -> Option<&Node> {
+        self.position(id).map(|at| &self.nodes[at])
+    }
+
+    /// The lowest number that a joining node may take.
+    pub fn next_id(&self) -> NodeId {
+        self.next_id
+    }
+
+    /// Where a shard's replicas belong, its preferred leader first.
+    pub fn planned(&self, shard: ShardId) -> &[NodeId] {
+        self.plan.replicas(shard)
+    }
+}

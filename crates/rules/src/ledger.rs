@@ -1,0 +1,60 @@
+//! Everything irreplaceable about one shard, as a single hash-chained sequence that every node witnesses.
+
+use crate::canonical::Canonical;
+use crate::fleet::SignedOrder;
+use crate::{Generation, Link, NodeId};
+use quorate_crypto::Hash;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    /// A committee was founded or rotated.
+    Link(Arc<Link>),
+    /// The shard's voting replicas changed. Before the first of these, the charter's plan holds.
+    Placement(Placement),
+    /// The shard found that it had lost data. Before the first of these, the generation is 0.
+    Generation(Generation),
+    /// This version of the roster witnesses the shard from here on. Before the first, version 0 does.
+    Witnesses(u64),
+    /// A roster change took effect. Only the fleet committee's shard has these.
+    Roster(Arc<SignedOrder>),
+}
+
+/// Which nodes vote in a shard.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    /// Counts rebuilds. Each starts a new consensus group, whose versions start again at 0.
+    pub lineage: u32,
+    pub version: u64,
+    pub voters: Vec<NodeId>,
+    /// The voters before a move, while both sets must agree.
+    pub outgoing: Vec<NodeId>,
+}
+
+/// Identifies a prefix of a ledger. Records are numbered from 1, so `length` is the last one's position.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub length: u64,
+    pub digest: Hash,
+}
+
+impl Head {
+    pub const EMPTY: Self = Self { length: 0, digest: Hash::ZERO };
+
+    /// The head after one more record.
+    pub fn after(self, record: &Record) -> Self {
+        let record = postcard::to_stdvec(record).expect("records serialise");
+        let digest = Canonical::new("quorate/1/ledger").raw(&self.digest.0).raw(&record).hash();
+        Self { length: self.length + 1, digest }
+    }
+}
+
+/// Orders the attempts to lead a ledger. The default is below every real ballot.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ballot {
+    pub lineage: u32,
+    pub round: u64,
+    /// Random, because a rolled-back node may pick the same round twice.
+    pub tiebreak: u64,
+}

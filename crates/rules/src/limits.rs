@@ -1,0 +1,51 @@
+//! Every ceiling on what a client may ask for.
+
+use crate::Millis;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+const DAY_MS: Millis = 24 * 60 * 60 * 1000;
+
+/// Members of one epoch.
+pub const MAX_MEMBERS: usize = 1000;
+/// Bytes of one decision's payload.
+pub const MAX_PAYLOAD_BYTES: usize = 128 * 1024;
+/// Items in one page of a list.
+pub const MAX_PAGE: u32 = 1000;
+/// How long one read may wait for a change.
+pub const MAX_WAIT_MS: u32 = 30_000;
+/// How far ahead `submit_by_ms` may lie. A shard remembers an ended request until then.
+pub const MAX_SUBMIT_WINDOW_MS: Millis = DAY_MS;
+/// The longest life of a decision in an epoch that does not choose one.
+pub const DEFAULT_MAX_LIFE_MS: Millis = 7 * DAY_MS;
+
+/// The ceilings that a network chooses when it is founded.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// The longest life of a decision or proposal.
+    pub max_life_ms: Millis,
+    /// Decisions that one member may have open in one epoch.
+    pub open_per_member: u32,
+    /// Proposals that one member may hold against one epoch.
+    pub proposals_per_member: u32,
+    /// Decisions that a shard keeps in memory: open ones, and ended ones that could still be resubmitted.
+    pub decisions_per_shard: u32,
+    /// Committees founded on one shard in a minute.
+    pub foundings_per_min: u32,
+    /// Rotations of one committee in a minute.
+    pub rotations_per_min: u32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_life_ms: 30 * DAY_MS,
+            open_per_member: 100_000,
+            proposals_per_member: 256,
+            decisions_per_shard: 4_000_000,
+            foundings_per_min: 30_000,
+            rotations_per_min: 6_000,
+        }
+    }
+}

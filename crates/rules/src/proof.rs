@@ -1,0 +1,185 @@
+//! Chains and decision certificates, and how to check them offline.
+//!
+//! Members' signatures show that a quorum agreed, so no replica can forge a proof. They cannot show
+//! that the service ran it: a retired quorum can still sign for its old epoch, and a stale proposal
+//! may be fully signed. So each proof also carries a [`Receipt`] from a node that the reader trusts.
+
+use crate::canonical::Canonical;
+use crate::reply::Outcome;
+use crate::{
+    Choice, Endorsement, Epoch, EpochError, EpochNumber, Link, LinkError, Millis, Open, Signed,
+    Subject, Vote,
+};
+use quorate_crypto::{BulkVerifier, Hash, PublicKey};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// A node's signature over what the service did.
+pub type Receipt = Endorsement;
+
+/// What a reader knows beforehand, and never takes from a proof.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trust {
+    pub network: Hash,
+    /// Keys of nodes whose receipts count.
+    pub nodes: Vec<PublicKey>,
+    /// The fleet committee's first epoch. It comes from the charter, so no founder signs it.
+    pub fleet_genesis: Hash,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    #[error("the chain holds no epoch")]
+    Empty,
+    #[error("epoch {0} belongs to another network")]
+    OtherNetwork(EpochNumber),
+    #[error("epoch {0}: {1}")]
+    Link(EpochNumber, LinkError),
+    #[error("epoch {0}: {1}")]
+    Epoch(EpochNumber, EpochError),
+    #[error("the chain does not hold the trusted epoch {0}")]
+    MissesTrusted(EpochNumber),
+    #[error("the receipt is not signed by a trusted node")]
+    Receipt,
+    #[error("the decision belongs to another committee or epoch")]
+    OtherEpoch,
+    #[error("the opener may not open decisions in this epoch")]
+    NotAnOpener,
+    #[error("the signature of {0} is not valid")]
+    BadSignature(PublicKey),
+    #[error("the signatures do not support the outcome `{0}`")]
+    Unsupported(Outcome),
+}
+
+impl Trust {
+    fn check_receipt(&self, receipt: &Receipt, message: &[u8]) -> Result<(), ProofError> {
+        let valid =
+            self.nodes.contains(&receipt.key) && receipt.key.verify(message, &receipt.signature);
+        valid.then_some(()).ok_or(ProofError::Receipt)
+    }
+}
+
+/// Consecutive links of one committee. Pages join by appending links and keeping the last receipt.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Chain {
+    pub links: Vec<Arc<Link>>,
+    /// Says that the last of `links` was activated; its hash vouches for all before it.
+    pub receipt: Receipt,
+    /// The committee's live epoch when this was read. It is not signed.
+    pub live: EpochNumber,
+}
+
+impl Chain {
+    pub fn receipt_message(last: &Epoch) -> Vec<u8> {
+        Canonical::new("quorate/1/epoch-receipt").raw(&last.hash().0).finish()
+    }
+
+    /// Returns the last epoch. The chain starts at its genesis, or just after `trusted`; a chain
+    /// from the genesis must pass through `trusted`, if that is given.
+    pub fn verify(&self, trust: &Trust, trusted: Option<&Epoch>) -> Result<Arc<Epoch>, ProofError> {
+        let (Some(first), Some(last)) = (self.links.first(), self.links.last()) else {
+            return Err(ProofError::Empty);
+        };
+        let mut parent = trusted.filter(|_| first.epoch().number() > 1);
+        let verifier = BulkVerifier::default();
+        for link in &self.links {
+            let (epoch, number) = (link.epoch(), link.epoch().number());
+            if epoch.network() != trust.network {
+                return Err(ProofError::OtherNetwork(number));
+            }
+            epoch.check_new_keys(parent).map_err(|why| ProofError::Epoch(number, why))?;
+            if parent.is_some() || epoch.hash() != trust.fleet_genesis {
+                link.check(parent, &verifier).map_err(|why| ProofError::Link(number, why))?;
+            }
+            parent = Some(epoch);
+        }
+        if let Some(trusted) = trusted.filter(|_| first.epoch().number() == 1)
+            && !self.links.iter().any(|link| link.epoch().hash() == trusted.hash())
+        {
+            return Err(ProofError::MissesTrusted(trusted.number()));
+        }
+        trust.check_receipt(&self.receipt, &Self::receipt_message(last.epoch()))?;
+        Ok(last.epoch().clone())
+    }
+}
+
+/// A decision's request, its signed votes and its outcome.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Certificate {
+    pub open: Signed<Open>,
+    /// The epoch that the decision captured.
+    pub epoch: Arc<Epoch>,
+    pub opened_ms: Millis,
+    pub outcome: Outcome,
+    pub approvals: Vec<Endorsement>,
+    pub rejections: Vec<Endorsement>,
+    pub withdrawal: Option<Endorsement>,
+    pub receipt: Receipt,
+}
+
+impl Certificate {
+    pub fn receipt_message(
+        open: &Open,
+        epoch: &Epoch,
+        opened_ms: Millis,
+        outcome: Outcome,
+    ) -> Vec<u8> {
+        let head =
+            Canonical::new("quorate/1/decision-receipt").raw(&epoch.hash().0).raw(&open.id().0);
+        head.number(opened_ms).number(outcome as u8).finish()
+    }
+
+    /// Checks the certificate against `captured`, which the caller took from a verified [`Chain`].
+    pub fn verify(
+        &self,
+        trust: &Trust,
+        captured: &Epoch,
+        verifier: &BulkVerifier,
+    ) -> Result<Outcome, ProofError> {
+        let Signed { body: open, signature } = &self.open;
+        if *self.epoch != *captured
+            || open.genesis != captured.genesis()
+            || open.committee != captured.committee()
+        {
+            return Err(ProofError::OtherEpoch);
+        }
+        if !captured.member(&open.opener).is_some_and(|member| member.may_open) {
+            return Err(ProofError::NotAnOpener);
+        }
+        let id = open.id();
+        let forged = |votes: &[Endorsement], choice| {
+            let message = Vote::message_for(Subject::Decision, &captured.hash(), &id, choice);
+            Endorsement::first_forged(votes, &message, verifier)
+        };
+        let opener = Endorsement { key: open.opener, signature: *signature };
+        if let Some(key) = Endorsement::first_forged(&[opener], &open.message(), verifier)
+            .or_else(|| forged(&self.approvals, Choice::Approve))
+            .or_else(|| forged(&self.rejections, Choice::Reject))
+            .or_else(|| forged(self.withdrawal.as_slice(), Choice::Withdraw))
+        {
+            return Err(ProofError::BadSignature(key));
+        }
+        let weight =
+            |votes: &[Endorsement]| captured.weight_among(votes.iter().map(|vote| &vote.key));
+        let supported =
+            match (captured.judge(weight(&self.approvals), weight(&self.rejections)), self.outcome)
+            {
+                (Outcome::Open, Outcome::Withdrawn) => {
+                    self.withdrawal.is_some_and(|by| by.key == open.opener)
+                }
+                (Outcome::Open, Outcome::Expired) => true,
+                (counted, claimed) => counted == claimed,
+            };
+        if !supported {
+            return Err(ProofError::Unsupported(self.outcome));
+        }
+        trust.check_receipt(
+            &self.receipt,
+            &Self::receipt_message(open, captured, self.opened_ms, self.outcome),
+        )?;
+        Ok(self.outcome)
+    }
+}

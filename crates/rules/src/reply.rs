@@ -1,0 +1,222 @@
+//! Everything that the service can answer.
+
+use crate::fleet::Node;
+use crate::proof::{Certificate, Chain};
+use crate::{
+    Choice, Cursor, Epoch, EpochNumber, Failure, Generation, Id, JointTally, Limits, Millis, Name,
+    NodeId, Proposal, ShardId, Signed, Subject, Weight,
+};
+use quorate_crypto::{Hash, PublicKey};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use std::{fmt, sync::Arc};
+
+pub type Answer = Result<Reply, Failure>;
+
+/// An answer and the node that gave it, from which a client learns who leads a shard.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Response {
+    pub answer: Answer,
+    pub served_by: NodeId,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The vote is counted, now or by an earlier try.
+    Voted(Tally),
+    Opened(Opened),
+    Committee(CommitteeView),
+    Decision(Box<DecisionView>),
+    Proposal(Box<ProposalView>),
+    Chain(Box<Chain>),
+    Certificate(Box<Certificate>),
+    Items(Box<Items>),
+    Events(Box<Events>),
+    Committees(Box<Committees>),
+    Network(Box<NetworkView>),
+    Fleet(Box<FleetView>),
+    Ordered {
+        roster_version: u64,
+    },
+}
+
+/// Where a decision or proposal stands. Every value but `Open` is final.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Open = 0,
+    /// Decisions only.
+    Approved = 1,
+    Rejected = 2,
+    Withdrawn = 3,
+    Expired = 4,
+    /// Proposals only.
+    Executed = 5,
+    /// Proposals only: a rival executed first.
+    Stale = 6,
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+/// A decision's count, in weights of the epoch that it captured.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Tally {
+    pub epoch: EpochNumber,
+    pub outcome: Outcome,
+    pub approvals: Weight,
+    pub rejections: Weight,
+    pub threshold: Weight,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Opened {
+    /// The captured epoch, which votes must name.
+    pub epoch_hash: Hash,
+    pub tally: Tally,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitteeView {
+    pub epoch: Arc<Epoch>,
+    /// What new opens and proposals must name.
+    pub generation: Generation,
+}
+
+/// A vote that was counted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Cast {
+    pub voter: Name,
+    pub key: PublicKey,
+    pub choice: Choice,
+}
+
+/// A decision without its payload and signatures, which its certificate holds.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct DecisionView {
+    pub committee: Name,
+    pub id: Id,
+    pub epoch_hash: Hash,
+    pub tally: Tally,
+    pub opener: Name,
+    pub opened_ms: Millis,
+    pub deadline_ms: Millis,
+    pub votes: Vec<Cast>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ProposalView {
+    pub id: Id,
+    pub proposal: Signed<Proposal>,
+    pub outcome: Outcome,
+    pub tally: JointTally,
+    pub votes: Vec<Cast>,
+}
+
+/// One page, in the order of [`Id::stamp`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Items {
+    pub decisions: Vec<DecisionView>,
+    pub proposals: Vec<ProposalView>,
+    /// Pass this as `after` for the next page. Absent on the last.
+    pub next: Option<Id>,
+    /// A watch from the first page's cursor misses nothing that the list lacks.
+    pub cursor: Cursor,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Event {
+    pub cursor: Cursor,
+    pub committee: Name,
+    /// The epoch that became live, that the decision captured, or that the proposal names.
+    pub epoch: EpochNumber,
+    pub epoch_hash: Hash,
+    pub change: Change,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    EpochActivated,
+    /// A decision or proposal opened (its outcome is `Open`) or ended.
+    Item {
+        subject: Subject,
+        id: Id,
+        outcome: Outcome,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Events {
+    pub events: Vec<Event>,
+    /// Resume from here. It moves on even when no event matched.
+    pub cursor: Cursor,
+}
+
+/// One page of live epochs, by name.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Committees {
+    pub epochs: Vec<Arc<Epoch>>,
+    pub next: Option<Name>,
+    /// Shards whose committees may be missing from this page.
+    pub unreachable: Vec<ShardId>,
+}
+
+/// What a client needs to sign and route.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct NetworkView {
+    pub network: Hash,
+    pub limits: Limits,
+    pub roster_version: u64,
+    /// The lowest number that a joining node may take.
+    pub next_node: NodeId,
+    pub nodes: Vec<Node>,
+    pub written_off: Vec<NodeId>,
+    /// By shard number.
+    pub shards: Vec<ShardView>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ShardView {
+    /// Counts rebuilds.
+    pub lineage: u32,
+    /// The likeliest leader first.
+    pub replicas: Vec<NodeId>,
+}
+
+/// The reports of every node that could be reached.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct FleetView {
+    pub network: NetworkView,
+    pub reports: Vec<NodeReport>,
+    /// Nodes of the roster that did not report.
+    pub down: Vec<NodeId>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct NodeReport {
+    pub node: NodeId,
+    pub disk_low: bool,
+    pub replicas: Vec<ReplicaReport>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct ReplicaReport {
+    pub shard: ShardId,
+    /// Whether this replica's votes and acknowledgements count.
+    pub sure: bool,
+    pub leads: bool,
+    /// A leader serves once the fleet has witnessed its ballot.
+    pub serving: bool,
+    pub term: u64,
+    pub applied: u64,
+    /// Replicas that a shard without a sure majority waits for, or that its leader does not hear.
+    pub waiting_for: Vec<NodeId>,
+    /// The version of the roster that witnesses this shard.
+    pub roster_version: u64,
+    /// On a leader: the shard is not yet on the nodes that the roster plans for it.
+    pub moving: bool,
+}

@@ -1,0 +1,122 @@
+//! Everything that a client can ask.
+
+use crate::fleet::SignedOrder;
+use crate::{
+    EpochNumber, Generation, Id, Link, Name, Open, Proposal, ShardId, Signed, Subject, Vote,
+};
+use quorate_crypto::PublicKey;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// Each variant names the [`Reply`](crate::Reply) that it gets. All are safe to send twice.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// `Voted` for a decision, `Proposal` for a proposal.
+    Vote(Vote),
+    /// `Opened`.
+    Open(Box<Signed<Open>>),
+    /// `Proposal`.
+    Propose(Box<Signed<Proposal>>),
+    /// `Committee`, showing epoch 1. The link is a genesis.
+    Found(Arc<Link>),
+    /// `Ordered`.
+    Order(Arc<SignedOrder>),
+    /// `Committee`: the live epoch.
+    Committee { committee: Name },
+    /// `Chain`: up to `limit` links, from epoch `from`.
+    Chain { committee: Name, from: EpochNumber, limit: u32 },
+    /// `Decision` or `Proposal`, once it has ended or `wait_ms` have passed.
+    Item { committee: Name, subject: Subject, id: Id, wait_ms: u32 },
+    /// `Certificate`: a decision's request and signed votes so far, with a receipt.
+    Certificate { committee: Name, id: Id },
+    /// `Items`: the open decisions and pending proposals of a topic.
+    Pending { topic: Topic, after: Option<Id>, limit: u32 },
+    /// `Items`: every decision and proposal of a committee that is still kept, ended or not.
+    History { committee: Name, after: Option<Id>, limit: u32 },
+    /// `Events`: what happened after the cursor, as soon as there is any or `wait_ms` have passed.
+    /// With no cursor: no events, and the present cursor.
+    Events { topic: Topic, after: Option<Cursor>, wait_ms: u32 },
+    /// `Committees`: all of them, or those whose live epoch holds `key`.
+    Committees { key: Option<PublicKey>, after: Option<Name>, limit: u32 },
+    /// `Network`: this node's own view, which is only a hint.
+    Network,
+    /// `Fleet`.
+    Fleet,
+}
+
+/// What a list or a watch is about.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Topic {
+    Committee(Name),
+    /// One shard's part of a signer's inbox. A list holds what the key can still vote on; a watch
+    /// holds every event of the epochs, decisions and proposals in which the key has a say.
+    Inbox {
+        key: PublicKey,
+        shard: ShardId,
+    },
+}
+
+/// A place in a shard's sequence of events. It means the same on every replica.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
+pub struct Cursor {
+    pub generation: Generation,
+    pub sequence: u64,
+}
+
+/// Who can answer a request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Route {
+    Shard(ShardId),
+    AnyNode,
+}
+
+impl Request {
+    /// The committee that this request is about, if it is about one.
+    pub fn committee(&self) -> Option<Name> {
+        match self {
+            Self::Vote(Vote { committee, .. })
+            | Self::Committee { committee }
+            | Self::Chain { committee, .. }
+            | Self::Item { committee, .. }
+            | Self::Certificate { committee, .. }
+            | Self::History { committee, .. } => Some(*committee),
+            Self::Open(open) => Some(open.body.committee),
+            Self::Propose(proposal) => Some(proposal.body.next.committee()),
+            Self::Found(link) => Some(link.epoch().committee()),
+            Self::Order(signed) => (!signed.order.is_detached()).then(Name::fleet),
+            Self::Pending { topic, .. } | Self::Events { topic, .. } => match topic {
+                Topic::Committee(committee) => Some(*committee),
+                Topic::Inbox { .. } => None,
+            },
+            Self::Committees { .. } | Self::Network | Self::Fleet => None,
+        }
+    }
+
+    pub fn route(&self, shards: u32) -> Route {
+        match self {
+            Self::Pending { topic: Topic::Inbox { shard, .. }, .. }
+            | Self::Events { topic: Topic::Inbox { shard, .. }, .. } => Route::Shard(*shard),
+            _ => self.committee().map_or(Route::AnyNode, |name| Route::Shard(name.shard(shards))),
+        }
+    }
+
+    /// Whether this changes who signs or serves. Overload and a filling disk shed these last.
+    pub fn is_governance(&self) -> bool {
+        matches!(
+            self,
+            Self::Propose(_) | Self::Order(_) | Self::Vote(Vote { subject: Subject::Proposal, .. })
+        )
+    }
+
+    /// How long the service may rightly hold this request before it answers.
+    pub fn wait_ms(&self) -> u32 {
+        match self {
+            Self::Item { wait_ms, .. } | Self::Events { wait_ms, .. } => *wait_ms,
+            _ => 0,
+        }
+    }
+}
