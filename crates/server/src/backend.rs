@@ -1,0 +1,40 @@
+//! What the server needs from the node behind it.
+
+use quorate_rules::Verified;
+
+/// Says where a response belongs. The backend hands it back unchanged.
+pub type Ticket = u64;
+
+/// The service behind a listener. Its methods run on tokio workers, so none may block.
+pub trait Backend: Send + Sync + 'static {
+    /// Takes requests, each of which must be answered exactly once through the `Responder`.
+    ///
+    /// The server bounds the requests that are unanswered, so the backend may queue them all.
+    fn submit(&self, batch: Vec<(Ticket, Verified)>);
+
+    /// Whether a load balancer should send requests here.
+    fn is_ready(&self) -> bool;
+
+    /// The node's figures for `/metrics`.
+    fn metrics(&self) -> Vec<Metric>;
+}
+
+/// One sample. Samples that share a name must be next to each other.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Metric {
+    /// The full name, such as `quorate_votes_total`. It is a counter if it ends in `_total`.
+    pub name: &'static str,
+    pub help: &'static str,
+    pub label: Option<(&'static str, String)>,
+    pub value: f64,
+}
+
+impl Metric {
+    pub fn new(name: &'static str, help: &'static str, value: f64) -> Self {
+        Self { name, help, label: None, value }
+    }
+
+    pub fn labelled(self, name: &'static str, value: impl ToString) -> Self {
+        Self { label: Some((name, value.to_string())), ..self }
+    }
+}

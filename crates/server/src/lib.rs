@@ -1,0 +1,5 @@
+//! The gRPC and HTTP front of a node.
+
+mod backend;
+
+pub use backend::{Backend, Metric, Ticket};
