@@ -1,9 +1,10 @@
 //! Hashes, keys and the one rule that says which signatures count.
 
 mod bulk;
-#[cfg(feature = "loadgen")]
 mod challenge;
 pub mod fixed;
+#[cfg(target_arch = "x86_64")]
+mod ifma;
 mod key;
 mod schema;
 #[cfg(feature = "loadgen")]

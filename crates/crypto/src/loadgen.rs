@@ -4,8 +4,9 @@
 //! made in advance. What is left is one SHA-512 and one multiply-add. The signatures are valid,
 //! differ for every key and message, and cost a verifier what any other would.
 
-use crate::challenge::challenge;
-use crate::{PublicKey, SecretKey, Signature};
+use crate::challenge::{Transcript, challenges};
+use crate::key::Encoded;
+use crate::{PublicKey, Signature};
 use curve25519_dalek::{EdwardsPoint, Scalar, scalar::clamp_integer};
 use sha2::{Digest, Sha512};
 use std::{iter::successors, sync::LazyLock};
@@ -38,25 +39,24 @@ struct Nonce {
 #[derive(Clone)]
 pub struct ThrowawayKey {
     scalar: Scalar,
-    public: PublicKey,
+    public: [u8; 32],
 }
 
 impl ThrowawayKey {
-    /// The same key as [`SecretKey::from_seed`].
+    /// The same key as [`crate::SecretKey::from_seed`].
     pub fn from_seed(seed: [u8; 32]) -> Self {
         let expanded = Sha512::digest(seed);
         let scalar = clamp_integer(*expanded.first_chunk().expect("64 bytes"));
-        let public = SecretKey::from_seed(seed).public_key();
+        let public = EdwardsPoint::mul_base_clamped(scalar).compress().0;
         Self { scalar: Scalar::from_bytes_mod_order(scalar), public }
     }
 
     pub fn public_key(&self) -> PublicKey {
-        self.public
+        PublicKey(Encoded::Ed25519(self.public))
     }
 
     pub fn sign(&self, message: &[u8]) -> Signature {
-        let nonce = nonce_for(message);
-        self.finish(nonce, challenge(&nonce.point, self.public.as_bytes(), message))
+        sign_many(&[(self, message)])[0]
     }
 
     fn finish(&self, nonce: &Nonce, challenge: Scalar) -> Signature {
@@ -67,13 +67,16 @@ impl ThrowawayKey {
     }
 }
 
-/// Signs each message with its key, as [`ThrowawayKey::sign`] would.
+/// Signs each message with its key. Eight or more at a time are the cheapest.
 pub fn sign_many(jobs: &[(&ThrowawayKey, &[u8])]) -> Vec<Signature> {
-    jobs.iter().map(|(key, message)| key.sign(message)).collect()
-}
-
-fn nonce_for(message: &[u8]) -> &'static Nonce {
-    &POOL[xxh3_64(message) as usize % POOL_SIZE]
+    let (nonces, transcripts): (Vec<_>, Vec<_>) = (jobs.iter())
+        .map(|&(key, message)| {
+            let nonce = &POOL[xxh3_64(message) as usize % POOL_SIZE];
+            (nonce, Transcript { r: &nonce.point, key: &key.public, message })
+        })
+        .unzip();
+    let parts = jobs.iter().zip(nonces).zip(challenges(&transcripts));
+    parts.map(|(((key, _), nonce), challenge)| key.finish(nonce, challenge)).collect()
 }
 
 #[cfg(test)]
@@ -84,6 +87,7 @@ mod tests {
     #[test]
     fn signatures_are_valid_distinct_and_repeatable() {
         let keys = [1, 2, 3].map(|seed| ThrowawayKey::from_seed([seed; 32]));
+        assert_eq!(keys[0].public_key(), crate::SecretKey::from_seed([1; 32]).public_key());
         let messages: Vec<_> = (0..301).map(|length| vec![7; length]).collect();
         let jobs: Vec<_> = keys.iter().cycle().zip(messages.iter().map(Vec::as_slice)).collect();
         let signatures = sign_many(&jobs);

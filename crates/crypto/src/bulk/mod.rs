@@ -1,0 +1,224 @@
+//! Many signatures at once, with the verdicts of [`PublicKey::verify`].
+//!
+//! Members sign again and again, so each Ed25519 key gets a table that makes its next signatures
+//! cheap. Every signature is still judged by its own equation: nothing is combined at random, and
+//! a bad signature costs its neighbours nothing.
+//!
+//! # Why the verdicts equal the reference's
+//!
+//! The reference accepts when S < L, the key A and R both decode, neither has small order, and
+//! `[S]B - [k]A` encodes to the bytes of R. We decide only the *ordinary* claims: those where the
+//! bytes alone show that S < L and that neither point has small order, and where A decodes. What
+//! is left of the rule is the comparison, which also proves that R decodes. A [`Curve`] multiplies
+//! by the very integers S and k, never by others that agree with them modulo L, so a key with a
+//! torsion part is judged rightly too. Every other claim goes to the reference.
+
+mod cache;
+mod split;
+#[cfg(test)]
+pub(crate) mod tests;
+
+use crate::challenge::{Transcript, challenges};
+use crate::key::Encoded;
+use crate::{PublicKey, Signature};
+use cache::Cache;
+use curve25519_dalek::constants::EIGHT_TORSION;
+use std::sync::{LazyLock, RwLock};
+
+/// Claims that share one inversion, and one hold on the cache's lock.
+const CLAIMS_PER_ROUND: usize = 128;
+
+/// A point or a scalar as RFC 8032 encodes it.
+pub(crate) type Bytes = [u8; 32];
+
+/// The claim that `key` signed `message`.
+#[derive(Clone, Copy)]
+pub struct Claim<'a> {
+    pub key: &'a PublicKey,
+    pub message: &'a [u8],
+    pub signature: &'a Signature,
+}
+
+/// Checks many signatures. One instance serves every thread of a process.
+pub struct BulkVerifier(Box<dyn Judge>);
+
+impl Default for BulkVerifier {
+    fn default() -> Self {
+        Self::new(Self::DEFAULT_CACHE_BYTES)
+    }
+}
+
+impl BulkVerifier {
+    /// Enough for 80,000 keys on any CPU.
+    pub const DEFAULT_CACHE_BYTES: usize = 512 << 20;
+
+    /// The fastest verifier for this CPU. Its tables grow with the keys it meets, to `cache_bytes`.
+    pub fn new(cache_bytes: usize) -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(ifma) = crate::ifma::Ifma::detect() {
+            return Self::on(ifma, cache_bytes);
+        }
+        Self::portable(cache_bytes)
+    }
+
+    /// A verifier that leaves all curve arithmetic to `curve25519-dalek`, on any CPU.
+    pub fn portable(cache_bytes: usize) -> Self {
+        Self::on(split::SplitKey, cache_bytes)
+    }
+
+    fn on(curve: impl Curve, cache_bytes: usize) -> Self {
+        Self(Box::new(Tabled { curve, cache: RwLock::new(Cache::new(cache_bytes)) }))
+    }
+
+    /// One verdict per claim, each equal to that of [`PublicKey::verify`].
+    pub fn verify(&self, claims: &[Claim<'_>]) -> Vec<bool> {
+        let mut verdicts = Vec::with_capacity(claims.len());
+        for round in claims.chunks(CLAIMS_PER_ROUND) {
+            verdicts.extend(self.0.judge(round).into_iter().zip(round).map(|(verdict, claim)| {
+                verdict.unwrap_or_else(|| claim.key.verify(claim.message, claim.signature))
+            }));
+        }
+        verdicts
+    }
+
+    /// The arithmetic in use: `avx512-ifma` or `portable`.
+    pub fn engine(&self) -> &'static str {
+        self.0.engine()
+    }
+
+    /// How many keys have a table.
+    pub fn cached_keys(&self) -> usize {
+        self.0.cached_keys()
+    }
+}
+
+/// The arithmetic of Ed25519 for keys known in advance.
+pub(crate) trait Curve: Send + Sync + 'static {
+    const NAME: &str;
+    type Table: Send + Sync;
+
+    /// A table for each key, or `None` if it is off the curve. Every key is [`is_ordinary_point`].
+    fn prepare(&self, keys: &[Bytes]) -> Vec<Option<Box<Self::Table>>>;
+
+    /// The encoding of `[s]B - [k]A` for each equation.
+    fn evaluate(&self, equations: &[Equation<'_, Self::Table>]) -> Vec<Bytes>;
+}
+
+/// Both scalars are [`is_short`].
+pub(crate) struct Equation<'a, Table> {
+    pub s: Bytes,
+    pub k: Bytes,
+    pub key: &'a Table,
+}
+
+/// [`Tabled`], with its kind of table hidden.
+trait Judge: Send + Sync {
+    /// `None` leaves a claim to the reference.
+    fn judge(&self, claims: &[Claim<'_>]) -> Vec<Option<bool>>;
+    fn engine(&self) -> &'static str;
+    fn cached_keys(&self) -> usize;
+}
+
+struct Tabled<C: Curve> {
+    curve: C,
+    cache: RwLock<Cache<C::Table>>,
+}
+
+impl<C: Curve> Judge for Tabled<C> {
+    fn judge(&self, claims: &[Claim<'_>]) -> Vec<Option<bool>> {
+        let (places, transcripts): (Vec<_>, Vec<_>) = (claims.iter().enumerate())
+            .filter_map(|(place, claim)| Some((place, ordinary(claim)?)))
+            .unzip();
+        let challenges = challenges(&transcripts);
+
+        // Building a table costs little more than one verification without it, so there is no
+        // path without it. No lock is held meanwhile.
+        let strangers = self.strangers(&transcripts);
+        let mut fresh = self.curve.prepare(&strangers);
+
+        let cache = self.read();
+        let mut pending = Vec::with_capacity(places.len());
+        let mut equations = Vec::with_capacity(places.len());
+        for ((place, transcript), k) in places.into_iter().zip(&transcripts).zip(challenges) {
+            let stranger = strangers.binary_search(transcript.key).ok();
+            let table = stranger.map_or_else(|| cache.get(transcript.key), |i| fresh[i].as_deref());
+            // No table means a key off the curve, or one evicted a moment ago.
+            if let Some(key) = table.filter(|_| is_short(k.as_bytes())) {
+                equations.push(Equation { s: *halves(&claims[place]).1, k: k.to_bytes(), key });
+                pending.push((place, transcript.r, stranger));
+            }
+        }
+        let points = self.curve.evaluate(&equations);
+        drop(cache);
+
+        let mut verdicts = vec![None; claims.len()];
+        let mut proven = Vec::new();
+        for ((place, r, stranger), point) in pending.into_iter().zip(points) {
+            let valid = point == *r;
+            verdicts[place] = Some(valid);
+            // Keys come from anyone, and only a valid signature earns one a place.
+            if let Some(i) = stranger.filter(|_| valid) {
+                proven.extend(fresh[i].take().map(|table| (strangers[i], table)));
+            }
+        }
+        if !proven.is_empty() {
+            self.cache.write().expect("no panic under the lock").admit(proven);
+        }
+        verdicts
+    }
+
+    fn engine(&self) -> &'static str {
+        C::NAME
+    }
+
+    fn cached_keys(&self) -> usize {
+        self.read().len()
+    }
+}
+
+impl<C: Curve> Tabled<C> {
+    fn read(&self) -> std::sync::RwLockReadGuard<'_, Cache<C::Table>> {
+        self.cache.read().expect("no panic under the lock")
+    }
+
+    /// The keys that have no table, sorted and distinct.
+    fn strangers(&self, transcripts: &[Transcript<'_>]) -> Vec<Bytes> {
+        let cache = self.read();
+        let keys = transcripts.iter().map(|transcript| *transcript.key);
+        let mut strangers: Vec<_> = keys.filter(|key| cache.get(key).is_none()).collect();
+        strangers.sort_unstable();
+        strangers.dedup();
+        strangers
+    }
+}
+
+/// R and S.
+fn halves<'a>(claim: &Claim<'a>) -> (&'a Bytes, &'a Bytes) {
+    let halves = claim.signature.0.as_chunks().0;
+    (&halves[0], &halves[1])
+}
+
+fn ordinary<'a>(claim: &Claim<'a>) -> Option<Transcript<'a>> {
+    let Encoded::Ed25519(key) = &claim.key.0 else { return None };
+    let (r, s) = halves(claim);
+    let ordinary = is_short(s) && is_ordinary_point(r) && is_ordinary_point(key);
+    ordinary.then_some(Transcript { r, key, message: claim.message })
+}
+
+/// Below 2^252, and so below L. One honest scalar in 2^127 is not.
+fn is_short(scalar: &Bytes) -> bool {
+    scalar[31] < 0x10
+}
+
+/// If these bytes encode a point, they do so canonically, and it does not have small order.
+///
+/// Only the middle of y is looked at. It is all ones whenever y is not below the modulus. The
+/// other way to be non-canonical, a sign on x = 0, belongs to two points of small order.
+fn is_ordinary_point(point: &Bytes) -> bool {
+    fn middle(point: &Bytes) -> u64 {
+        u64::from_le_bytes(point.as_chunks().0[1])
+    }
+    static SMALL_ORDER: LazyLock<[u64; 8]> =
+        LazyLock::new(|| EIGHT_TORSION.map(|point| middle(&point.compress().0)));
+    middle(point) != u64::MAX && !SMALL_ORDER.contains(&middle(point))
+}

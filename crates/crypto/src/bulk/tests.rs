@@ -1,0 +1,212 @@
+//! Both curves against the reference, on signatures made to tell verifiers apart.
+
+use super::*;
+use crate::{Algorithm, SecretKey};
+use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
+use curve25519_dalek::{Scalar, traits::IsIdentity};
+use num_bigint::BigUint;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use std::{ops::Range, thread};
+
+/// Ten seeds, or those in `QUORATE_SEEDS=FROM..TO` for a long run.
+pub(crate) fn seeds() -> Range<u64> {
+    let range = std::env::var("QUORATE_SEEDS").unwrap_or("0..10".into());
+    let (from, to) = range.split_once("..").expect("FROM..TO");
+    from.parse().unwrap()..to.parse().unwrap()
+}
+
+fn verifiers(cache_bytes: usize) -> [BulkVerifier; 2] {
+    [BulkVerifier::new(cache_bytes), BulkVerifier::portable(cache_bytes)]
+}
+
+struct Case {
+    key: PublicKey,
+    message: Vec<u8>,
+    signature: Signature,
+}
+
+impl Case {
+    fn honest(key: &SecretKey, message: Vec<u8>) -> Self {
+        Self { key: key.public_key(), signature: key.sign(&message), message }
+    }
+
+    fn claim(&self) -> Claim<'_> {
+        Claim { key: &self.key, message: &self.message, signature: &self.signature }
+    }
+
+    fn reference(&self) -> bool {
+        self.key.verify(&self.message, &self.signature)
+    }
+}
+
+/// Bytes that stand for a point, and the logarithm of its prime-order part if that is known.
+struct Forged {
+    bytes: Bytes,
+    logarithm: Scalar,
+}
+
+impl Forged {
+    fn draw(rng: &mut StdRng) -> Self {
+        let logarithm = Scalar::from_bytes_mod_order(rng.random());
+        let (point, torsion) =
+            (EdwardsPoint::mul_base(&logarithm), EIGHT_TORSION.choose(rng).unwrap());
+        let sign = rng.random::<u8>() & 0x80;
+        let (bytes, logarithm) = match rng.random_range(0..16) {
+            0..8 => (point.compress().0, logarithm),
+            8..12 => ((point + torsion).compress().0, logarithm),
+            12 | 13 => {
+                let mut bytes = torsion.compress().0;
+                bytes[31] ^= sign;
+                (bytes, Scalar::ZERO)
+            }
+            // Around the modulus. Its low byte is 0xed, and p and p + 1 spell small orders.
+            14 => {
+                let mut bytes = [0xff; 32];
+                bytes[0] = *[0xec, 0xed, 0xee, rng.random_range(0xe0..=0xff)].choose(rng).unwrap();
+                bytes[31] ^= sign;
+                (bytes, Scalar::ZERO)
+            }
+            _ => (rng.random(), Scalar::ZERO),
+        };
+        Self { bytes, logarithm }
+    }
+
+    /// Satisfies the equation up to torsion, and exactly whenever the torsion happens to cancel.
+    fn sign(&self, rng: &mut StdRng) -> Case {
+        let nonce = Self::draw(rng);
+        let mut message: Vec<u8> = (0..rng.random_range(1..300)).map(|_| rng.random()).collect();
+        let k = challenges(&[Transcript { r: &nonce.bytes, key: &self.bytes, message: &message }]);
+        let mut s = (nonce.logarithm + k[0] * self.logarithm).to_bytes();
+        let mut r = nonce.bytes;
+        let order = BigUint::from_bytes_le((-Scalar::ONE).as_bytes()) + 1u8;
+        match rng.random_range(0..24) {
+            0 => s[rng.random_range(0..32)] ^= 1 << rng.random_range(0..8),
+            1 => r[rng.random_range(0..32)] ^= 1 << rng.random_range(0..8),
+            2 => r[31] ^= 0x80,
+            3 => message[0] ^= 1,
+            4 => s = *[[0; 32], [0xff; 32], (-Scalar::ONE).to_bytes()].choose(rng).unwrap(),
+            5 | 6 => {
+                let alias = BigUint::from_bytes_le(&s) + order * rng.random_range(1..15u8);
+                s = alias.to_bytes_le().try_into().unwrap();
+            }
+            // A bit that the combs never read.
+            7 => s[31] |= 0x10 << rng.random_range(0..4),
+            _ => {}
+        }
+        let signature = [r, s].as_flattened().try_into().unwrap();
+        Case { key: PublicKey::from_bytes(&self.bytes).unwrap(), message, signature }
+    }
+}
+
+fn odd_cases(rng: &mut StdRng) -> Vec<Case> {
+    let keys: Vec<_> = (0..100).map(|_| Forged::draw(rng)).collect();
+    let mut cases: Vec<_> = (0..1_000).map(|_| keys.choose(rng).unwrap().sign(rng)).collect();
+    let p256 = SecretKey::from_bytes(Algorithm::P256, &[1; 32]).unwrap();
+    cases[rng.random_range(0..1_000)] = Case::honest(&p256, vec![1]);
+    cases
+}
+
+fn verify_in_random_calls(verifier: &BulkVerifier, cases: &[Case], rng: &mut StdRng) -> Vec<bool> {
+    let claims: Vec<_> = cases.iter().map(Case::claim).collect();
+    let mut verdicts = Vec::new();
+    while verdicts.len() < claims.len() {
+        let longest = *[3, 20, 20, 300].choose(rng).unwrap();
+        let end = claims.len().min(verdicts.len() + rng.random_range(0..longest));
+        verdicts.extend(verifier.verify(&claims[verdicts.len()..end]));
+    }
+    verdicts
+}
+
+#[test]
+fn verdicts_equal_the_reference_in_any_batch() {
+    for seed in seeds() {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let cases = odd_cases(rng);
+        let expected: Vec<_> = cases.iter().map(Case::reference).collect();
+        let accepted = || cases.iter().zip(&expected).filter(|(_, valid)| **valid);
+        assert!((100..600).contains(&accepted().count()), "seed {seed} is lopsided");
+        assert!(accepted().any(|(case, _)| case.key.check_enrollable().is_err()), "seed {seed}");
+        for verifier in verifiers([0, 20_000, usize::MAX][seed as usize % 3]) {
+            let verdicts = verify_in_random_calls(&verifier, &cases, rng);
+            assert!(verdicts == expected, "seed {seed}, {}", verifier.engine());
+        }
+    }
+}
+
+#[test]
+fn threads_that_evict_each_others_keys_still_agree() {
+    let cases = odd_cases(&mut StdRng::seed_from_u64(0));
+    let expected: Vec<_> = cases.iter().map(Case::reference).collect();
+    for verifier in verifiers(20_000) {
+        let run =
+            |seed| verify_in_random_calls(&verifier, &cases, &mut StdRng::seed_from_u64(seed));
+        thread::scope(|scope| {
+            for thread in [1, 2, 3, 4].map(|seed| scope.spawn(move || run(seed))) {
+                assert!(thread.join().unwrap() == expected);
+            }
+        });
+    }
+}
+
+#[test]
+fn honest_signatures_never_need_the_reference() {
+    let cases: Vec<_> =
+        (0..100).map(|n| Case::honest(&SecretKey::from_seed([n; 32]), vec![n])).collect();
+    let claims: Vec<_> = cases.iter().map(Case::claim).collect();
+    for verifier in verifiers(usize::MAX) {
+        for cached in [0, 100] {
+            assert_eq!(verifier.cached_keys(), cached);
+            assert_eq!(verifier.0.judge(&claims), [Some(true); 100]);
+        }
+    }
+}
+
+#[test]
+fn only_a_valid_signature_earns_a_table() {
+    let mut case = Case::honest(&SecretKey::from_seed([1; 32]), vec![1]);
+    case.message.push(2);
+    for verifier in verifiers(usize::MAX) {
+        assert_eq!(verifier.verify(&[case.claim()]), [false]);
+        assert_eq!(verifier.cached_keys(), 0);
+    }
+}
+
+/// Scalars that no hash would produce in a lifetime: empty, full, and single bits set or clear.
+fn extreme_scalar(rng: &mut StdRng) -> Bytes {
+    let mut scalar = *[[0; 32], [0xff; 32], [0x55; 32], rng.random()].choose(rng).unwrap();
+    for _ in 0..rng.random_range(0..3) {
+        scalar[rng.random_range(0..32)] ^= 1 << rng.random_range(0..8);
+    }
+    scalar[31] &= 0x0f;
+    scalar
+}
+
+fn check_curve(curve: impl Curve, rng: &mut StdRng) {
+    let keys: Vec<_> = (0..30).map(|_| Forged::draw(rng).bytes).filter(is_ordinary_point).collect();
+    for (key, table) in keys.iter().zip(curve.prepare(&keys)) {
+        let point = CompressedEdwardsY(*key).decompress();
+        assert_eq!(table.is_some(), point.is_some());
+        let Some((point, table)) = point.zip(table) else { continue };
+        assert!(!point.mul_by_cofactor().is_identity());
+        let equations: Vec<_> = (0..11)
+            .map(|_| Equation { s: extreme_scalar(rng), k: extreme_scalar(rng), key: &*table })
+            .collect();
+        let expected = equations.iter().map(|equation| {
+            let [s, k] = [equation.s, equation.k].map(Scalar::from_bytes_mod_order);
+            (EdwardsPoint::mul_base(&s) - point * k).compress().0
+        });
+        assert_eq!(curve.evaluate(&equations), expected.collect::<Vec<_>>());
+    }
+}
+
+#[test]
+fn curves_multiply_exactly_by_extreme_scalars() {
+    for seed in seeds() {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        check_curve(split::SplitKey, rng);
+        #[cfg(target_arch = "x86_64")]
+        if let Some(ifma) = crate::ifma::Ifma::detect() {
+            check_curve(ifma, rng);
+        }
+    }
+}
