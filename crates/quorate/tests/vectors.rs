@@ -1,0 +1,439 @@
+//! Keeps `vectors/*.json` true: builds each file from the shipped rules and compares.
+//!
+//! Every verdict is stated here and then put to the real verifier, so a vector cannot drift along
+//! with a bug. `QUORATE_UPDATE_VECTORS=1` rewrites the files.
+
+use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
+use curve25519_dalek::{Scalar, scalar::clamp_integer};
+use quorate_crypto::{Algorithm, BulkVerifier, Hash, PublicKey, SecretKey, Signature};
+use quorate_rules::fleet::{Charter, Node, Order, SignedOrder};
+use quorate_rules::proof::{Certificate, Chain, Trust};
+use quorate_rules::reply::Outcome;
+use quorate_rules::{
+    Choice, Config, Endorsement, Epoch, Limits, Link, Member, Name, Nonce, Open, Payload, Proposal,
+    Signed, Subject, Terms, Vote,
+};
+use serde_json::{Value, json};
+use sha2::{Digest, Sha512};
+use std::{env, fs, path::Path, sync::Arc};
+
+const OPENED_MS: u64 = 1_800_000_000_000;
+const TERMS: Terms = Terms {
+    generation: 2,
+    nonce: Nonce(*b"sixteen bytes..."),
+    submit_by_ms: OPENED_MS + 60_000,
+    deadline_ms: OPENED_MS + 3_600_000,
+};
+
+fn check(file: &str, mut vectors: Value) {
+    vectors["version"] = 1.into();
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../vectors").join(file);
+    if env::var_os("QUORATE_UPDATE_VECTORS").is_some() {
+        fs::write(&path, format!("{vectors:#}\n")).unwrap();
+    }
+    let published: Value = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+    assert!(published == vectors, "{file} differs; see QUORATE_UPDATE_VECTORS");
+}
+
+fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+fn secret(who: &str) -> Hash {
+    Hash::of(format!("quorate test key {who}").as_bytes())
+}
+
+fn key(who: &str) -> SecretKey {
+    let algorithm = if who == "carol" { Algorithm::P256 } else { Algorithm::Ed25519 };
+    SecretKey::from_bytes(algorithm, &secret(who).0).unwrap()
+}
+
+fn endorse(signers: &[&str], message: &[u8]) -> Vec<Endorsement> {
+    signers.iter().map(|who| Endorsement::new(&key(who), message)).collect()
+}
+
+fn config(members: &[(&str, u16)], threshold: u32) -> Config {
+    let member = |&(who, weight): &(&str, u16)| Member {
+        name: name(who),
+        key: key(who).public_key(),
+        weight,
+        may_open: who != "carol",
+    };
+    Config::new(members.iter().map(member).collect(), threshold)
+}
+
+fn node() -> Node {
+    Node {
+        id: 0,
+        key: key("node").public_key(),
+        peer_address: "127.0.0.1:7001".into(),
+        client_address: "127.0.0.1:7000".into(),
+        zone: "a".into(),
+    }
+}
+
+fn charter() -> Charter {
+    Charter {
+        nonce: Nonce([7; 16]),
+        shards: 20,
+        replicas: 1,
+        limits: Limits {
+            max_life_ms: 2_592_000_000,
+            open_per_member: 1000,
+            proposals_per_member: 100,
+            decisions_per_shard: 10_000,
+            foundings_per_min: 60,
+            rotations_per_min: 30,
+        },
+        fleet: config(&[("alice", 1)], 1),
+        nodes: vec![node()],
+    }
+}
+
+fn trust() -> Trust {
+    charter().trust()
+}
+
+/// Bob leaves for Dana; then Alice's weight doubles.
+fn epochs() -> [Epoch; 3] {
+    let founders = config(&[("alice", 1), ("bob", 1), ("carol", 1), ("bot", 0)], 2);
+    let first = Epoch::first(trust().network, name("treasury"), founders).unwrap();
+    let second =
+        first.successor(config(&[("alice", 1), ("carol", 1), ("bot", 0), ("dana", 1)], 2)).unwrap();
+    let third = second
+        .successor(config(&[("alice", 2), ("carol", 1), ("bot", 0), ("dana", 1)], 3))
+        .unwrap();
+    [first, second, third]
+}
+
+fn genesis(epoch: &Epoch, founders: &[&str]) -> Link {
+    let founders = endorse(founders, &epoch.founding_message());
+    Link::Genesis { epoch: epoch.clone().into(), founders }
+}
+
+fn proposal(next: &Epoch, proposer: &str) -> Signed<Proposal> {
+    let key = key(proposer);
+    Proposal { next: next.clone().into(), proposer: key.public_key(), terms: TERMS }.sign(&key)
+}
+
+fn rotation(next: &Epoch, proposer: &str, approvers: &[&str]) -> Link {
+    let proposal = proposal(next, proposer);
+    let message =
+        Vote::message_for(Subject::Proposal, &next.parent(), &proposal.body.id(), Choice::Approve);
+    Link::Rotation { proposal, approvals: endorse(approvers, &message) }
+}
+
+fn chain(links: &[&Link], node: &str) -> Chain {
+    let last = links.last().unwrap().epoch();
+    Chain {
+        links: links.iter().map(|&link| Arc::new(link.clone())).collect(),
+        receipt: Endorsement::new(&key(node), &Chain::receipt_message(last)),
+        live: last.number(),
+    }
+}
+
+fn open(opener: &str) -> Signed<Open> {
+    let key = key(opener);
+    Open {
+        committee: name("treasury"),
+        genesis: epochs()[0].hash(),
+        opener: key.public_key(),
+        terms: TERMS,
+        payload: Payload("pay 12 € to Zoë".into()),
+    }
+    .sign(&key)
+}
+
+/// A certificate of epoch 1, with who approved, rejected and withdrew.
+fn certificate(opener: &str, outcome: Outcome, [yes, no, out]: [&[&str]; 3]) -> Certificate {
+    let ([epoch, ..], open) = (epochs(), open(opener));
+    let votes = |who, choice| {
+        endorse(who, &Vote::message_for(Subject::Decision, &epoch.hash(), &open.body.id(), choice))
+    };
+    let receipt = Certificate::receipt_message(&open.body, &epoch, OPENED_MS, outcome);
+    Certificate {
+        approvals: votes(yes, Choice::Approve),
+        rejections: votes(no, Choice::Reject),
+        withdrawal: votes(out, Choice::Withdraw).pop(),
+        receipt: Endorsement::new(&key("node"), &receipt),
+        open,
+        epoch: epoch.into(),
+        opened_ms: OPENED_MS,
+        outcome,
+    }
+}
+
+#[test]
+fn messages() {
+    let signed = |signer: &str, message: &[u8], mut vector: Value| {
+        vector["signer"] = signer.into();
+        vector["message"] = hex::encode(message).into();
+        vector["signature"] = json!(key(signer).sign(message));
+        vector
+    };
+    let keys = ["alice", "bob", "carol", "dana", "bot", "node", "mallory"]
+        .map(|who| json!({"name": who, "secret": secret(who), "public": key(who).public_key()}));
+    let all = epochs();
+    let [first, second, _] = &all;
+    let (open, proposal) = (open("bot").body, proposal(second, "alice").body);
+    let votes = [
+        ("alice", Subject::Decision, open.id(), Choice::Approve),
+        ("carol", Subject::Decision, open.id(), Choice::Reject),
+        ("bot", Subject::Decision, open.id(), Choice::Withdraw),
+        ("dana", Subject::Proposal, proposal.id(), Choice::Approve),
+    ]
+    .map(|(who, subject, id, choice)| {
+        let vote = Vote::sign(subject, first, id, choice, &key(who));
+        signed(who, &vote.message(), json!({"vote": vote}))
+    });
+    let orders = [
+        Order::ChangeRoster { from_version: 4, put: vec![node()], remove: vec![3, 9] },
+        Order::WriteOff { nodes: vec![1, 2] },
+        Order::Rebuild { shard: 17, lineage: 1, replicas: vec![0, 4, 5] },
+    ]
+    .map(|order| {
+        let (epoch_hash, deadline_ms) = (trust().fleet_genesis, TERMS.deadline_ms);
+        let order = SignedOrder { order, epoch_hash, deadline_ms, approvals: Vec::new() };
+        signed("alice", &order.message(), json!({"order": order}))
+    });
+    let shards = [("treasury", 20), ("fleet", 20), ("c0", 600), ("a.b_c-d@e", 4096), ("c0", 1)].map(
+        |(text, shards)| json!({"name": text, "shards": shards, "shard": name(text).shard(shards)}),
+    );
+    let receipt = Certificate::receipt_message(&open, first, OPENED_MS, Outcome::Approved);
+    check(
+        "messages.json",
+        json!({
+            "keys": keys,
+            "charter": {"charter": charter(), "trust": trust()},
+            "epochs": all.each_ref().map(|epoch| json!({
+                "epoch": epoch, "bytes": hex::encode(epoch.canonical_bytes()), "hash": epoch.hash(),
+            })),
+            "found": signed("bob", &first.founding_message(), json!({"epoch_hash": first.hash()})),
+            "open": signed("bot", &open.message(), json!({
+                "body": open, "bytes": hex::encode(open.canonical_bytes()), "id": open.id(),
+            })),
+            "proposal": signed("alice", &proposal.message(), json!({
+                "body": proposal, "bytes": hex::encode(proposal.canonical_bytes()), "id": proposal.id(),
+            })),
+            "votes": votes,
+            "epoch_receipt":
+                signed("node", &Chain::receipt_message(second), json!({"epoch_hash": second.hash()})),
+            "decision_receipt": signed("node", &receipt, json!({
+                "epoch_hash": first.hash(), "id": open.id(), "opened_ms": OPENED_MS, "outcome": "approved",
+            })),
+            "orders": orders,
+            "shards": shards,
+        }),
+    );
+}
+
+#[test]
+fn signatures() {
+    let message = b"quorate signature vectors";
+    let (alice, carol) = (key("alice"), key("carol"));
+    let (ed, p) = (alice.public_key(), carol.public_key());
+    let scalar = clamp_integer(*Sha512::digest(secret("alice").0).first_chunk().unwrap());
+    let scalar = Scalar::from_bytes_mod_order(scalar);
+    let join = |r: &[u8], s: &[u8]| Signature::try_from([r, s].concat().as_slice()).unwrap();
+    let with_nonce = |nonce: Scalar, torsion: usize| {
+        let r = (ED25519_BASEPOINT_POINT * nonce + EIGHT_TORSION[torsion]).compress().0;
+        let challenge = Sha512::digest([&r, ed.as_bytes(), message].concat());
+        join(
+            &r,
+            &(nonce + Scalar::from_bytes_mod_order_wide(&challenge.into()) * scalar).to_bytes(),
+        )
+    };
+    // Adds the group order to S, as (order - 1) + 1.
+    let (mut unreduced, mut carry) = (alice.sign(message), 1);
+    for (byte, order) in unreduced.0[32..].iter_mut().zip((-Scalar::ONE).to_bytes()) {
+        carry += u16::from(*byte) + u16::from(order);
+        (*byte, carry) = (carry as u8, carry >> 8);
+    }
+    let ecdsa = carol.sign(message);
+    let s = p256::ecdsa::Signature::from_slice(&ecdsa.0).unwrap().s();
+    let signatures = [
+        ("Ed25519", ed, alice.sign(message), true),
+        ("Ed25519 with a nonce that RFC 8032 would not pick", ed, with_nonce(5u8.into(), 0), true),
+        ("Ed25519 over another message", ed, alice.sign(b"other"), false),
+        ("R is the identity", ed, with_nonce(Scalar::ZERO, 0), false),
+        ("R has a part of small order", ed, with_nonce(5u8.into(), 4), false),
+        ("S is not below the group order", ed, unreduced, false),
+        ("P-256", p, ecdsa, true),
+        ("P-256 with the other form of s", p, join(&ecdsa.0[..32], &(-*s).to_bytes()), true),
+        ("P-256 over another message", p, carol.sign(b"other"), false),
+        ("P-256 with r and s zero", p, Signature::ZERO, false),
+    ]
+    .map(|(what, key, signature, valid)| {
+        assert_eq!(key.verify(message, &signature), valid, "{what}");
+        json!({"what": what, "key": key, "message": hex::encode(message), "signature": signature, "valid": valid})
+    });
+    let point = |torsion: usize, times: u8| {
+        (ED25519_BASEPOINT_POINT * Scalar::from(times) + EIGHT_TORSION[torsion])
+            .compress()
+            .0
+            .to_vec()
+    };
+    let keys = [
+        ("Ed25519", ed.as_bytes().to_vec(), true),
+        ("the identity", point(0, 0), false),
+        ("a point of order 8", point(1, 0), false),
+        ("a point of mixed order", point(4, 9), false),
+        ("y is not below the field's prime", [&[0xf0], &[0xff; 30][..], &[0x7f]].concat(), false),
+        ("not on the Edwards curve", [&[2], &[0; 31][..]].concat(), false),
+        ("P-256", p.as_bytes().to_vec(), true),
+        ("not on P-256", [&[2], &[0; 31][..], &[1]].concat(), false),
+    ]
+    .map(|(what, bytes, enrollable)| {
+        let key = PublicKey::from_bytes(&bytes).unwrap();
+        assert_eq!(key.check_enrollable().is_ok(), enrollable, "{what}");
+        json!({"what": what, "key": key, "enrollable": enrollable})
+    });
+    check("signatures.json", json!({"signatures": signatures, "keys": keys}));
+}
+
+#[test]
+fn invalid_epochs() {
+    let cases = [
+        ("no members", "/config/members", json!([])),
+        ("threshold 0", "/config/threshold", json!(0)),
+        ("threshold above the total weight", "/config/threshold", json!(4)),
+        ("rotation threshold below the threshold", "/config/threshold", json!(3)),
+        ("rotation threshold not over half", "/config/members/0/weight", json!(2)),
+        ("rotation threshold above the total weight", "/config/rotation_threshold", json!(4)),
+        ("one name twice", "/config/members/1/name", json!("alice")),
+        ("one key twice", "/config/members/1/key", json!(key("alice").public_key())),
+        ("a member with no role", "/config/members/3/may_open", json!(false)),
+        ("a name in upper case", "/committee", json!("Treasury")),
+        ("a life of zero", "/config/max_life_ms", json!(0)),
+        ("epoch 0", "/number", json!(0)),
+        ("epoch 2 with no parent", "/number", json!(2)),
+        ("epoch 1 with a parent", "/parent", json!(Hash([1; 32]))),
+    ]
+    .map(|(what, field, value)| {
+        let mut epoch = json!(epochs()[0]);
+        *epoch.pointer_mut(field).unwrap() = value;
+        assert!(serde_json::from_value::<Epoch>(epoch.clone()).is_err(), "{what}");
+        json!({"what": what, "epoch": epoch})
+    });
+    check("invalid-epochs.json", json!({"cases": cases}));
+}
+
+#[test]
+fn chains() {
+    let [first, second, third] = &epochs();
+    let founders = ["alice", "bob", "carol", "bot"];
+    let one = &genesis(first, &founders);
+    let two = &rotation(second, "alice", &["alice", "carol", "dana"]);
+    let three = &rotation(third, "dana", &["alice", "dana"]);
+    let fork = &first.successor(config(&[("bob", 1), ("carol", 1)], 1)).unwrap();
+    let forked = &rotation(fork, "bob", &["bob", "carol"]);
+    let foreign = Epoch::first(Hash([9; 32]), first.committee(), first.config().clone()).unwrap();
+    let (mut forged, mut unsigned) = (two.clone(), two.clone());
+    if let Link::Rotation { approvals, .. } = &mut forged {
+        approvals[1].signature = key("carol").sign(b"other");
+    }
+    if let Link::Rotation { proposal, .. } = &mut unsigned {
+        proposal.signature = key("alice").sign(b"other");
+    }
+    let served = |links: &[&Link]| chain(links, "node");
+    let founded = |founders: &[&str]| served(&[&genesis(first, founders)]);
+    let rotated = |proposer, approvers| served(&[one, &rotation(second, proposer, approvers)]);
+    let cases = [
+        ("a whole chain", served(&[one, two, three]), None, true),
+        ("a whole chain through a trusted epoch", served(&[one, two, three]), Some(second), true),
+        ("the links after a trusted epoch", served(&[three]), Some(second), true),
+        ("the fleet's genesis", served(&[&genesis(&charter().fleet_genesis(), &[])]), None, true),
+        ("no links", Chain { links: Vec::new(), ..served(&[one]) }, None, false),
+        ("no genesis and no trusted epoch", served(&[two, three]), None, false),
+        ("a gap", served(&[one, three]), None, false),
+        ("a repeat", served(&[one, two, two]), None, false),
+        ("links out of order", served(&[one, three, two]), None, false),
+        ("a rewind to before the trusted epoch", served(&[one, two]), Some(third), false),
+        ("a fork around the trusted epoch", served(&[one, forked]), Some(second), false),
+        ("a stale proposal, fully signed", chain(&[one, forked], "mallory"), None, false),
+        (
+            "another epoch's receipt",
+            Chain { links: served(&[one, forked]).links, ..served(&[one, two]) },
+            None,
+            false,
+        ),
+        ("another network", served(&[&genesis(&foreign, &founders)]), None, false),
+        ("a founder has not signed", founded(&["alice", "bob", "carol"]), None, false),
+        (
+            "a stranger among the founders",
+            founded(&["alice", "bob", "carol", "bot", "mallory"]),
+            None,
+            false,
+        ),
+        ("the old epoch has not approved", rotated("alice", &["alice", "dana"]), None, false),
+        ("one approval twice", rotated("alice", &["alice", "alice", "dana"]), None, false),
+        ("an added key has not consented", rotated("alice", &["alice", "carol"]), None, false),
+        (
+            "the new epoch has not approved",
+            served(&[one, two, &rotation(third, "dana", &["carol", "dana"])]),
+            None,
+            false,
+        ),
+        ("the proposer has no vote", rotated("bot", &["alice", "carol", "dana"]), None, false),
+        ("a forged approval", served(&[one, &forged]), None, false),
+        ("a forged proposal", served(&[one, &unsigned]), None, false),
+    ]
+    .map(|(what, chain, trusted, valid)| {
+        assert_eq!(chain.verify(&trust(), trusted).is_ok(), valid, "{what}");
+        json!({"what": what, "chain": chain, "trusted": trusted, "valid": valid})
+    });
+    check("chains.json", json!({"trust": trust(), "cases": cases}));
+}
+
+#[test]
+fn certificates() {
+    use Outcome::{Approved, Expired, Open, Rejected, Withdrawn};
+    let [first, second, _] = &epochs();
+    let (quorum, alone): (&[&str], &[&str]) = (&["alice", "carol"], &["alice"]);
+    let of = |outcome, votes| certificate("bot", outcome, votes);
+    let altered = |change: &dyn Fn(&mut Certificate)| {
+        let mut certificate = of(Approved, [quorum, &[], &[]]);
+        change(&mut certificate);
+        certificate
+    };
+    let receipt = Certificate::receipt_message(&open("bot").body, first, OPENED_MS, Approved);
+    let cases = [
+        ("approved", of(Approved, [quorum, &["bob"], &[]]), true),
+        ("rejected", of(Rejected, [&[], quorum, &[]]), true),
+        ("withdrawn", of(Withdrawn, [alone, &[], &["bot"]]), true),
+        ("expired", of(Expired, [alone, &[], &[]]), true),
+        ("still open", of(Open, [alone, &[], &[]]), true),
+        ("too few approvals", of(Approved, [alone, &[], &[]]), false),
+        ("one approval twice", of(Approved, [&["alice", "alice"], &[], &[]]), false),
+        ("a member of a later epoch", of(Approved, [&["alice", "dana"], &[], &[]]), false),
+        ("a member with no weight", of(Approved, [&["alice", "bot"], &[], &[]]), false),
+        ("too few rejections", of(Rejected, [&[], alone, &[]]), false),
+        ("expired though approved", of(Expired, [quorum, &[], &[]]), false),
+        ("withdrawn by another", of(Withdrawn, [&[], &[], alone]), false),
+        ("the opener may not open", certificate("carol", Approved, [quorum, &[], &[]]), false),
+        (
+            "another payload",
+            altered(&|it| it.open.body.payload = Payload("pay more".into())),
+            false,
+        ),
+        ("another time", altered(&|it| it.opened_ms += 1), false),
+        ("another epoch", altered(&|it| it.epoch = second.clone().into()), false),
+        ("a forged opener", altered(&|it| it.open.signature = key("bot").sign(b"other")), false),
+        (
+            "rejections shown as approvals",
+            altered(&|it| it.approvals = of(Rejected, [&[], quorum, &[]]).rejections),
+            false,
+        ),
+        (
+            "a retired quorum, outside the service",
+            altered(&|it| it.receipt = Endorsement::new(&key("mallory"), &receipt)),
+            false,
+        ),
+    ]
+    .map(|(what, certificate, valid)| {
+        let verdict = certificate.verify(&trust(), first, &BulkVerifier::default());
+        assert_eq!(verdict.is_ok(), valid, "{what}");
+        json!({"what": what, "certificate": certificate, "valid": valid})
+    });
+    check("certificates.json", json!({"trust": trust(), "captured": first, "cases": cases}));
+}
