@@ -32,6 +32,20 @@ pub struct Placement {
     pub outgoing: Vec<NodeId>,
 }
 
+impl Placement {
+    /// The placement that a lineage starts with.
+    pub fn first(lineage: u32, voters: &[NodeId]) -> Self {
+        let mut voters = voters.to_vec();
+        voters.sort_unstable();
+        Self { lineage, version: 0, voters, outgoing: Vec::new() }
+    }
+
+    /// Both voter sets. A node that is in both appears twice.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.voters.iter().chain(&self.outgoing).copied()
+    }
+}
+
 /// Identifies a prefix of a ledger. Records are numbered from 1, so `length` is the last one's position.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {

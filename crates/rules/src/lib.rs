@@ -8,6 +8,7 @@
 //! - An [`Open`] starts a decision, which *captures* the epoch that is live at its place in the
 //!   log and is judged by that epoch alone, whatever rotates meanwhile.
 //! - A [`Request`] becomes [`Verified`] only by having its signatures checked.
+//! - A [`book::Book`] is the state of one shard, which applies these rules in log order.
 //! - [`proof`] checks chains and decision certificates offline.
 //! - [`fleet`] is the roster of nodes and the orders that change it; [`ledger`] is what every node
 //!   witnesses about every shard.
@@ -15,6 +16,7 @@
 //! Left out on purpose: changing a vote, grace periods for retired keys, and any admin key.
 
 mod admission;
+pub mod book;
 mod canonical;
 mod epoch;
 mod failure;

@@ -12,6 +12,8 @@ pub const MAX_MEMBERS: usize = 1000;
 pub const MAX_PAYLOAD_BYTES: usize = 128 * 1024;
 /// Items in one page of a list.
 pub const MAX_PAGE: u32 = 1000;
+/// A page ends early once it holds this many members or votes, which bounds its size and its cost.
+pub const MAX_PAGE_SEATS: usize = 4000;
 /// How long one read may wait for a change.
 pub const MAX_WAIT_MS: u32 = 30_000;
 /// How far ahead `submit_by_ms` may lie. A shard remembers an ended request until then.

@@ -7,8 +7,8 @@
 use crate::canonical::Canonical;
 use crate::reply::Outcome;
 use crate::{
-    Choice, Endorsement, Epoch, EpochError, EpochNumber, Link, LinkError, Millis, Open, Signed,
-    Subject, Vote,
+    Choice, Endorsement, Epoch, EpochError, EpochNumber, Failure, Link, LinkError, MAX_PAGE_SEATS,
+    Millis, Open, Refusal, Signed, Subject, Vote,
 };
 use quorate_crypto::{BulkVerifier, Hash, PublicKey};
 use schemars::JsonSchema;
@@ -74,6 +74,29 @@ pub struct Chain {
 impl Chain {
     pub fn receipt_message(last: &Epoch) -> Vec<u8> {
         Canonical::new("quorate/1/epoch-receipt").raw(&last.hash().0).finish()
+    }
+
+    /// Up to `limit` links from epoch `from`, and fewer if they are large.
+    pub fn page(
+        from: EpochNumber,
+        limit: u32,
+        live: EpochNumber,
+        link: impl Fn(EpochNumber) -> Result<Arc<Link>, Failure>,
+        sign: impl FnOnce(&[u8]) -> Receipt,
+    ) -> Result<Self, Failure> {
+        let (mut links, mut seats) = (Vec::new(), 0);
+        for number in (from.max(1)..=live).take(limit as usize) {
+            let link = link(number)?;
+            seats += link.epoch().members().len();
+            links.push(link);
+            if seats >= MAX_PAGE_SEATS {
+                break;
+            }
+        }
+        let last = links
+            .last()
+            .ok_or_else(|| Refusal::invalid(format!("the chain ends at epoch {live}")))?;
+        Ok(Self { receipt: sign(&Self::receipt_message(last.epoch())), links, live })
     }
 
     /// Returns the last epoch. The chain starts at its genesis, or just after `trusted`; a chain

@@ -58,6 +58,15 @@ pub enum Topic {
     },
 }
 
+impl Topic {
+    pub fn committee(&self) -> Option<Name> {
+        match self {
+            Self::Committee(committee) => Some(*committee),
+            Self::Inbox { .. } => None,
+        }
+    }
+}
+
 /// A place in a shard's sequence of events. It means the same on every replica.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
@@ -88,10 +97,7 @@ impl Request {
             Self::Propose(proposal) => Some(proposal.body.next.committee()),
             Self::Found(link) => Some(link.epoch().committee()),
             Self::Order(signed) => (!signed.order.is_detached()).then(Name::fleet),
-            Self::Pending { topic, .. } | Self::Events { topic, .. } => match topic {
-                Topic::Committee(committee) => Some(*committee),
-                Topic::Inbox { .. } => None,
-            },
+            Self::Pending { topic, .. } | Self::Events { topic, .. } => topic.committee(),
             Self::Committees { .. } | Self::Network | Self::Fleet => None,
         }
     }

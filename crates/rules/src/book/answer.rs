@@ -1,0 +1,192 @@
+//! How things stand for a request.
+
+use super::past::{Found, witnessed_link};
+use super::{Book, Novelty, Past};
+use crate::fleet::SignedOrder;
+use crate::proof::Chain;
+use crate::reply::{CommitteeView, Opened};
+use crate::{
+    Answer, Cursor, Epoch, EpochNumber, Failure, Id, Millis, Name, Open, Proposal, Refusal, Reply,
+    Request, Subject, Topic, Vote,
+};
+use std::sync::Arc;
+
+/// An answer that may leave the shard only once the fleet has witnessed `reveals` records of the ledger.
+#[derive(Debug)]
+pub struct Gated {
+    pub answer: Answer,
+    pub reveals: u64,
+}
+
+/// `Ok(None)` means that the request is acceptable but has not run.
+type Standing = Result<Option<Reply>, Failure>;
+
+impl Book {
+    /// The answer to `request`, or nothing if it has not run and now could: prepare it again.
+    ///
+    /// The caller must know that this book holds everything committed before the request arrived.
+    pub fn answer(&self, request: &Request, now: Millis, past: &impl Past) -> Option<Gated> {
+        // Only an answer about one decision is free of the live epoch, so only it need not wait for it.
+        let mut captured_at = None;
+        let mut recall = |committee, id: &Id| {
+            let found = self.recall_decision(committee, id, past)?;
+            captured_at = found.as_ref().map(|found| found.reveals);
+            Ok::<_, Failure>(found)
+        };
+        let mut require = |committee, id: &Id| {
+            recall(committee, id)?.ok_or_else(|| Failure::from(self.absence(committee, id)))
+        };
+        let standing = match request {
+            Request::Vote(vote) if vote.subject == Subject::Decision => {
+                require(vote.committee, &vote.id).and_then(|found| answer_vote(&found, vote))
+            }
+            Request::Item { committee, subject: Subject::Decision, id, .. } => {
+                require(*committee, id).map(|found| {
+                    Some(Reply::Decision(Box::new(found.decision.view(&found.captured))))
+                })
+            }
+            Request::Certificate { committee, id } => require(*committee, id)
+                .and_then(|found| found.certificate(past))
+                .map(|certificate| Some(Reply::Certificate(Box::new(certificate)))),
+            Request::Open(open) => {
+                let id = open.body.id();
+                recall(open.body.committee, &id)
+                    .and_then(|found| self.answer_open(found, &open.body, &id, now))
+            }
+            Request::Vote(vote) => {
+                self.answer_proposal_item(vote.committee, &vote.id, Some(vote), past)
+            }
+            Request::Item { committee, id, .. } => {
+                self.answer_proposal_item(*committee, id, None, past)
+            }
+            Request::Propose(proposal) => self.answer_proposal(&proposal.body, now, past),
+            Request::Found(link) => self.answer_founding(link.epoch(), now),
+            Request::Order(order) => self.answer_order(order, now),
+            Request::Committee { committee } => {
+                self.live(*committee).map(|live| Some(self.committee_reply(live)))
+            }
+            Request::Chain { committee, from, limit } => {
+                self.answer_chain(*committee, *from, *limit, past)
+            }
+            Request::Pending { topic, after, limit } => {
+                self.pending(topic, *after, *limit).map(Some)
+            }
+            Request::History { committee, after, limit } => {
+                self.history(*committee, *after, *limit, past).map(Some)
+            }
+            Request::Events { topic, after, .. } => return Some(self.answer_events(topic, *after)),
+            Request::Committees { .. } | Request::Network | Request::Fleet => {
+                Err(Refusal::invalid("no shard answers this request").into())
+            }
+        };
+        let reveals = captured_at.unwrap_or_else(|| match request {
+            Request::Order(_) => self.state.ledger.head().length,
+            _ => self.reveals(request.committee()),
+        });
+        Some(Gated { answer: standing.transpose()?, reveals })
+    }
+
+    pub fn answer_events(&self, topic: &Topic, after: Option<Cursor>) -> Gated {
+        let exists = topic.committee().map_or(Ok(0), |name| self.slot_of(name));
+        let events = exists.and_then(|_| self.events(topic, after));
+        let answer = events.map(|events| Reply::Events(Box::new(events))).map_err(Failure::from);
+        Gated { answer, reveals: self.reveals(topic.committee()) }
+    }
+
+    /// The position of a committee's live epoch, or with no committee, of everything.
+    fn reveals(&self, committee: Option<Name>) -> u64 {
+        match committee {
+            Some(name) => self.slot_of(name).map_or(0, |slot| self.committee(slot).live().position),
+            None => self.state.ledger.head().length,
+        }
+    }
+
+    fn live(&self, committee: Name) -> Result<&Arc<Epoch>, Failure> {
+        Ok(&self.committee(self.slot_of(committee)?).live().epoch)
+    }
+
+    fn committee_reply(&self, epoch: &Arc<Epoch>) -> Reply {
+        Reply::Committee(CommitteeView { epoch: epoch.clone(), generation: self.state.generation })
+    }
+
+    fn answer_open(&self, found: Option<Found<'_>>, open: &Open, id: &Id, now: Millis) -> Standing {
+        let Some(Found { decision, captured, .. }) = found else {
+            self.check_open(open, id, now)?;
+            return Ok(None);
+        };
+        Ok(Some(Reply::Opened(Opened {
+            epoch_hash: captured.hash(),
+            tally: decision.tally(&captured),
+        })))
+    }
+
+    fn answer_proposal_item(
+        &self,
+        committee: Name,
+        id: &Id,
+        vote: Option<&Vote>,
+        past: &impl Past,
+    ) -> Standing {
+        let rotation = self
+            .recall_proposal(committee, id, past)?
+            .ok_or_else(|| self.absence(committee, id))?;
+        let novelty = vote.map(|vote| rotation.check_vote(vote)).transpose()?;
+        Ok((novelty != Some(Novelty::New)).then(|| Reply::Proposal(Box::new(rotation.view()))))
+    }
+
+    fn answer_proposal(&self, proposal: &Proposal, now: Millis, past: &impl Past) -> Standing {
+        let Err(refusal) = self.check_proposal(proposal, now) else { return Ok(None) };
+        let view = match self.recall_proposal(proposal.next.committee(), &proposal.id(), past)? {
+            Some(rotation) => rotation.view(),
+            None if matches!(refusal, Refusal::Stale { .. }) => {
+                self.recall_winner(proposal, past)?.ok_or(refusal)?.view()
+            }
+            None => return Err(refusal.into()),
+        };
+        Ok(Some(Reply::Proposal(Box::new(view))))
+    }
+
+    fn answer_founding(&self, epoch: &Arc<Epoch>, now: Millis) -> Standing {
+        match self.check_founding(epoch, now) {
+            Ok(()) => Ok(None),
+            Err(Refusal::NameTaken { genesis }) if genesis == epoch.hash() => {
+                Ok(Some(self.committee_reply(epoch)))
+            }
+            Err(refusal) => Err(refusal.into()),
+        }
+    }
+
+    fn answer_order(&self, signed: &SignedOrder, now: Millis) -> Standing {
+        let Err(refusal) = self.check_order(signed, now) else { return Ok(None) };
+        Ok(Some(Reply::Ordered { roster_version: self.carried_out(&signed.order).ok_or(refusal)? }))
+    }
+
+    fn answer_chain(
+        &self,
+        committee: Name,
+        from: EpochNumber,
+        limit: u32,
+        past: &impl Past,
+    ) -> Standing {
+        let live = self.live(committee)?.number();
+        let at_the_gate = |number| {
+            let mut links = self.state.ledger.links();
+            links
+                .find(|link| {
+                    link.epoch().number() == number && link.epoch().committee() == committee
+                })
+                .cloned()
+        };
+        let link = |number| {
+            at_the_gate(number).map_or_else(|| witnessed_link(past, committee, number), Ok)
+        };
+        Ok(Some(Reply::Chain(Box::new(Chain::page(from, limit, live, link, |message| {
+            past.receipt(message)
+        })?))))
+    }
+}
+
+fn answer_vote(Found { decision, captured, .. }: &Found<'_>, vote: &Vote) -> Standing {
+    let (_, novelty) = decision.check_vote(captured, vote)?;
+    Ok((novelty == Novelty::Counted).then(|| Reply::Voted(decision.tally(captured))))
+}

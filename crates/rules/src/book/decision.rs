@@ -1,0 +1,235 @@
+//! Decisions. Each is judged only by the epoch that was live at its place in the log.
+
+use super::{Book, Command, LogIndex, Novelty, Serial, Slot};
+use crate::reply::{Cast, Change, DecisionView, Outcome, Tally};
+use crate::{
+    Choice, Epoch, EpochNumber, Id, Millis, Name, Open, Refusal, Seat, Subject, Vote, Weight,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Decision {
+    pub serial: Serial,
+    pub id: Id,
+    pub slot: Slot,
+    /// The captured epoch.
+    pub epoch: EpochNumber,
+    pub opener: Seat,
+    pub outcome: Outcome,
+    approvals: Weight,
+    rejections: Weight,
+    pub opened_ms: Millis,
+    pub deadline_ms: Millis,
+    pub opened_at: LogIndex,
+    pub votes: Vec<Counted>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Counted {
+    pub seat: Seat,
+    pub choice: Choice,
+    /// How many entries after the open its signature stands in the log.
+    pub offset: u32,
+}
+
+impl Decision {
+    pub fn tally(&self, captured: &Epoch) -> Tally {
+        let Self { epoch, outcome, approvals, rejections, .. } = *self;
+        Tally { epoch, outcome, approvals, rejections, threshold: captured.config().threshold }
+    }
+
+    pub fn view(&self, captured: &Epoch) -> DecisionView {
+        let member = |seat: Seat| &captured.members()[usize::from(seat)];
+        let cast = |vote: &Counted| Cast {
+            voter: member(vote.seat).name,
+            key: member(vote.seat).key,
+            choice: vote.choice,
+        };
+        DecisionView {
+            committee: captured.committee(),
+            id: self.id,
+            epoch_hash: captured.hash(),
+            tally: self.tally(captured),
+            opener: member(self.opener).name,
+            opened_ms: self.opened_ms,
+            deadline_ms: self.deadline_ms,
+            votes: self.votes.iter().map(cast).collect(),
+        }
+    }
+
+    /// Finds the seat of the very key whose signature was verified.
+    pub fn check_vote(&self, captured: &Epoch, vote: &Vote) -> Result<(Seat, Novelty), Refusal> {
+        let seat = captured.seat_of(&vote.voter).ok_or(Refusal::NotAVoter { epoch: self.epoch })?;
+        if vote.epoch_hash != captured.hash() {
+            return Err(Refusal::WrongEpoch { epoch: self.epoch });
+        }
+        Ok((seat, self.check_seat(captured, seat, vote.choice)?))
+    }
+
+    pub fn check_seat(
+        &self,
+        captured: &Epoch,
+        seat: Seat,
+        choice: Choice,
+    ) -> Result<Novelty, Refusal> {
+        let withdrawing = choice == Choice::Withdraw;
+        if withdrawing && seat != self.opener {
+            return Err(Refusal::NotTheAuthor);
+        }
+        if !withdrawing && captured.members()[usize::from(seat)].weight == 0 {
+            return Err(Refusal::NotAVoter { epoch: self.epoch });
+        }
+        // An opener who has voted may still withdraw.
+        let earlier = self
+            .votes
+            .iter()
+            .find(|vote| vote.seat == seat && (vote.choice == Choice::Withdraw) == withdrawing);
+        match earlier {
+            Some(earlier) if earlier.choice == choice => Ok(Novelty::Counted),
+            Some(earlier) => Err(Refusal::AlreadyVoted { choice: earlier.choice }),
+            None if self.outcome == Outcome::Open => Ok(Novelty::New),
+            None => Err(Refusal::DecisionEnded { tally: self.tally(captured) }),
+        }
+    }
+}
+
+impl Book {
+    /// The place of a decision in memory. Only old ones have left, so it is nearly always the guess.
+    pub(super) fn find_decision(&self, serial: Serial) -> Option<usize> {
+        let decisions = &self.state.decisions;
+        let newer = self.state.next_decision.checked_sub(serial)?;
+        let guess = decisions.len().saturating_sub(newer as usize);
+        if decisions.get(guess)?.serial == serial {
+            return Some(guess);
+        }
+        decisions[guess..].binary_search_by_key(&serial, |it| it.serial).ok().map(|at| guess + at)
+    }
+
+    pub(super) fn decision_of(&self, committee: Name, id: &Id) -> Option<(&Decision, &Epoch)> {
+        let decision = &self.state.decisions[self.find_decision(*self.serials.get(id)?)?];
+        let captured = self.captured_by(decision);
+        (captured.committee() == committee).then_some((decision, captured))
+    }
+
+    pub(super) fn captured_by(&self, decision: &Decision) -> &Epoch {
+        &self.committee(decision.slot).pinned(decision.epoch).epoch
+    }
+
+    /// The committee and the opener's seat, if this would open a new decision.
+    pub(super) fn check_open(
+        &self,
+        open: &Open,
+        id: &Id,
+        now: Millis,
+    ) -> Result<(Slot, Seat), Refusal> {
+        let slot = self.slot_of(open.committee)?;
+        let pinned = self.committee(slot).live();
+        let (live, epoch) = (&pinned.epoch, pinned.epoch.number());
+        if open.genesis != live.genesis() {
+            return Err(Refusal::NameTaken { genesis: live.genesis() });
+        }
+        if self.serials.contains_key(id) {
+            return Err(Refusal::invalid("it has been opened before"));
+        }
+        self.check_terms(&open.terms, live, now)?;
+        let seat =
+            live.seat_of(&open.opener).filter(|seat| live.members()[usize::from(*seat)].may_open);
+        let seat = seat.ok_or(Refusal::NotAnOpener { epoch })?;
+        if live.config().frozen {
+            return Err(Refusal::Frozen { epoch });
+        }
+        if pinned.open[usize::from(seat)] >= self.limits.open_per_member {
+            return Err(Refusal::limit("open_per_member", self.limits.open_per_member));
+        }
+        if self.state.decisions.len() >= self.limits.decisions_per_shard as usize {
+            return Err(Refusal::limit("decisions_per_shard", self.limits.decisions_per_shard));
+        }
+        Ok((slot, seat))
+    }
+
+    pub(super) fn apply_open(&mut self, index: LogIndex, open: &Open) {
+        let (id, opened_ms, deadline_ms) = (open.id(), self.state.time_ms, open.terms.deadline_ms);
+        let Ok((slot, opener)) = self.check_open(open, &id, opened_ms) else { return };
+        let captured = self.committee(slot).live().epoch.clone();
+        let pinned = self.committee_mut(slot).pinned_mut(captured.number());
+        pinned.holders += 1;
+        pinned.open[usize::from(opener)] += 1;
+
+        let serial = self.state.next_decision;
+        self.state.next_decision += 1;
+        self.state.decisions.push(Decision {
+            serial,
+            id,
+            slot,
+            epoch: captured.number(),
+            opener,
+            outcome: Outcome::Open,
+            approvals: 0,
+            rejections: 0,
+            opened_ms,
+            deadline_ms,
+            opened_at: index,
+            votes: Vec::with_capacity(
+                captured.members().len().min(captured.config().threshold as usize + 1),
+            ),
+        });
+        self.serials.insert(id, serial);
+        self.deadlines.insert((deadline_ms, serial));
+        self.announce(
+            captured,
+            None,
+            Change::Item { subject: Subject::Decision, id, outcome: Outcome::Open },
+        );
+    }
+
+    pub(super) fn prepare_vote(&self, vote: &Vote) -> Option<Command> {
+        let (decision, captured) = self.decision_of(vote.committee, &vote.id)?;
+        let Ok((seat, Novelty::New)) = decision.check_vote(captured, vote) else { return None };
+        Some(Command::Vote {
+            decision: decision.serial,
+            seat,
+            choice: vote.choice,
+            signature: vote.signature,
+        })
+    }
+
+    pub(super) fn apply_vote(
+        &mut self,
+        index: LogIndex,
+        serial: Serial,
+        seat: Seat,
+        choice: Choice,
+    ) {
+        let Some(at) = self.find_decision(serial) else { return };
+        let decision = &mut self.state.decisions[at];
+        let captured = &self.state.committees[decision.slot as usize].pinned(decision.epoch).epoch;
+        let Some(member) = captured.members().get(usize::from(seat)) else { return };
+        if decision.check_seat(captured, seat, choice) != Ok(Novelty::New) {
+            return;
+        }
+        let Ok(offset) = u32::try_from(index - decision.opened_at) else {
+            return self.end_decision(at, Outcome::Expired);
+        };
+        decision.votes.push(Counted { seat, choice, offset });
+        match choice {
+            Choice::Approve => decision.approvals += Weight::from(member.weight),
+            Choice::Reject => decision.rejections += Weight::from(member.weight),
+            Choice::Withdraw => return self.end_decision(at, Outcome::Withdrawn),
+        }
+        match captured.judge(decision.approvals, decision.rejections) {
+            Outcome::Open => {}
+            outcome => self.end_decision(at, outcome),
+        }
+    }
+
+    pub(super) fn end_decision(&mut self, at: usize, outcome: Outcome) {
+        let decision = &mut self.state.decisions[at];
+        assert_eq!(decision.outcome, Outcome::Open, "outcomes are final");
+        decision.outcome = outcome;
+        self.deadlines.remove(&(decision.deadline_ms, decision.serial));
+        let pinned = self.state.committees[decision.slot as usize].pinned_mut(decision.epoch);
+        pinned.open[usize::from(decision.opener)] -= 1;
+        let (captured, id) = (pinned.epoch.clone(), decision.id);
+        self.announce(captured, None, Change::Item { subject: Subject::Decision, id, outcome });
+    }
+}

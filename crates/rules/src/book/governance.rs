@@ -1,0 +1,114 @@
+//! What changes a shard rather than one committee: foundings, roster orders and adoptions.
+
+use super::{Adoption, Book, Committee, Salvage, Slot};
+use crate::fleet::{Order, Roster, SignedOrder};
+use crate::ledger::Record;
+use crate::reply::Outcome;
+use crate::{Epoch, Link, Millis, Name, Refusal};
+use std::sync::Arc;
+
+impl Book {
+    pub(super) fn check_founding(&self, epoch: &Epoch, now: Millis) -> Result<(), Refusal> {
+        if epoch.network() != self.fleet_genesis.network() {
+            return Err(Refusal::invalid("the genesis names another network"));
+        }
+        if let Ok(slot) = self.slot_of(epoch.committee()) {
+            return Err(Refusal::NameTaken {
+                genesis: self.committee(slot).live().epoch.genesis(),
+            });
+        }
+        if self.state.foundings.count(now) >= self.limits.foundings_per_min {
+            return Err(Refusal::limit("foundings_per_min", self.limits.foundings_per_min));
+        }
+        Ok(())
+    }
+
+    pub(super) fn apply_founding(&mut self, link: Arc<Link>) {
+        if self.check_founding(link.epoch(), self.state.time_ms).is_ok() {
+            self.state.foundings.record(self.state.time_ms);
+            let slot = self.slot_for(link.epoch().committee());
+            self.extend_chain(slot, link);
+        }
+    }
+
+    fn slot_for(&mut self, name: Name) -> Slot {
+        *self.slots.entry(name).or_insert_with(|| {
+            self.state.committees.push(Committee::default());
+            self.state.committees.len() as Slot - 1
+        })
+    }
+
+    /// The roster that the order would make.
+    pub(super) fn check_order(&self, signed: &SignedOrder, now: Millis) -> Result<Roster, Refusal> {
+        let roster = self.state.roster.as_ref().ok_or(Refusal::NoSuchCommittee)?;
+        let fleet = &self.committee(self.slot_of(Name::fleet())?).live().epoch;
+        signed.check_authority(fleet, now.max(self.state.time_ms))?;
+        roster.apply(&signed.order).map_err(Refusal::order)
+    }
+
+    /// The version that the order made, if the roster has moved on and shows its effect.
+    pub(super) fn carried_out(&self, order: &Order) -> Option<u64> {
+        let (Order::ChangeRoster { from_version, put, remove }, Some(roster)) =
+            (order, &self.state.roster)
+        else {
+            return None;
+        };
+        let done = roster.version() > *from_version
+            && put.iter().all(|node| roster.node(node.id) == Some(node))
+            && remove.iter().all(|id| *id < roster.next_id() && roster.node(*id).is_none());
+        done.then(|| from_version + 1)
+    }
+
+    pub(super) fn apply_order(&mut self, signed: Arc<SignedOrder>) {
+        if let Ok(roster) = self.check_order(&signed, self.state.time_ms) {
+            self.state.roster = Some(roster);
+            self.state.ledger.append(Record::Roster(signed));
+        }
+    }
+
+    pub(super) fn apply_adoption(&mut self, Adoption { ballot, placement, salvage }: Adoption) {
+        if let Some(salvage) = salvage {
+            self.salvage(salvage);
+        }
+        self.state.ledger.adopt(ballot, placement);
+        if self.state.roster.is_some() && self.slot_of(Name::fleet()).is_err() {
+            let slot = self.slot_for(Name::fleet());
+            self.extend_chain(
+                slot,
+                Arc::new(Link::Genesis { epoch: self.fleet_genesis.clone(), founders: Vec::new() }),
+            );
+        }
+    }
+
+    /// Takes the witnesses' word for every chain, and starts a new generation.
+    ///
+    /// Whatever is open here may have ended in the part of the log that was lost, so it is dropped.
+    /// Its id names the old generation, so it reads as interrupted and can never be opened again.
+    fn salvage(&mut self, salvage: Salvage) {
+        let trusted = self.state.ledger.witnessed().length;
+        let committees = &mut self.state.committees;
+        self.state.decisions.retain(|decision| {
+            let pinned = committees[decision.slot as usize].pinned_mut(decision.epoch);
+            let keep = decision.outcome != Outcome::Open && pinned.position <= trusted;
+            pinned.holders -= u32::from(!keep);
+            pinned.open.fill(0);
+            keep
+        });
+        committees.iter_mut().for_each(|committee| committee.rewind(trusted));
+        self.state.proposals.clear();
+
+        let position = self.state.ledger.replace(&salvage);
+        for epoch in salvage.epochs {
+            let slot = self.slot_for(epoch.committee());
+            let committee = self.committee_mut(slot);
+            if !committee.is_founded() || committee.live().epoch.number() < epoch.number() {
+                committee.activate(epoch, position);
+            }
+        }
+        self.state.roster = salvage.roster;
+        self.state.generation = self.state.generation.max(salvage.generation) + 1;
+        self.state.ledger.append(Record::Generation(self.state.generation));
+        self.events.clear();
+        self.reindex();
+    }
+}

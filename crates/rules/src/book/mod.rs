@@ -1,0 +1,247 @@
+//! The state of one shard: its committees, their decisions and proposals, and its ledger.
+//!
+//! Every request is safe to send twice, so the reply to a request is the reply to its retry. That
+//! leaves one path for each:
+//!
+//! 1. [`Book::prepare`] gives the [`Command`] to log, if the request would change anything.
+//! 2. [`Book::apply`] runs committed commands on every replica. It checks each again, since the log
+//!    may have moved on, and skips those that no longer fit.
+//! 3. [`Book::answer`] says how things stand for the request, and changes nothing.
+//!
+//! A book holds no signature of a decision, only the log indexes at which they stand. Ended items
+//! leave memory at a [checkpoint](Book::checkpoint); answers reach them through a [`Past`].
+
+mod answer;
+mod checkpoint;
+mod command;
+mod committee;
+mod decision;
+mod events;
+mod governance;
+mod ledger;
+mod lists;
+mod past;
+mod proposal;
+mod rate;
+
+pub use answer::Gated;
+pub use checkpoint::{BadCheckpoint, Checkpoint};
+pub use command::{Adoption, Batch, Command, Salvage};
+pub use events::Happening;
+pub use ledger::Ledger;
+pub use past::Past;
+
+use crate::fleet::{Charter, Roster};
+use crate::reply::Outcome;
+use crate::{Epoch, Generation, Id, Limits, Millis, Name, Request, ShardId, Subject};
+use committee::Committee;
+use decision::Decision;
+use events::EventRing;
+use foldhash::HashMap;
+use proposal::Rotation;
+use quorate_crypto::BulkVerifier;
+use rate::Rate;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// A place in the shard's log.
+pub type LogIndex = u64;
+/// Numbers a shard's decisions and proposals in the order they opened.
+pub type Serial = u64;
+/// Numbers a shard's committees in the order they were founded.
+pub type Slot = u32;
+
+pub struct Book {
+    state: State,
+    limits: Limits,
+    fleet_genesis: Arc<Epoch>,
+    verifier: Arc<BulkVerifier>,
+    slots: HashMap<Name, Slot>,
+    serials: HashMap<Id, Serial>,
+    /// One entry for each item that is still open.
+    deadlines: BTreeSet<(Millis, Serial)>,
+    events: EventRing,
+}
+
+/// What a checkpoint holds. It is the same on every replica at the same index.
+#[derive(Serialize, Deserialize)]
+struct State {
+    /// The greatest time in the log. It never goes back, and only ends things.
+    time_ms: Millis,
+    generation: Generation,
+    ledger: Ledger,
+    /// Only on the fleet committee's shard.
+    roster: Option<Roster>,
+    foundings: Rate,
+    committees: Vec<Committee>,
+    /// In order of their serials.
+    decisions: Vec<Decision>,
+    proposals: BTreeMap<Serial, Rotation>,
+    next_decision: Serial,
+    next_proposal: Serial,
+    events: u64,
+}
+
+/// Proposals take their serials from here up, so that those of decisions are dense.
+const FIRST_PROPOSAL: Serial = 1 << 63;
+
+impl Book {
+    /// The book of a shard whose log is empty.
+    pub fn new(
+        charter: &Charter,
+        first_roster: &Roster,
+        shard: ShardId,
+        verifier: Arc<BulkVerifier>,
+    ) -> Self {
+        let state = State {
+            time_ms: 0,
+            generation: 0,
+            ledger: Ledger::new(first_roster.planned(shard)),
+            roster: (Name::fleet().shard(charter.shards) == shard).then(|| first_roster.clone()),
+            foundings: Rate::default(),
+            committees: Vec::new(),
+            decisions: Vec::new(),
+            proposals: BTreeMap::new(),
+            next_decision: 0,
+            next_proposal: FIRST_PROPOSAL,
+            events: 0,
+        };
+        Self {
+            state,
+            limits: charter.limits,
+            fleet_genesis: Arc::new(charter.fleet_genesis()),
+            verifier,
+            slots: HashMap::default(),
+            serials: HashMap::default(),
+            deadlines: BTreeSet::new(),
+            events: EventRing::default(),
+        }
+    }
+
+    /// The command that would carry out `request`, unless it is a read, a retry or refused.
+    pub fn prepare(&self, request: &Request, now: Millis) -> Option<Command> {
+        match request {
+            Request::Vote(vote) if vote.subject == Subject::Decision => self.prepare_vote(vote),
+            Request::Vote(vote) => {
+                let is_new = self.proposal_of(vote.committee, &vote.id)?.check_vote(vote)
+                    == Ok(Novelty::New);
+                is_new.then(|| Command::VoteOnProposal(Box::new(vote.clone())))
+            }
+            Request::Open(open) => self
+                .check_open(&open.body, &open.body.id(), now)
+                .ok()
+                .map(|_| Command::Open(open.clone())),
+            Request::Propose(proposal) => self
+                .check_proposal(&proposal.body, now)
+                .ok()
+                .map(|_| Command::Propose(proposal.clone())),
+            Request::Found(link) => {
+                self.check_founding(link.epoch(), now).ok().map(|()| Command::Found(link.clone()))
+            }
+            Request::Order(order) => {
+                self.check_order(order, now).ok().map(|_| Command::Order(order.clone()))
+            }
+            _ => None,
+        }
+    }
+
+    /// Applies the committed entry at `index`.
+    pub fn apply(&mut self, index: LogIndex, batch: Batch) {
+        self.advance_time(batch.time_ms);
+        for command in batch.commands {
+            match command {
+                Command::Vote { decision, seat, choice, .. } => {
+                    self.apply_vote(index, decision, seat, choice)
+                }
+                Command::Open(open) => self.apply_open(index, &open.body),
+                Command::Propose(proposal) => self.apply_proposal(*proposal),
+                Command::VoteOnProposal(vote) => self.apply_proposal_vote(&vote),
+                Command::Found(link) => self.apply_founding(link),
+                Command::Order(order) => self.apply_order(order),
+                Command::Adopt(adoption) => self.apply_adoption(*adoption),
+                Command::Witnessed { ballot, length } => {
+                    self.state.ledger.mark_witnessed(ballot, length)
+                }
+                Command::WitnessBy { roster_version } => {
+                    self.state.ledger.witness_by(roster_version)
+                }
+            }
+        }
+    }
+
+    fn advance_time(&mut self, time_ms: Millis) {
+        self.state.time_ms = self.state.time_ms.max(time_ms);
+        while let Some(&(deadline, serial)) = self.deadlines.first()
+            && deadline <= self.state.time_ms
+        {
+            if serial >= FIRST_PROPOSAL {
+                self.end_proposal(serial, Outcome::Expired);
+            } else {
+                self.end_decision(
+                    self.find_decision(serial).expect("open decisions are in memory"),
+                    Outcome::Expired,
+                );
+            }
+        }
+    }
+
+    /// When the next item expires. It does so only once an entry carries that time.
+    pub fn next_deadline(&self) -> Option<Millis> {
+        self.deadlines.first().map(|(deadline, _)| *deadline)
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        &self.state.ledger
+    }
+
+    /// Consensus changes the ledger too: by moving the shard, and by electing unanimously.
+    pub fn ledger_mut(&mut self) -> &mut Ledger {
+        &mut self.state.ledger
+    }
+
+    /// Decisions and proposals that are open.
+    pub fn open_items(&self) -> usize {
+        self.deadlines.len()
+    }
+
+    /// Decisions and proposals in memory, open or not.
+    pub fn resident_items(&self) -> usize {
+        self.serials.len()
+    }
+
+    /// Epochs in memory, live ones included.
+    pub fn resident_epochs(&self) -> usize {
+        self.state.committees.iter().map(Committee::resident_epochs).sum()
+    }
+
+    fn committee(&self, slot: Slot) -> &Committee {
+        &self.state.committees[slot as usize]
+    }
+
+    fn committee_mut(&mut self, slot: Slot) -> &mut Committee {
+        &mut self.state.committees[slot as usize]
+    }
+
+    /// Derives the lookup tables from the state.
+    fn reindex(&mut self) {
+        let State { committees, decisions, proposals, .. } = &self.state;
+        let founded = (0..).zip(committees).filter(|(_, committee)| committee.is_founded());
+        self.slots =
+            founded.map(|(slot, committee)| (committee.live().epoch.committee(), slot)).collect();
+        let items = decisions.iter().map(|it| (it.id, it.serial, it.outcome, it.deadline_ms));
+        let items = items.chain(
+            proposals.iter().map(|(serial, it)| (it.id, *serial, it.outcome, it.deadline_ms())),
+        );
+        self.serials = items.clone().map(|(id, serial, ..)| (id, serial)).collect();
+        let open = items.filter(|(_, _, outcome, _)| *outcome == Outcome::Open);
+        self.deadlines = open.map(|(_, serial, _, deadline)| (deadline, serial)).collect();
+    }
+}
+
+/// Whether an acceptable vote has been counted already.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Novelty {
+    New,
+    Counted,
+}

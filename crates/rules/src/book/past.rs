@@ -1,0 +1,187 @@
+//! What has left memory: archived items, old links, and the signatures in the log.
+
+use super::checkpoint::Item;
+use super::{Batch, Book, Command, Decision, LogIndex, Rotation, Slot};
+use crate::proof::{Certificate, Receipt};
+use crate::reply::Outcome;
+use crate::{
+    Choice, Endorsement, Epoch, EpochNumber, Failure, Id, Link, Name, Proposal, Refusal, Unknown,
+};
+use std::borrow::Cow;
+use std::sync::Arc;
+
+/// The host's disk, as a book reads it. Only answers depend on it, never the state.
+pub trait Past {
+    /// The record that a checkpoint archived.
+    fn archived(&self, slot: Slot, id: &Id) -> Result<Option<Vec<u8>>, Failure>;
+    /// The committee's first `limit` archived records after `after`, by stamp and then hash.
+    fn archived_after(
+        &self,
+        slot: Slot,
+        after: Option<&Id>,
+        limit: usize,
+    ) -> Result<Vec<Vec<u8>>, Failure>;
+    /// A link that has passed the gate, or nothing for one that has not.
+    fn link(&self, committee: Name, number: EpochNumber) -> Result<Option<Arc<Link>>, Failure>;
+    fn batch(&self, index: LogIndex) -> Result<Batch, Failure>;
+    /// Signs with the node's key.
+    fn receipt(&self, message: &[u8]) -> Receipt;
+}
+
+/// A decision with its captured epoch, and the ledger position that reveals them.
+pub(super) struct Found<'a> {
+    pub decision: Cow<'a, Decision>,
+    pub captured: Cow<'a, Arc<Epoch>>,
+    pub reveals: u64,
+}
+
+pub(super) fn decode(record: &[u8]) -> Item<'static> {
+    postcard::from_bytes(record)
+        .expect("archive records are checksummed, and were written by a book")
+}
+
+/// A link that the fleet is known to have witnessed, though this node's copy may still lag.
+pub(super) fn witnessed_link(
+    past: &impl Past,
+    committee: Name,
+    number: EpochNumber,
+) -> Result<Arc<Link>, Failure> {
+    Ok(past.link(committee, number)?.ok_or(Unknown::Busy)?)
+}
+
+impl Book {
+    fn retired(
+        &self,
+        committee: Name,
+        id: &Id,
+        past: &impl Past,
+    ) -> Result<Option<Item<'static>>, Failure> {
+        Ok(past.archived(self.slot_of(committee)?, id)?.as_deref().map(decode))
+    }
+
+    pub(super) fn recall_decision(
+        &self,
+        committee: Name,
+        id: &Id,
+        past: &impl Past,
+    ) -> Result<Option<Found<'_>>, Failure> {
+        if let Some((decision, _)) = self.decision_of(committee, id) {
+            let pinned = self.committee(decision.slot).pinned(decision.epoch);
+            let captured = Cow::Borrowed(&pinned.epoch);
+            return Ok(Some(Found {
+                decision: Cow::Borrowed(decision),
+                captured,
+                reveals: pinned.position,
+            }));
+        }
+        if id.submit_by_ms() > self.state.time_ms && id.generation() == self.state.generation {
+            return Ok(None);
+        }
+        let Some(Item::Decision(decision)) = self.retired(committee, id, past)? else {
+            return Ok(None);
+        };
+        let captured = Cow::Owned(witnessed_link(past, committee, decision.epoch)?.epoch().clone());
+        Ok(Some(Found { decision, captured, reveals: 0 }))
+    }
+
+    pub(super) fn recall_proposal(
+        &self,
+        committee: Name,
+        id: &Id,
+        past: &impl Past,
+    ) -> Result<Option<Cow<'_, Rotation>>, Failure> {
+        if let Some(rotation) = self.proposal_of(committee, id) {
+            return Ok(Some(Cow::Borrowed(rotation)));
+        }
+        let Some(Item::Proposal(rotation)) = self.retired(committee, id, past)? else {
+            return Ok(None);
+        };
+        Ok(Some(rotation))
+    }
+
+    /// The chain outlasts a retention and a rebuild, so a retried winner says "executed" for ever.
+    pub(super) fn recall_winner(
+        &self,
+        proposal: &Proposal,
+        past: &impl Past,
+    ) -> Result<Option<Rotation>, Failure> {
+        let (committee, number) = (proposal.next.committee(), proposal.next.number());
+        let link = past.link(committee, number)?;
+        let Some(Link::Rotation { proposal: winner, approvals }) = link.as_deref() else {
+            return Ok(None);
+        };
+        if winner.body != *proposal {
+            return Ok(None);
+        }
+        Ok(Some(Rotation {
+            id: proposal.id(),
+            slot: self.slot_of(committee)?,
+            outcome: Outcome::Executed,
+            parent: witnessed_link(past, committee, number - 1)?.epoch().clone(),
+            proposal: winner.clone(),
+            votes: approvals.iter().map(|by| (Choice::Approve, *by)).collect(),
+        }))
+    }
+
+    /// Why there is no item with this id.
+    pub(super) fn absence(&self, committee: Name, id: &Id) -> Refusal {
+        match self.slot_of(committee) {
+            Err(refusal) => refusal,
+            Ok(_) if id.generation() < self.state.generation => Refusal::Interrupted,
+            Ok(_) => Refusal::NoSuchItem,
+        }
+    }
+}
+
+impl Found<'_> {
+    /// Collects the decision's request and signatures from the log.
+    pub fn certificate(&self, past: &impl Past) -> Result<Certificate, Failure> {
+        let Self { decision, captured, .. } = self;
+        let open =
+            past.batch(decision.opened_at)?.commands.into_iter().find_map(
+                |command| match command {
+                    Command::Open(open) if open.body.id() == decision.id => Some(*open),
+                    _ => None,
+                },
+            );
+        let open = open.expect("a decision's open stands at the index that it records");
+        let message = Certificate::receipt_message(
+            &open.body,
+            captured,
+            decision.opened_ms,
+            decision.outcome,
+        );
+        let mut certificate = Certificate {
+            open,
+            epoch: Arc::clone(captured),
+            opened_ms: decision.opened_ms,
+            outcome: decision.outcome,
+            approvals: Vec::new(),
+            rejections: Vec::new(),
+            withdrawal: None,
+            receipt: past.receipt(&message),
+        };
+        for votes in decision.votes.chunk_by(|a, b| a.offset == b.offset) {
+            let batch = past.batch(decision.opened_at + u64::from(votes[0].offset))?;
+            for vote in votes {
+                let signature = batch.commands.iter().find_map(|command| match *command {
+                    Command::Vote { decision: serial, seat, choice, signature } => {
+                        ((serial, seat, choice) == (decision.serial, vote.seat, vote.choice))
+                            .then_some(signature)
+                    }
+                    _ => None,
+                });
+                let signature =
+                    signature.expect("a vote stands at the index that its decision records");
+                let by =
+                    Endorsement { key: captured.members()[usize::from(vote.seat)].key, signature };
+                match vote.choice {
+                    Choice::Approve => certificate.approvals.push(by),
+                    Choice::Reject => certificate.rejections.push(by),
+                    Choice::Withdraw => certificate.withdrawal = Some(by),
+                }
+            }
+        }
+        Ok(certificate)
+    }
+}

@@ -1,0 +1,220 @@
+//! Proposals, from submission to activation.
+
+use super::{Book, Novelty, Serial, Slot};
+use crate::ledger::Record;
+use crate::reply::{Cast, Change, Outcome, ProposalView};
+use crate::{
+    Choice, Endorsement, Epoch, Id, JointTally, Link, Millis, Name, Proposal, Refusal, Signed,
+    Subject, Vote,
+};
+use quorate_crypto::PublicKey;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// A proposal and its votes. Unlike a decision it keeps their signatures, which go into its link.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Rotation {
+    pub id: Id,
+    pub slot: Slot,
+    pub outcome: Outcome,
+    pub parent: Arc<Epoch>,
+    pub proposal: Signed<Proposal>,
+    pub votes: Vec<(Choice, Endorsement)>,
+}
+
+impl Rotation {
+    pub fn next(&self) -> &Arc<Epoch> {
+        &self.proposal.body.next
+    }
+
+    pub fn deadline_ms(&self) -> Millis {
+        self.proposal.body.terms.deadline_ms
+    }
+
+    fn chose(&self, key: &PublicKey, choice: Choice) -> bool {
+        self.votes.iter().any(|(cast, by)| *cast == choice && by.key == *key)
+    }
+
+    fn tally(&self) -> JointTally {
+        JointTally::of(&self.parent, self.next(), |key| self.chose(key, Choice::Approve))
+    }
+
+    /// Whether it would pass if everyone who has not rejected it approved.
+    fn is_within_reach(&self) -> bool {
+        JointTally::of(&self.parent, self.next(), |key| !self.chose(key, Choice::Reject)).passes()
+    }
+
+    pub fn view(&self) -> ProposalView {
+        let cast = |(choice, by): &(Choice, Endorsement)| {
+            let member = self.parent.member(&by.key).or_else(|| self.next().member(&by.key))?;
+            Some(Cast { voter: member.name, key: by.key, choice: *choice })
+        };
+        let votes = self.votes.iter().filter_map(cast).collect();
+        ProposalView {
+            id: self.id,
+            proposal: self.proposal.clone(),
+            outcome: self.outcome,
+            tally: self.tally(),
+            votes,
+        }
+    }
+
+    pub fn check_vote(&self, vote: &Vote) -> Result<Novelty, Refusal> {
+        if vote.epoch_hash != self.parent.hash() {
+            return Err(Refusal::WrongEpoch { epoch: self.parent.number() });
+        }
+        self.check_key(&vote.voter, vote.choice)
+    }
+
+    pub fn check_key(&self, key: &PublicKey, choice: Choice) -> Result<Novelty, Refusal> {
+        if self.chose(key, choice) {
+            return Ok(Novelty::Counted);
+        }
+        if choice == Choice::Withdraw {
+            if *key != self.proposal.body.proposer {
+                return Err(Refusal::NotTheAuthor);
+            }
+        } else if !JointTally::has_a_say(&self.parent, self.next(), key) {
+            return Err(Refusal::NotAVoter { epoch: self.parent.number() });
+        } else if let Some(choice) =
+            [Choice::Approve, Choice::Reject].into_iter().find(|it| self.chose(key, *it))
+        {
+            return Err(Refusal::AlreadyVoted { choice });
+        }
+        match self.outcome {
+            Outcome::Open => Ok(Novelty::New),
+            outcome => Err(Refusal::ProposalEnded { outcome }),
+        }
+    }
+}
+
+impl Book {
+    pub(super) fn proposal_of(&self, committee: Name, id: &Id) -> Option<&Rotation> {
+        self.state
+            .proposals
+            .get(self.serials.get(id)?)
+            .filter(|rotation| rotation.parent.committee() == committee)
+    }
+
+    pub(super) fn check_proposal(&self, proposal: &Proposal, now: Millis) -> Result<Slot, Refusal> {
+        let slot = self.slot_of(proposal.next.committee())?;
+        let committee = self.committee(slot);
+        let (live, named) = (&committee.live().epoch, proposal.next.number() - 1);
+        if proposal.next.genesis() != live.genesis() {
+            return Err(Refusal::NameTaken { genesis: live.genesis() });
+        }
+        if named < live.number() {
+            return Err(Refusal::Stale { named, live: live.number() });
+        }
+        if !proposal.next.follows(live) {
+            return Err(Refusal::WrongParent { live: live.number() });
+        }
+        if self.serials.contains_key(&proposal.id()) {
+            return Err(Refusal::invalid("it has been proposed before"));
+        }
+        self.check_terms(&proposal.terms, live, now)?;
+        if live.weight_of(&proposal.proposer) == 0 {
+            return Err(Refusal::NotAVoter { epoch: live.number() });
+        }
+        // Counted per member, so that nobody can crowd out the proposal that removes them.
+        let own = |serial: &&Serial| {
+            self.state.proposals[*serial].proposal.body.proposer == proposal.proposer
+        };
+        if committee.rivals.iter().filter(own).count() >= self.limits.proposals_per_member as usize
+        {
+            return Err(Refusal::limit("proposals_per_member", self.limits.proposals_per_member));
+        }
+        if committee.rotations.count(now) >= self.limits.rotations_per_min {
+            return Err(Refusal::limit("rotations_per_min", self.limits.rotations_per_min));
+        }
+        Ok(slot)
+    }
+
+    pub(super) fn apply_proposal(&mut self, proposal: Signed<Proposal>) {
+        let Ok(slot) = self.check_proposal(&proposal.body, self.state.time_ms) else { return };
+        let (id, serial) = (proposal.body.id(), self.state.next_proposal);
+        self.state.next_proposal += 1;
+        let parent = self.committee(slot).live().epoch.clone();
+        let rotation =
+            Rotation { id, slot, outcome: Outcome::Open, parent, proposal, votes: Vec::new() };
+        self.committee_mut(slot).rivals.push(serial);
+        self.serials.insert(id, serial);
+        self.deadlines.insert((rotation.deadline_ms(), serial));
+        self.state.proposals.insert(serial, rotation);
+        self.announce_proposal(serial);
+    }
+
+    pub(super) fn apply_proposal_vote(&mut self, vote: &Vote) {
+        let Some(&serial) = self.serials.get(&vote.id) else { return };
+        let Some(rotation) = self.state.proposals.get_mut(&serial) else { return };
+        if rotation.check_vote(vote) != Ok(Novelty::New) {
+            return;
+        }
+        rotation
+            .votes
+            .push((vote.choice, Endorsement { key: vote.voter, signature: vote.signature }));
+        match vote.choice {
+            Choice::Approve if rotation.tally().passes() => self.execute(serial),
+            Choice::Reject if !rotation.is_within_reach() => {
+                self.end_proposal(serial, Outcome::Rejected)
+            }
+            Choice::Withdraw => self.end_proposal(serial, Outcome::Withdrawn),
+            Choice::Approve | Choice::Reject => {}
+        }
+    }
+
+    /// One step: the epoch changes and every rival goes stale. Open decisions are left alone, since
+    /// each is judged by the epoch that it captured.
+    fn execute(&mut self, serial: Serial) {
+        let rotation = &self.state.proposals[&serial];
+        let approvals = rotation
+            .votes
+            .iter()
+            .filter(|(choice, _)| *choice == Choice::Approve)
+            .map(|(_, by)| *by);
+        let link =
+            Link::Rotation { proposal: rotation.proposal.clone(), approvals: approvals.collect() };
+        let (slot, now) = (rotation.slot, self.state.time_ms);
+        self.extend_chain(slot, Arc::new(link));
+        self.committee_mut(slot).rotations.record(now);
+        self.end_proposal(serial, Outcome::Executed);
+        for rival in std::mem::take(&mut self.committee_mut(slot).rivals) {
+            if self.state.proposals[&rival].outcome == Outcome::Open {
+                self.end_proposal(rival, Outcome::Stale);
+            }
+        }
+    }
+
+    /// Every replica checks the link's parent and signatures for itself, as an auditor would.
+    pub(super) fn extend_chain(&mut self, slot: Slot, link: Arc<Link>) {
+        let (committee, epoch) = (self.committee(slot), link.epoch().clone());
+        let parent = committee.is_founded().then(|| committee.live().epoch.clone());
+        if epoch != self.fleet_genesis
+            && let Err(why) = link.check(parent.as_deref(), &self.verifier)
+        {
+            panic!(
+                "epoch {} of {} reached activation, but {why}",
+                epoch.number(),
+                epoch.committee()
+            );
+        }
+        let position = self.state.ledger.append(Record::Link(link));
+        self.committee_mut(slot).activate(epoch.clone(), position);
+        self.announce(epoch, parent, Change::EpochActivated);
+    }
+
+    pub(super) fn end_proposal(&mut self, serial: Serial, outcome: Outcome) {
+        let rotation = self.state.proposals.get_mut(&serial).expect("open proposals are in memory");
+        assert_eq!(rotation.outcome, Outcome::Open, "outcomes are final");
+        rotation.outcome = outcome;
+        self.deadlines.remove(&(rotation.deadline_ms(), serial));
+        self.announce_proposal(serial);
+    }
+
+    fn announce_proposal(&mut self, serial: Serial) {
+        let rotation = &self.state.proposals[&serial];
+        let change =
+            Change::Item { subject: Subject::Proposal, id: rotation.id, outcome: rotation.outcome };
+        self.announce(rotation.parent.clone(), Some(rotation.next().clone()), change);
+    }
+}
