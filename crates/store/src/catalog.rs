@@ -92,7 +92,7 @@ pub struct Catalog {
 
 impl Group {
     pub fn first_index(&self) -> u64 {
-        self.base.map_or(1, |base| base.index.saturating_add(1))
+        self.base.map_or(1, |base| base.index + 1)
     }
 
     pub fn newest_checkpoint(&self) -> Option<CheckpointFile> {
@@ -104,6 +104,20 @@ impl Group {
         (self.spans.iter().flat_map(|span| span.segments.clone().map(Name::Segment)))
             .chain(checkpoints.map(|checkpoint| Name::Checkpoint(checkpoint.number)))
             .chain(self.volumes.iter().map(|volume| Name::Volume(volume.number)))
+    }
+
+    fn validate(&self, tail: u64) -> Result<(), &'static str> {
+        require(self.last_index < MAX_INDEX, "the index is too large")?;
+        let checkpoints = self.base.iter().chain(&self.checkpoints).map(|file| file.index);
+        let indexes = checkpoints.chain([self.last_index + 1]);
+        require(indexes.is_sorted_by(|a, b| a < b), "checkpoints are out of order")?;
+        let mut free = 0;
+        self.spans.iter().try_for_each(|span| {
+            let (first, last) = span.segments.clone().into_inner();
+            require(free <= first && first <= last && last < tail, "segments are out of order")?;
+            free = last + 1;
+            Ok(())
+        })
     }
 
     fn needs_segment(&self, segment: u64) -> bool {
@@ -130,14 +144,15 @@ fn require(holds: bool, otherwise: &'static str) -> Result<(), &'static str> {
 }
 
 impl Catalog {
-    pub fn new(groups: Groups) -> Self {
-        Self { groups, ..Self::default() }
+    /// The catalog at the start of `segment`, unless these groups cannot be right.
+    pub fn new(groups: Groups, segment: u64) -> Result<Self, &'static str> {
+        groups.values().try_for_each(|group| group.validate(segment))?;
+        Ok(Self { groups, ..Self::default() })
     }
 
     /// Applies a change, or says which rule it breaks.
     pub fn apply(&mut self, id: GroupId, change: &Change) -> Result<(), &'static str> {
         let group = self.groups.entry(id).or_default();
-        require(group.last_index < MAX_INDEX, "the index is too large")?;
         match *change {
             Change::Append { index, location } => {
                 require(index == group.last_index + 1, "an entry would leave a gap")?;
@@ -171,6 +186,8 @@ impl Catalog {
                 group.state.clone_from(state);
             }
             Change::Checkpoint { new, keep, ref volume } => {
+                let newer = group.newest_checkpoint().is_none_or(|old| old.index < new.index);
+                require(newer, "checkpoints are out of order")?;
                 require(new.index <= group.last_index, "a checkpoint is ahead of the log")?;
                 require(keep <= group.checkpoints.len(), "a kept checkpoint does not exist")?;
                 release_checkpoints(&mut self.released, group.checkpoints.drain(keep..));
@@ -193,6 +210,7 @@ impl Catalog {
                 }
             }
             Change::InstallBase(base) => {
+                require(base.index < MAX_INDEX, "the index is too large")?;
                 self.released.extend(group.files());
                 self.tail.remove(&id);
                 let state = std::mem::take(&mut group.state);
@@ -218,7 +236,7 @@ impl Catalog {
                 continue;
             }
             match group.spans.last_mut() {
-                Some(span) if !span.cut && span.segments.end().checked_add(1) == Some(segment) => {
+                Some(span) if !span.cut && span.segments.end() + 1 == segment => {
                     span.segments = *span.segments.start()..=segment;
                 }
                 _ => group.spans.push(Span {

@@ -51,7 +51,8 @@ pub fn find_tail(dir: &Dir, names: &BTreeSet<Name>) -> Result<Option<Tail>, Erro
 
 fn replay(file: OpenFile) -> Result<Tail, Error> {
     let (groups, head_end): (Groups, _) = file.decode(PREAMBLE_BYTES)?;
-    let (catalog, last_batch) = (Catalog::new(groups), head_end..head_end);
+    let catalog = Catalog::new(groups, file.name.number()).map_err(|rule| file.damaged(rule))?;
+    let last_batch = head_end..head_end;
     let mut tail = Tail { file, catalog, appends: 0, last_batch, abandoned: None };
     loop {
         let offset = tail.last_batch.end;
