@@ -2,7 +2,7 @@
 
 use crate::Signature;
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use p256::ecdsa::signature::Verifier;
+use ring::signature::{ECDSA_P256_SHA256_FIXED, UnparsedPublicKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use std::{fmt, str::FromStr};
 
@@ -115,14 +115,16 @@ impl PublicKey {
     pub fn verify(&self, message: &[u8], signature: &Signature) -> bool {
         match &self.0 {
             Encoded::Ed25519(bytes) => ed25519_dalek::VerifyingKey::from_bytes(bytes)
-                .and_then(|key| key.verify_strict(message, &signature.0.into())),
+                .is_ok_and(|key| key.verify_strict(message, &signature.0.into()).is_ok()),
+            // ring is several times faster than p256, but takes only uncompressed points.
             Encoded::P256(bytes) => {
-                p256::ecdsa::VerifyingKey::from_sec1_bytes(bytes).and_then(|key| {
-                    key.verify(message, &p256::ecdsa::Signature::from_slice(&signature.0)?)
+                p256::ecdsa::VerifyingKey::from_sec1_bytes(bytes).is_ok_and(|key| {
+                    let key =
+                        UnparsedPublicKey::new(&ECDSA_P256_SHA256_FIXED, key.to_sec1_point(false));
+                    key.verify(message, &signature.0).is_ok()
                 })
             }
         }
-        .is_ok()
     }
 }
 

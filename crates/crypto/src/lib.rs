@@ -6,9 +6,9 @@ pub mod fixed;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
 mod key;
-mod schema;
 #[cfg(feature = "loadgen")]
 pub mod loadgen;
+mod schema;
 mod secret;
 
 pub use bulk::{BulkVerifier, Claim};
