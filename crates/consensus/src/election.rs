@@ -96,13 +96,17 @@ impl Raft {
     /// Stands soon, in an order that all followers agree on, so that they do not split the vote.
     pub(crate) fn hurry_election(&mut self, lost_leader: NodeId) {
         let Some(membership) = self.local.membership() else { return };
-        let voters =
-            || membership.members().filter(|&n| n != lost_leader && membership.is_voter(n));
-        if let Some(place) = voters().position(|node| node == self.local.id()) {
-            // The term turns the order, so that one node does not inherit every group.
-            let rank = (place as u64 + self.local.term()) % voters().count() as u64;
-            self.timer.deadline = self.local.awake + (rank + 1) * STAGGER_MS;
-        }
+        let ahead = membership.voters.iter().filter(|&&node| self.goes_first(node));
+        let rank = ahead.filter(|&&node| node != lost_leader).count() as u64;
+        self.timer.deadline = self.local.awake + (rank + 1) * STAGGER_MS;
+    }
+
+    /// Whether `other` stands before this replica. The term shuffles the order, so that one node
+    /// does not inherit every group.
+    fn goes_first(&self, other: NodeId) -> bool {
+        const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+        let place = |node| (u64::from(node) + self.local.term()).wrapping_mul(GOLDEN_RATIO);
+        place(other) < place(self.local.id())
     }
 
     pub(crate) fn start_poll(&mut self) {
@@ -157,7 +161,7 @@ impl Raft {
         if !willing || (sure && !is_sure) {
             return;
         }
-        let is_better = last > own_last || is_sure != sure || from.id < self.local.id();
+        let is_better = last > own_last || is_sure != sure || self.goes_first(from.id);
         match self.state {
             State::Polling(_) if is_better => self.state = State::default(),
             State::Follower(_) => {}

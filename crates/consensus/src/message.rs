@@ -146,7 +146,7 @@ impl Content {
                     let before = std::mem::replace(&mut last, entry.position());
                     entry.index.checked_sub(1) == Some(before.index)
                         && entry.term >= before.term.max(1)
-                        && entry.membership().is_none_or(is_sane)
+                        && entry.membership().map_or(entry.index > 1, is_sane)
                 });
                 (last, chained)
             }

@@ -1,0 +1,226 @@
+//! Everyday behaviour: how quickly, how quietly, and within which limits.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use quorate_consensus::message::{Append, Body, Content};
+use quorate_consensus::{Entry, Limits, Refusal, Role};
+
+use crate::host::Disk;
+use crate::network::{Fate, Group, Packet};
+use crate::script::*;
+
+fn entry_bytes(packet: &Packet) -> usize {
+    match &packet.message.body {
+        Body::Append(Append { content: Content::Entries { entries, .. }, .. }) => {
+            entries.iter().map(Entry::size).sum()
+        }
+        _ => 0,
+    }
+}
+
+/// Sums `measure` over the packets from now on, which all arrive after `delay`.
+fn meter(group: &mut Group, delay: u64, measure: fn(&Packet) -> usize) -> Rc<Cell<usize>> {
+    let total = Rc::new(Cell::new(0));
+    let sum = Rc::clone(&total);
+    group.route(move |packet| {
+        sum.set(sum.get() + measure(packet));
+        Fate::After(delay)
+    });
+    total
+}
+
+#[test]
+fn founding_waits_for_every_founder() {
+    for size in [3, 5] {
+        let mut group = Group::new(0, size, size);
+        (1..size).for_each(|id| group.restart(id));
+        group.run(LONG);
+        assert_eq!(group.leader(), None);
+        assert_eq!(group.raft(B).status().waiting_for, [A]);
+        group.restart(A);
+        group.converge();
+    }
+}
+
+#[test]
+fn a_group_of_one_commits_reads_and_restarts() {
+    let mut group = Group::led_by_a(1, 1);
+    group.commit(A, "x");
+    assert!(group.begin_read(A));
+    group.run(1);
+    assert_eq!(group.checker.reads_answered, 1);
+    group.restart(A);
+    group.converge();
+}
+
+#[test]
+fn a_closed_connection_brings_one_quick_election() {
+    for delay in 1..=60 {
+        let mut group = Group::led_by_a(5, 5);
+        group.route(move |_| Fate::After(delay));
+        for _ in 0..20 {
+            let old = group.leader().unwrap();
+            let term = group.raft(old).term();
+            group.crash(old);
+            // The close arrives behind the last packets.
+            group.run(delay + 1);
+            let now = group.now;
+            group.ids().filter(|&id| id != old).for_each(|id| group.raft(id).peer_down(now, old));
+            assert!(group.run_until(50 + 4 * delay, |it| it.leader().is_some()), "at {delay} ms");
+            group.restart(old);
+            group.run(2000);
+            assert_eq!(group.raft(old).term(), term + 1);
+        }
+    }
+}
+
+#[test]
+fn false_hints_pauses_and_a_cut_off_follower_depose_nobody() {
+    let mut group = Group::led_by_a(5, 5);
+    let polls = meter(&mut group, 40, |it| it.is_poll().into());
+    group.run(60_000);
+    for paused in [vec![B], vec![A, B, C, D, E]] {
+        paused.iter().for_each(|&id| group.pause(id));
+        group.run(5000);
+        paused.iter().for_each(|&id| group.resume(id));
+        group.run(5000);
+    }
+    assert_eq!(polls.get(), 0);
+
+    let now = group.now;
+    group.raft(B).peer_down(now, A);
+    group.run(1000);
+    group.route(|it| if (it.from, it.to) == (A, E) { Fate::Lost } else { DELIVER });
+    group.run(LONG);
+    group.converge();
+    assert_eq!((group.leader(), group.raft(A).term()), (Some(A), 1));
+}
+
+#[test]
+fn a_leader_without_a_quorum_steps_down() {
+    let mut group = Group::led_by_a(3, 3);
+    group.connect(&[]);
+    assert!(group.run_until(1000, |it| it.leader().is_none()));
+}
+
+#[test]
+fn disks_slower_than_the_election_timeout_still_elect() {
+    let mut group = Group::led_by_a(3, 3);
+    group.ids().for_each(|id| group.node(id).sync_ms = 900);
+    group.crash(A);
+    group.wait("there is a leader", |it| it.leader().is_some());
+    group.commit(group.leader().unwrap(), "x");
+}
+
+#[test]
+fn a_transfer_waits_for_the_successor_or_gives_up() {
+    let mut group = Group::led_by_a(3, 4);
+    assert_eq!(group.raft(A).transfer_leadership(D), Err(Refusal::NotReady(D)));
+    group.crash(C);
+    group.raft(A).transfer_leadership(C).unwrap();
+    assert_eq!(group.raft(A).propose("y".into()), Err(Refusal::HandingOver));
+    group.run(1000);
+
+    group.propose(A, "x");
+    group.raft(A).transfer_leadership(B).unwrap();
+    assert!(group.run_until(20, |it| it.leader() == Some(B)));
+    group.converge();
+    assert!(group.is_committed("x"));
+}
+
+#[test]
+fn proposals_and_rounds_share_one_message_per_follower() {
+    let mut group = Group::led_by_a(3, 3);
+    group.run(110 - group.now % 100);
+    let appends = meter(&mut group, 1, |it| it.is_append().into());
+    for _ in 0..3 {
+        group.propose(A, "x");
+        group.begin_read(A);
+    }
+    group.run(90);
+    assert_eq!((appends.get(), group.checker.reads_answered), (2, 3));
+    assert_eq!((group.applied(A), group.applied(B)), (4, 1));
+    group.run(2);
+    assert_eq!((appends.get(), group.applied(B)), (4, 4), "a heartbeat falls on each 100 ms");
+}
+
+#[test]
+fn a_stuck_follower_is_sent_one_window_and_holds_nobody_up() {
+    let mut group = Group::led_by_a(3, 3);
+    group.node(C).sync_ms = u64::MAX / 2;
+    let sent = meter(&mut group, 1, |it| if it.to == C { entry_bytes(it) } else { 0 });
+    (0..500).for_each(|_| group.commit(A, "x"));
+    assert!(sent.get() <= group.limits.in_flight_bytes + group.limits.append_bytes);
+    group.node(C).sync_ms = 1;
+    group.converge();
+}
+
+#[test]
+fn a_leader_refuses_what_passes_its_limits() {
+    let mut group = Group::led_by_a(3, 3);
+    let refusal = group.raft(A).propose(vec![0; 1001].into());
+    assert_eq!(refusal, Err(Refusal::TooLarge { bytes: 1001, limit: 1000 }));
+    let mut results = (0..100).map(|_| group.raft(A).propose(vec![0; 872].into()));
+    assert_eq!(results.position(|it| it == Err(Refusal::Backlog)), Some(8));
+    group.converge();
+}
+
+#[test]
+fn membership_steps_that_make_no_sense_are_refused() {
+    let mut group = Group::led_by_a(3, 4);
+    group.crash(D);
+    group.raft(A).add_learner(D).unwrap();
+    group.run(SHORT);
+    assert_eq!(group.raft(B).add_learner(E), Err(Refusal::NotLeader));
+    let raft = group.raft(A);
+    assert_eq!(raft.add_learner(B), Err(Refusal::AlreadyMember(B)));
+    assert_eq!(raft.remove_learner(B), Err(Refusal::NotLearner(B)));
+    assert_eq!(raft.enter_joint([A, B, D]), Err(Refusal::NotReady(D)));
+    assert_eq!(raft.enter_joint([A, B, E]), Err(Refusal::NotReady(E)));
+    assert_eq!(raft.enter_joint([]), Err(Refusal::BadSize));
+    assert_eq!(raft.leave_joint(), Err(Refusal::NotJoint));
+    group.enter_joint(A, &[A]);
+    assert_eq!(group.raft(A).enter_joint([B]), Err(Refusal::Joint));
+}
+
+/// With the default limits, at 80 ms round trips, while live entries keep committing.
+#[test]
+fn a_wiped_follower_replays_tens_of_megabytes_a_second() {
+    let mut group = Group::led_by_a(3, 3);
+    group.limits = Limits::default();
+    group.cut_power();
+    group.elect(A, &[A, B, C]);
+    let megabyte = bytes::Bytes::from(vec![7; 1 << 20]);
+    for _ in 0..600 {
+        group.raft(A).propose(megabyte.slice(..100_000)).unwrap();
+        group.run(1);
+    }
+    group.route(|_| Fate::After(40));
+    group.restore(C, Disk::default());
+    let began = group.now;
+    while !group.raft(C).is_sure() {
+        let proposed = group.now;
+        group.commit(A, "live");
+        assert!(group.now - proposed < 100 && group.now - began < 2000);
+    }
+}
+
+#[test]
+fn replicas_catch_up_across_more_terms_than_a_summary_lists() {
+    let mut group = Group::led_by_a(5, 5);
+    group.connect(&[A, D]);
+    group.propose(A, "divergent");
+    group.run(SHORT);
+    group.elect(B, &[B, C, E]);
+    for successor in [C, B].into_iter().cycle().take(150) {
+        group.connect(&[B, C, E]);
+        group.raft(group.leader().unwrap()).transfer_leadership(successor).unwrap();
+        group.await_role(successor, Role::Leader);
+        group.run(SHORT);
+    }
+    assert_eq!(group.running(B).unwrap().state.summary.terms.len(), 64);
+    group.restore(D, Disk::default());
+    group.converge();
+    assert!(!group.is_committed("divergent"));
+}

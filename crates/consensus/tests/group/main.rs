@@ -1,0 +1,10 @@
+//! Whole groups of the shipped replica, on simulated disks and a simulated network.
+
+mod behaviour;
+mod checker;
+mod host;
+mod network;
+mod random;
+mod reported_bugs;
+mod restarts;
+mod script;
