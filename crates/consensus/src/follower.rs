@@ -46,7 +46,7 @@ impl Follower {
         &mut self,
         local: &mut Local,
         previous: Position,
-        entries: Vec<Entry>,
+        mut entries: Vec<Entry>,
     ) -> Result<(), Position> {
         let log = &mut local.log;
         self.owes_reply |= entries.is_empty();
@@ -56,6 +56,10 @@ impl Follower {
         // Past a minority of lost disks, a leader can lack committed entries. Keep ours.
         if log.contradicts_commit(previous) {
             return Ok(());
+        }
+        // Each rewind and each new leader opens a fresh window, so those alone do not bound memory.
+        if log.is_full(&local.config.limits) {
+            entries.clear();
         }
         let mut matched = previous.index;
         for entry in entries {

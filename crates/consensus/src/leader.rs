@@ -20,6 +20,8 @@ pub(crate) struct Leader {
     first: Index,
     /// When it won, on the awake clock.
     since: u64,
+    /// When its disk last finished a write or held every commit, on the awake clock.
+    disk_kept_up: u64,
 }
 
 /// A transfer of leadership. Nothing is appended during one, so that the successor can catch up.
@@ -47,6 +49,7 @@ impl Leader {
             handover: None,
             first,
             since: local.awake,
+            disk_kept_up: local.awake,
         };
         leader.track_members(local);
         leader
@@ -92,7 +95,12 @@ impl Leader {
         }
     }
 
-    pub fn advance_commit(&mut self, local: &mut Local) {
+    pub fn handle_durable(&mut self, local: &mut Local) {
+        self.disk_kept_up = local.awake;
+        self.advance_commit(local);
+    }
+
+    fn advance_commit(&mut self, local: &mut Local) {
         let held = self.reached_by_quorum(local.log.durable(), Progress::counted_index);
         // An earlier term's entry may be overwritten even when a majority holds it.
         if held >= self.first && held > local.log.commit() {
@@ -128,6 +136,13 @@ impl Leader {
     pub fn tick(&mut self, local: &Local, heartbeat: bool) -> bool {
         if heartbeat {
             self.followers.values_mut().for_each(|progress| progress.owes_heartbeat = true);
+        }
+        // The others commit without its disk, but it can apply nothing, so its clients would hang.
+        if local.log.durable() >= local.log.commit() {
+            self.disk_kept_up = local.awake;
+        } else if local.awake >= self.disk_kept_up + 2 * local.config.election_ms.end {
+            self.disk_kept_up = local.awake;
+            self.hand_over(local, None);
         }
         let handover_failed = self.handover.take_if(|it| it.deadline <= local.awake).is_some();
         let support = self.reached_by_quorum(local.awake, |it| it.last_support().unwrap_or(0));

@@ -216,6 +216,11 @@ impl Log {
         summary
     }
 
+    /// Whether it has outgrown every window, which happens only while the disk is stuck.
+    pub fn is_full(&self, limits: &Limits) -> bool {
+        self.durable < self.last && self.tail_bytes > limits.backlog_bytes + limits.in_flight_bytes
+    }
+
     /// Entries that wait to be applied get more room, as dropping them costs a read from disk.
     pub fn evict(&mut self, limits: &Limits) {
         while let Some(oldest) = self.tail.front().filter(|entry| entry.index <= self.durable) {

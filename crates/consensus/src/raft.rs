@@ -162,7 +162,7 @@ impl Raft {
         let term_was_durable = self.local.term_is_durable();
         self.local.finish_writes(sequence);
         if let State::Leader(leader) = &mut self.state {
-            leader.advance_commit(&mut self.local);
+            leader.handle_durable(&mut self.local);
         } else if !term_was_durable && self.local.term_is_durable() {
             // The votes or requests leave only now, so the election's time starts now.
             self.restart_timer();

@@ -157,6 +157,25 @@ fn a_stuck_follower_is_sent_one_window_and_holds_nobody_up() {
 }
 
 #[test]
+fn a_stuck_disk_ends_leadership_and_bounds_the_log_in_memory() {
+    let mut group = Group::led_by_a(3, 3);
+    group.node(A).sync_ms = u64::MAX / 2;
+    group.propose(A, "x");
+    assert!(group.run_until(2000, |it| it.leader() == Some(B)));
+    for successor in [C, B].into_iter().cycle().take(20) {
+        let leader = group.leader().unwrap();
+        (0..20).for_each(|_| group.commit(leader, "y"));
+        group.raft(leader).transfer_leadership(successor).unwrap();
+        group.run(SHORT);
+    }
+    let Limits { backlog_bytes, in_flight_bytes, append_bytes, .. } = group.limits;
+    let most_entries = (backlog_bytes + in_flight_bytes + append_bytes) / 128;
+    assert!(group.raft(A).last_index() <= most_entries as u64);
+    group.node(A).sync_ms = 1;
+    group.converge();
+}
+
+#[test]
 fn a_leader_refuses_what_passes_its_limits() {
     let mut group = Group::led_by_a(3, 3);
     let refusal = group.raft(A).propose(vec![0; 1001].into());
