@@ -1,0 +1,139 @@
+//! The history file, written and read as a stream.
+//!
+//! After the magic and the version come frames: a length (4 bytes), an XXH3 checksum (8 bytes), both
+//! little-endian, and a postcard `Frame`. A header comes first and an end mark last.
+
+use crate::record::{Header, Record};
+use crate::{Checker, Findings};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+use xxhash_rust::xxh3::xxh3_64;
+
+const MAGIC: [u8; 8] = *b"QHISTORY";
+const VERSION: u32 = 1;
+const MAX_FRAME_BYTES: usize = 64 << 20;
+
+#[derive(Serialize, Deserialize)]
+enum Frame<'a> {
+    Header(Header),
+    Records { lane: u16, bytes: &'a [u8] },
+    End,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("this is not a history written by `quorate bench --history`")]
+    NotAHistory,
+    #[error("the history has version {0}, and this program reads version {VERSION}")]
+    Version(u32),
+    #[error("the history is damaged")]
+    Damaged,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Consecutive records of one lane, encoded.
+#[derive(Default)]
+pub struct Chunk(Vec<u8>);
+
+impl Chunk {
+    pub fn push(&mut self, record: &Record) {
+        postcard::to_io(record, &mut self.0).expect("a record fits in memory");
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= 256 << 10
+    }
+}
+
+pub struct Writer<W>(W);
+
+impl<W: Write> Writer<W> {
+    pub fn new(mut to: W, header: &Header) -> io::Result<Self> {
+        to.write_all(&MAGIC)?;
+        to.write_all(&VERSION.to_le_bytes())?;
+        let mut writer = Self(to);
+        writer.write_frame(&Frame::Header(header.clone()))?;
+        Ok(writer)
+    }
+
+    pub fn write(&mut self, lane: u16, chunk: &Chunk) -> io::Result<()> {
+        self.write_frame(&Frame::Records { lane, bytes: &chunk.0 })
+    }
+
+    pub fn finish(mut self) -> io::Result<()> {
+        self.write_frame(&Frame::End)?;
+        self.0.flush()
+    }
+
+    fn write_frame(&mut self, frame: &Frame) -> io::Result<()> {
+        let body = postcard::to_stdvec(frame).map_err(io::Error::other)?;
+        self.0.write_all(&(body.len() as u32).to_le_bytes())?;
+        self.0.write_all(&xxh3_64(&body).to_le_bytes())?;
+        self.0.write_all(&body)
+    }
+}
+
+/// A history, checked lane by lane.
+pub struct Replayed {
+    pub lanes: Vec<Findings>,
+    /// False if the file stops before its end mark, as when its writer was killed.
+    pub complete: bool,
+}
+
+pub fn replay(mut from: impl Read) -> Result<Replayed, Error> {
+    if read_array(&mut from).ok() != Some(MAGIC) {
+        return Err(Error::NotAHistory);
+    }
+    let version = u32::from_le_bytes(read_array(&mut from).map_err(|_| Error::NotAHistory)?);
+    if version != VERSION {
+        return Err(Error::Version(version));
+    }
+    let mut body = Vec::new();
+    let Some(Frame::Header(header)) = read_frame(&mut from, &mut body)? else {
+        return Err(Error::Damaged);
+    };
+    let mut checkers = BTreeMap::new();
+    let complete = loop {
+        match read_frame(&mut from, &mut body)? {
+            None => break false,
+            Some(Frame::End) if from.read(&mut [0])? == 0 => break true,
+            Some(Frame::End | Frame::Header(_)) => return Err(Error::Damaged),
+            Some(Frame::Records { lane, mut bytes }) => {
+                let checker = checkers.entry(lane).or_insert_with(|| Checker::new(header.clone()));
+                while !bytes.is_empty() {
+                    let record;
+                    (record, bytes) = postcard::take_from_bytes(bytes).or(Err(Error::Damaged))?;
+                    checker.handle(&record);
+                }
+            }
+        }
+    };
+    Ok(Replayed { lanes: checkers.into_values().map(Checker::finish).collect(), complete })
+}
+
+/// None if the file ends first.
+fn read_frame<'a>(from: &mut impl Read, body: &'a mut Vec<u8>) -> Result<Option<Frame<'a>>, Error> {
+    let [a, b, c, d, checksum @ ..] = match read_array::<12>(from) {
+        Err(why) if why.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
+        head => head?,
+    };
+    let length = u32::from_le_bytes([a, b, c, d]) as usize;
+    if length > MAX_FRAME_BYTES {
+        return Err(Error::Damaged);
+    }
+    body.clear();
+    if from.take(length as u64).read_to_end(body)? < length {
+        return Ok(None);
+    }
+    if xxh3_64(body).to_le_bytes() != checksum {
+        return Err(Error::Damaged);
+    }
+    postcard::from_bytes(body).map(Some).or(Err(Error::Damaged))
+}
+
+fn read_array<const N: usize>(from: &mut impl Read) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    from.read_exact(&mut bytes).map(|()| bytes)
+}

@@ -1,0 +1,33 @@
+//! A black-box check of Quorate's promises, from what clients sent and got back.
+//!
+//! A general linearizability search is not needed, because everything here only grows: a chain
+//! gains epochs, a decision gains votes and then one outcome. So each answer is held between two
+//! bounds, in one pass:
+//!
+//! - it shows **at least** what any answer had shown before its request was sent, and
+//! - it shows **at most** what the requests sent before it arrived can justify.
+//!
+//! Committees are independent, so a history is split into *lanes*, each with its own [`Checker`].
+//! A checker holds only the decisions that its lane still cares about. What one lane knows of each
+//! chain is compared with the others at the end, by [`judge`], which allows for their clocks.
+//!
+//! This crate shares no code with the service. It assumes what the load generator does: every
+//! member has one vote and may open decisions, and no member votes both ways.
+
+mod ballots;
+mod chain;
+mod checker;
+mod command;
+mod decision;
+pub mod file;
+mod item;
+mod proposal;
+pub mod record;
+mod verdict;
+mod violation;
+mod watch;
+
+pub use checker::{Checker, Findings};
+pub use command::{Args, run};
+pub use verdict::{Verdict, judge};
+pub use violation::{Promise, Violation};

@@ -1,0 +1,69 @@
+//! How a broken promise is described.
+
+use serde::{Deserialize, Serialize};
+use std::fmt;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Promise {
+    /// A reported epoch is shown by every later read.
+    P1,
+    /// Every epoch seen is wholly one that was proposed.
+    P2,
+    /// One gap-free chain, on which a proposal runs only against the epoch that it names.
+    P3,
+    /// A decision is judged by the epoch that it captured.
+    P4,
+    /// A decision opened after a rotation rejects the signers that it removed.
+    P5,
+    /// Whatever was acknowledged stays.
+    Durability,
+    /// An outcome never changes, and a late vote never counts.
+    Finality,
+    /// A retry gets the first result, and a refused request has no effect.
+    Retry,
+    /// A count or outcome rests on well-signed votes that were really sent, or on its deadline.
+    Justification,
+    /// A watch has no gap, repeat or reordering.
+    Watch,
+    /// Chains and certificates verify.
+    Proof,
+    /// The answer does not fit the request, or the history contradicts itself.
+    Protocol,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Violation {
+    pub promise: Promise,
+    pub committee: String,
+    /// When it was seen, in seconds since 1970, to set beside the nodes' logs.
+    pub unix_s: f64,
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}, {} at {:.3}: {}", self.promise, self.committee, self.unix_s, self.detail)
+    }
+}
+
+/// A violation, before it is given its time and place.
+pub(crate) struct Breach(pub Promise, pub String);
+
+pub(crate) type Checked<T = ()> = Result<T, Breach>;
+
+macro_rules! breach {
+    ($promise:ident, $($detail:tt)+) => {
+        $crate::violation::Breach($crate::Promise::$promise, format!($($detail)+))
+    };
+}
+
+macro_rules! require {
+    ($holds:expr, $promise:ident, $($detail:tt)+) => {
+        let holds: bool = $holds;
+        if !holds {
+            return Err($crate::violation::breach!($promise, $($detail)+));
+        }
+    };
+}
+
+pub(crate) use {breach, require};
