@@ -1,0 +1,137 @@
+//! A node's configuration file, and the files that it names.
+
+use anyhow::{Context, Result};
+use quorate_keys::read_text;
+use quorate_rules::NodeId;
+use quorate_rules::fleet::Charter;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+/// What `node.toml` holds. Relative paths start at the file's own directory.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub id: NodeId,
+    /// The node's private Ed25519 key.
+    pub key: PathBuf,
+    pub charter: PathBuf,
+    /// A JSON list of recent nodes, for a node that is younger than the charter or has lost its disk.
+    pub contacts: Option<PathBuf>,
+    pub data_dir: PathBuf,
+    /// Where to listen for other nodes. By default, at the node's address in the charter or contacts.
+    pub peer_listen: Option<String>,
+    /// Where to listen for clients, with the same default.
+    pub client_listen: Option<String>,
+    /// How long finished decisions are kept. By default, for ever.
+    #[serde(default, with = "humantime_serde")]
+    pub retention: Option<Duration>,
+    /// Threads for sockets, TLS and signatures.
+    pub threads: Option<NonZeroUsize>,
+    /// Memory for the tables that speed up the signatures of busy keys.
+    pub verifier_cache_mib: Option<u32>,
+    pub log_level: Option<LogLevel>,
+    pub log_format: Option<LogFormat>,
+    /// A file with the bearer token that clients must present. Needed off loopback.
+    pub token_file: Option<PathBuf>,
+    /// Needed off loopback.
+    pub tls: Option<Tls>,
+    /// Peers to reach at another address than the roster's.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub dial: BTreeMap<NodeId, String>,
+}
+
+/// How the node proves itself to clients.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Tls {
+    /// The node's certificate chain, in PEM.
+    pub certificate: PathBuf,
+    /// That certificate's private key, in PEM.
+    pub key: PathBuf,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogLevel {
+    Error,
+    Warn,
+    #[default]
+    Info,
+    Debug,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+impl Config {
+    /// Reads the file, and makes its paths usable from any directory.
+    pub fn load(path: &Path) -> Result<Self> {
+        let mut config: Self = read_toml(path)?;
+        let Self { key, charter, contacts, data_dir, token_file, tls, .. } = &mut config;
+        let mut paths = vec![key, charter, data_dir];
+        paths.extend(contacts.iter_mut().chain(token_file));
+        paths.extend(tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]));
+        for named in paths {
+            *named = path.with_file_name("").join(&named);
+        }
+        Ok(config)
+    }
+}
+
+pub fn read_charter(path: &Path) -> Result<Charter> {
+    let charter: Charter = read_json(path)?;
+    charter.check().with_context(|| path.display().to_string())?;
+    Ok(charter)
+}
+
+/// Errors name the file, the line and the field.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    toml::from_str(&read_text(path)?).with_context(|| path.display().to_string())
+}
+
+/// Errors name the file and the line.
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    serde_json::from_str(&read_text(path)?).with_context(|| path.display().to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LEAST: &str = "id = 3\nkey = 'n.key'\ncharter = '/etc/c.json'\ndata_dir = 'data'\n";
+
+    fn load(text: &str) -> (PathBuf, Result<Config>) {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("node.toml");
+        std::fs::write(&path, text).unwrap();
+        (dir.path().into(), Config::load(&path))
+    }
+
+    #[test]
+    fn a_file_from_a_windows_editor_loads() {
+        let text = format!("\u{feff}{LEAST}  retention = '2h' \n[dial]\n7 = 'proxy:1'\n");
+        let (dir, config) = load(&text.replace('\n', "\r\n"));
+        let config = config.unwrap();
+        assert_eq!((&config.key, &config.charter), (&dir.join("n.key"), &"/etc/c.json".into()));
+        assert_eq!(config.retention, Some(Duration::from_secs(7200)));
+        assert_eq!(config.dial[&7], "proxy:1");
+        assert_eq!(toml::from_str(&toml::to_string(&config).unwrap()), Ok(config));
+    }
+
+    #[test]
+    fn a_mistyped_field_is_named() {
+        for (line, field) in [("retension = '2h'", "retension"), ("threads = 0", "threads")] {
+            let error = format!("{:#}", load(&format!("{LEAST}{line}")).1.unwrap_err());
+            assert!(error.contains(field) && error.contains("node.toml"), "{error}");
+        }
+    }
+}

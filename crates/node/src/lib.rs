@@ -1,0 +1,4 @@
+//! The Quorate node.
+
+pub mod config;
+pub mod transport;

@@ -1,0 +1,250 @@
+//! Making a connection: TLS 1.3 with raw public keys (RFC 7250), then a hello and a verdict.
+//!
+//! TLS proves only that the other end holds the key that it shows. Whose key that is gets decided
+//! here for the node that was dialled, and by the switchboard for a caller, before any frame moves.
+
+use super::peers::Peer;
+use quorate_crypto::{Hash, PublicKey, SecretKey, Signature};
+use quorate_rules::NodeId;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::AlwaysResolvesServerRawPublicKeys;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme};
+use std::{io, net::Ipv4Addr, sync::Arc, time::Duration};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+const WIRE_VERSION: u32 = 1;
+/// No longer than TCP's first retransmission, so that a healed partition is noticed within a second.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// rustls asks for 4 KiB at a time, which would otherwise be one system call each.
+const READ_AHEAD_BYTES: usize = 32 << 10;
+/// The DER of an Ed25519 `SubjectPublicKeyInfo`, up to the key itself.
+const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+const WELCOME: u8 = 0;
+
+pub(super) type Stream = TlsStream<BufReader<TcpStream>>;
+
+#[derive(Debug, Clone, Copy, thiserror::Error)]
+pub(super) enum Rejection {
+    #[error("the two nodes speak different versions of the peer protocol")]
+    Version = 1,
+    #[error("the two nodes belong to different networks")]
+    Network = 2,
+    #[error("the caller's key is not in the roster of the node that it called")]
+    NotInRoster = 3,
+}
+
+pub(super) struct Identity {
+    pub id: NodeId,
+    network: Hash,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+/// An incoming connection that has proved its key and said hello.
+pub(super) struct Caller {
+    stream: Box<Stream>,
+    pub key: PublicKey,
+    version: u32,
+    network: Hash,
+    id: NodeId,
+}
+
+/// A caller that passed every check, and waits to hear so.
+pub(super) struct Welcome(Box<Stream>);
+
+impl Identity {
+    pub fn new(id: NodeId, key: &SecretKey, network: Hash) -> anyhow::Result<Self> {
+        let signer = rustls::crypto::ring::sign::any_eddsa_type(&key.to_pkcs8_der()[..].into())?;
+        let public = [KEY_PREFIX, key.public_key().as_bytes()].concat();
+        let own = Arc::new(rustls::sign::CertifiedKey::new(vec![public.into()], signer));
+        #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
+        let mut provider = rustls::crypto::ring::default_provider();
+        provider.cipher_suites = vec![rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        let provider = Arc::new(provider);
+
+        let mut client = rustls::ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(HoldsKey))
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
+                own.clone(),
+            )));
+        client.resumption = Resumption::disabled();
+        let mut server = rustls::ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(Arc::new(HoldsKey))
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own)));
+        server.send_tls13_tickets = 0;
+        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
+        Ok(Self { id, network, connector, acceptor })
+    }
+
+    pub async fn dial(&self, peer: &Peer) -> io::Result<Box<Stream>> {
+        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&*peer.address)).await??;
+        timeout(HANDSHAKE_TIMEOUT, async {
+            // rustls demands a name, and sends none for an address.
+            let unnamed = ServerName::from(Ipv4Addr::UNSPECIFIED);
+            let stream = self.connector.connect(unnamed, tune(socket)?).await?;
+            let mut stream = Box::new(Stream::from(stream));
+            if proven_key(&stream)? != peer.key {
+                return Err(refused("another key than the roster's answers at that address"));
+            }
+            let hello = [&WIRE_VERSION.to_be_bytes()[..], &self.network.0, &self.id.to_be_bytes()];
+            send(&mut stream, &hello.concat()).await?;
+            let known = [Rejection::Version, Rejection::Network, Rejection::NotInRoster];
+            match stream.read_u8().await? {
+                WELCOME => Ok(stream),
+                code => {
+                    let why = known.into_iter().find(|why| *why as u8 == code);
+                    Err(refused(why.unwrap_or(Rejection::Version)))
+                }
+            }
+        })
+        .await?
+    }
+
+    pub async fn greet(&self, socket: TcpStream) -> io::Result<Caller> {
+        timeout(HANDSHAKE_TIMEOUT, async {
+            let mut stream = Box::new(Stream::from(self.acceptor.accept(tune(socket)?).await?));
+            let version = stream.read_u32().await?;
+            let mut network = Hash::ZERO;
+            stream.read_exact(&mut network.0).await?;
+            let id = stream.read_u32().await?;
+            Ok(Caller { key: proven_key(&stream)?, stream, version, network, id })
+        })
+        .await?
+    }
+
+    /// The number that a caller from our own network claims.
+    pub fn check(&self, caller: &Caller) -> Result<NodeId, Rejection> {
+        if caller.version != WIRE_VERSION {
+            Err(Rejection::Version)
+        } else if caller.network != self.network {
+            Err(Rejection::Network)
+        } else {
+            Ok(caller.id)
+        }
+    }
+}
+
+impl Caller {
+    pub fn welcome(self) -> Welcome {
+        Welcome(self.stream)
+    }
+
+    /// Tells the caller why, and ends as a failed handshake.
+    pub async fn refuse(mut self, why: Rejection) -> io::Result<Self> {
+        send(&mut self.stream, &[why as u8]).await?;
+        Err(refused(why))
+    }
+}
+
+impl Welcome {
+    pub async fn finish(mut self) -> io::Result<Box<Stream>> {
+        send(&mut self.0, &[WELCOME]).await?;
+        Ok(self.0)
+    }
+}
+
+fn refused(why: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, why.to_string())
+}
+
+async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
+}
+
+fn tune(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+    socket.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(READ_AHEAD_BYTES, socket))
+}
+
+fn proven_key(stream: &Stream) -> io::Result<PublicKey> {
+    let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    shown.and_then(parse_key).ok_or_else(|| refused("the other end showed no key"))
+}
+
+fn parse_key(shown: &CertificateDer<'_>) -> Option<PublicKey> {
+    let raw: &[u8; 32] = shown.strip_prefix(KEY_PREFIX)?.try_into().ok()?;
+    PublicKey::from_bytes(raw).ok()
+}
+
+/// Lets in any Ed25519 key whose holder signs the handshake.
+#[derive(Debug)]
+struct HoldsKey;
+
+/// The part that rustls's two verifier traits have in common.
+macro_rules! verify_signatures {
+    () => {
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            shown: &CertificateDer<'_>,
+            signed: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            match (parse_key(shown), signed.signature().try_into()) {
+                (Some(key), Ok(signature)) if key.verify(message, &Signature(signature)) => {
+                    Ok(HandshakeSignatureValid::assertion())
+                }
+                _ => Err(CertificateError::BadSignature.into()),
+            }
+        }
+
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for HoldsKey {
+    verify_signatures!();
+
+    fn verify_server_cert(
+        &self,
+        _: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        Ok(ServerCertVerified::assertion())
+    }
+}
+
+impl ClientCertVerifier for HoldsKey {
+    verify_signatures!();
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        _: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        Ok(ClientCertVerified::assertion())
+    }
+}

@@ -1,0 +1,326 @@
+//! The queue and the connection for one peer.
+//!
+//! A connection ends *quietly*, with TLS's close notice, when it is idle or another replaces it.
+//! Any other end is reported to the host as the peer being down.
+
+use super::framing::{self, PING, PONG};
+use super::handshake::{Stream, Welcome};
+use super::peers::Peer;
+use super::{Host, Shared};
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tracing::{debug, info, warn};
+
+/// Bytes that may wait for one peer, beside those being written. Later frames are dropped.
+const MAX_QUEUED_BYTES: usize = 16 << 20;
+const MIN_READ_BYTES: usize = 2 << 10;
+/// A buffer that grew beyond this is given back once it is empty.
+const KEPT_BUFFER_BYTES: usize = 64 << 10;
+const FIRST_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(200);
+/// The pause after a refusal, which only a change of roster will lift.
+const REFUSED_BACKOFF: Duration = Duration::from_secs(1);
+const IDLE_AFTER: Duration = Duration::from_secs(60);
+/// A write brings a ping with it when earlier writes have gone unanswered for this long.
+const PING_AFTER: Duration = Duration::from_secs(1);
+/// How long a ping may go unanswered, a write may stall, or a quiet close may take.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// Connections made within this time of each other are taken to have crossed.
+const CROSSING: Duration = Duration::from_secs(1);
+
+/// Dropping a link closes its connection.
+pub(super) struct Link {
+    state: Arc<State>,
+    _task: JoinSet<()>,
+}
+
+struct State {
+    peer: Peer,
+    queue: Mutex<Vec<u8>>,
+    queued: Notify,
+    /// Only the peer's latest call is worth answering.
+    offer: Mutex<Option<Welcome>>,
+    offered: Notify,
+}
+
+impl Link {
+    pub fn spawn<H: Host>(peer: Peer, shared: Arc<Shared<H>>) -> Self {
+        let state = Arc::new(State {
+            peer,
+            queue: Mutex::default(),
+            queued: Notify::new(),
+            offer: Mutex::default(),
+            offered: Notify::new(),
+        });
+        let mut task = JoinSet::new();
+        task.spawn(Keeper::new(state.clone(), shared).run());
+        Self { state, _task: task }
+    }
+
+    pub fn peer(&self) -> &Peer {
+        &self.state.peer
+    }
+
+    /// Returns how many of `frames` there was room for.
+    pub fn enqueue<'a, H: Host>(&self, frames: impl Iterator<Item = &'a H::Frame>) -> usize {
+        let mut queue = self.state.queue();
+        let fits = |frame: &&H::Frame| {
+            queue.len() < MAX_QUEUED_BYTES && framing::push::<H>(frame, &mut queue)
+        };
+        let queued = frames.filter(fits).count();
+        drop(queue);
+        self.state.queued.notify_one();
+        queued
+    }
+
+    pub fn offer(&self, caller: Welcome) {
+        *self.state.offer.lock().expect("no holder panics") = Some(caller);
+        self.state.offered.notify_one();
+    }
+}
+
+impl State {
+    fn queue(&self) -> MutexGuard<'_, Vec<u8>> {
+        self.queue.lock().expect("no holder panics")
+    }
+
+    async fn has_frames(&self) {
+        while self.queue().is_empty() {
+            self.queued.notified().await;
+        }
+    }
+
+    async fn next_offer(&self) -> Welcome {
+        loop {
+            if let Some(offer) = self.offer.lock().expect("no holder panics").take() {
+                return offer;
+            }
+            self.offered.notified().await;
+        }
+    }
+}
+
+/// The task behind a link. It decides which connection carries the queue.
+struct Keeper<H> {
+    state: Arc<State>,
+    shared: Arc<Shared<H>>,
+    current: Option<Current>,
+    /// Every open connection: the current one, and those that are closing.
+    connections: JoinSet<io::Result<()>>,
+    /// At most one call of our own.
+    dialling: JoinSet<io::Result<Box<Stream>>>,
+    /// Zero unless the peer is down.
+    backoff: Duration,
+}
+
+struct Current {
+    task: tokio::task::Id,
+    retire: Arc<Notify>,
+    since: Instant,
+    lower_dialled: bool,
+}
+
+impl<H: Host> Keeper<H> {
+    fn new(state: Arc<State>, shared: Arc<Shared<H>>) -> Self {
+        let (connections, dialling) = Default::default();
+        Self { state, shared, current: None, connections, dialling, backoff: Duration::ZERO }
+    }
+
+    async fn run(mut self) {
+        loop {
+            let unconnected = self.current.is_none() && self.dialling.is_empty();
+            tokio::select! {
+                () = self.state.has_frames(), if unconnected => self.dial(),
+                Some(Ok(dialled)) = self.dialling.join_next() => match dialled {
+                    Ok(stream) => self.adopt(stream, true),
+                    Err(error) if self.current.is_none() => self.fail(&error),
+                    Err(_) => {}
+                },
+                caller = self.state.next_offer() => {
+                    if let Ok(stream) = caller.finish().await {
+                        self.adopt(stream, false);
+                    }
+                }
+                Some(Ok((task, ended))) = self.connections.join_next_with_id() => {
+                    if self.current.take_if(|current| current.task == task).is_some()
+                        && let Err(error) = ended
+                    {
+                        self.fail(&error);
+                    }
+                }
+            }
+        }
+    }
+
+    fn dial(&mut self) {
+        let (state, shared) = (self.state.clone(), self.shared.clone());
+        let pause = self.backoff.mul_f32(rand::random_range(0.5..1.0));
+        self.dialling.spawn(async move {
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
+            shared.identity.dial(&state.peer).await
+        });
+    }
+
+    /// A new connection usually means that the old one is dead, so it takes over. But when both
+    /// nodes dialled at once they must pick the same one, and pick the lower-numbered node's.
+    fn adopt(&mut self, stream: Box<Stream>, we_dialled: bool) {
+        let peer = self.state.peer.id;
+        let lower_dialled = we_dialled == (self.shared.identity.id < peer);
+        let crossed = |old: &Current| old.lower_dialled && old.since.elapsed() < CROSSING;
+        let wins = lower_dialled || !self.current.as_ref().is_some_and(crossed);
+        let retire = Arc::new(Notify::new());
+        let connection = Connection::new(self.state.clone(), self.shared.clone());
+        let task = self.connections.spawn(connection.run(stream, retire.clone())).id();
+        let new = Current { task, retire, since: Instant::now(), lower_dialled };
+        if let Some(loser) = if wins { self.current.replace(new) } else { Some(new) } {
+            loser.retire.notify_one();
+        }
+        if !std::mem::take(&mut self.backoff).is_zero() {
+            info!(peer, "a peer is back");
+        }
+    }
+
+    fn fail(&mut self, error: &io::Error) {
+        let Peer { id: peer, address, .. } = &self.state.peer;
+        let refused = error.kind() == io::ErrorKind::PermissionDenied;
+        if refused && self.backoff != REFUSED_BACKOFF {
+            warn!(peer, %address, %error, "a connection was refused");
+        } else if self.backoff.is_zero() {
+            info!(peer, %address, %error, "a peer is down");
+        }
+        let doubled = (self.backoff * 2).clamp(FIRST_BACKOFF, MAX_BACKOFF);
+        self.backoff = if refused { REFUSED_BACKOFF } else { doubled };
+        // What waited is stale by the time that the peer returns.
+        *self.state.queue() = Vec::new();
+        self.shared.counters.failures.fetch_add(1, Relaxed);
+        self.shared.host.peer_down(*peer);
+    }
+}
+
+/// What the reading and the writing half of one connection share.
+struct Connection<H> {
+    state: Arc<State>,
+    shared: Arc<Shared<H>>,
+    /// Set by each read, and cleared by the writer when it takes note.
+    heard: AtomicBool,
+    pinged: Notify,
+}
+
+impl<H: Host> Connection<H> {
+    fn new(state: Arc<State>, shared: Arc<Shared<H>>) -> Self {
+        shared.counters.connections_opened.fetch_add(1, Relaxed);
+        Self { state, shared, heard: AtomicBool::new(true), pinged: Notify::new() }
+    }
+
+    async fn run(self, stream: Box<Stream>, retire: Arc<Notify>) -> io::Result<()> {
+        let (reader, mut writer) = tokio::io::split(stream);
+        let mut reading = std::pin::pin!(self.read(reader));
+        let we_close = tokio::select! {
+            biased;
+            read = &mut reading => read.map(|()| false)?,
+            written = self.write(&mut writer, &retire) => written.map(|()| true)?,
+        };
+        let close = async {
+            writer.shutdown().await?;
+            // The peer may have sent frames before it saw our notice.
+            if we_close { reading.await } else { Ok(()) }
+        };
+        let closed = timeout(PATIENCE, close).await;
+        debug!(peer = self.state.peer.id, ?closed, "a connection was closed");
+        Ok(())
+    }
+
+    /// Delivers frames until the peer closes quietly.
+    async fn read(&self, mut reader: ReadHalf<Box<Stream>>) -> io::Result<()> {
+        let mut buffer = Vec::new();
+        loop {
+            buffer.reserve(MIN_READ_BYTES);
+            let read = reader.read_buf(&mut buffer).await?;
+            if read == 0 {
+                return Ok(());
+            }
+            self.heard.store(true, Relaxed);
+            self.shared.counters.bytes_received.fetch_add(read as u64, Relaxed);
+            let parsed = framing::parse::<H>(&buffer)?;
+            buffer.drain(..parsed.bytes);
+            if buffer.is_empty() {
+                buffer.shrink_to(KEPT_BUFFER_BYTES);
+            }
+            if parsed.pinged {
+                self.pinged.notify_one();
+            }
+            if !parsed.frames.is_empty() {
+                self.shared.host.deliver(self.state.peer.id, parsed.frames, parsed.bytes).await;
+            }
+        }
+    }
+
+    /// Writes the queue until the connection is idle or retired.
+    ///
+    /// Silence is questioned only while there is something to send, so a quiet link costs no packets.
+    async fn write(&self, writer: &mut WriteHalf<Box<Stream>>, retire: &Notify) -> io::Result<()> {
+        let mut unanswered_since = None;
+        let mut awaiting_pong = false;
+        let mut alarm = std::pin::pin!(sleep_until(Instant::now() + IDLE_AFTER));
+        loop {
+            let mut bytes = tokio::select! {
+                biased;
+                () = retire.notified() => return Ok(()),
+                () = &mut alarm => {
+                    if self.heard.swap(false, Relaxed) {
+                        (unanswered_since, awaiting_pong) = (None, false);
+                        alarm.as_mut().reset(Instant::now() + IDLE_AFTER);
+                        continue;
+                    }
+                    return if awaiting_pong { Err(timed_out("answer a ping")) } else { Ok(()) };
+                }
+                () = self.pinged.notified() => PONG.to_vec(),
+                () = self.state.has_frames() => std::mem::take(&mut *self.state.queue()),
+            };
+            let now = Instant::now();
+            if self.heard.swap(false, Relaxed) {
+                (unanswered_since, awaiting_pong) = (None, false);
+            }
+            if !awaiting_pong {
+                awaiting_pong = now - *unanswered_since.get_or_insert(now) > PING_AFTER;
+                if awaiting_pong {
+                    bytes.splice(..0, PING);
+                }
+                alarm.as_mut().reset(now + if awaiting_pong { PATIENCE } else { IDLE_AFTER });
+            }
+            self.write_all(writer, &bytes).await?;
+        }
+    }
+
+    async fn write_all(&self, writer: &mut WriteHalf<Box<Stream>>, bytes: &[u8]) -> io::Result<()> {
+        // Patience is for each piece, so that a slow line is not mistaken for a dead one.
+        for piece in bytes.chunks(KEPT_BUFFER_BYTES) {
+            let write = async {
+                writer.write_all(piece).await?;
+                writer.flush().await
+            };
+            timeout(PATIENCE, write).await.map_err(|_| timed_out("read what was sent"))??;
+        }
+        self.shared.counters.writes.fetch_add(1, Relaxed);
+        self.shared.counters.bytes_sent.fetch_add(bytes.len() as u64, Relaxed);
+        Ok(())
+    }
+}
+
+impl<H> Drop for Connection<H> {
+    fn drop(&mut self) {
+        self.shared.counters.connections_closed.fetch_add(1, Relaxed);
+    }
+}
+
+fn timed_out(failed_to: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, format!("it did not {failed_to} in time"))
+}

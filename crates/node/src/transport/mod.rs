@@ -1,0 +1,210 @@
+//! Frames between nodes, over mutually authenticated TLS 1.3.
+//!
+//! Two nodes share one connection, so a reply carries TCP's acknowledgement with it. Whichever has
+//! something to say dials, and a connection that falls idle is closed quietly. Delivery is best
+//! effort: a frame for a peer that is down or too slow is dropped, and never holds up the others.
+//!
+//! One task, the switchboard, knows who the peers are. It takes each step's frames from the core
+//! thread in one piece, encodes them into the peers' queues, and matches callers against the
+//! roster. Each peer that has been in touch has a [`link`] task, which owns the connection.
+
+mod framing;
+mod handshake;
+mod link;
+mod peers;
+#[cfg(test)]
+mod tests;
+
+use bytes::Bytes;
+use handshake::{Caller, Identity, Rejection};
+use link::Link;
+use peers::Peers;
+use quorate_crypto::{Hash, SecretKey};
+use quorate_rules::NodeId;
+use quorate_rules::fleet::Node;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tracing::{debug, warn};
+
+/// Callers that have not yet said who they are. More wait in the kernel's backlog.
+const MAX_HANDSHAKES: usize = 128;
+/// Steps of the core thread whose frames the switchboard has not yet taken.
+const MAX_QUEUED_STEPS: usize = 1024;
+/// The pause after a failed `accept`, which usually means that file descriptors ran out.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+
+/// What the transport carries, and where it delivers.
+pub trait Host: Send + Sync + 'static {
+    type Frame: Send;
+    const MAX_FRAME_BYTES: usize;
+
+    fn encode(frame: &Self::Frame, to: &mut Vec<u8>);
+    fn decode(bytes: Bytes) -> std::io::Result<Self::Frame>;
+
+    /// Takes frames that were `bytes` long together. The peer is not read until this returns.
+    fn deliver(
+        &self,
+        from: NodeId,
+        frames: Vec<Self::Frame>,
+        bytes: usize,
+    ) -> impl Future<Output = ()> + Send;
+
+    /// A connection broke, or could not be made.
+    fn peer_down(&self, peer: NodeId);
+}
+
+pub struct Settings {
+    pub id: NodeId,
+    pub key: SecretKey,
+    pub network: Hash,
+    pub contacts: Vec<Node>,
+    pub dial: BTreeMap<NodeId, String>,
+}
+
+#[derive(Debug, Default)]
+pub struct Counters {
+    pub connections_opened: AtomicU64,
+    pub connections_closed: AtomicU64,
+    pub failures: AtomicU64,
+    pub callers_refused: AtomicU64,
+    pub writes: AtomicU64,
+    pub bytes_sent: AtomicU64,
+    pub bytes_received: AtomicU64,
+    pub frames_dropped: AtomicU64,
+}
+
+/// Closes every connection when it is dropped.
+pub struct Transport<H: Host> {
+    steps: mpsc::Sender<Vec<(NodeId, H::Frame)>>,
+    /// Unbounded, because none may be lost, and each takes a vote of the fleet committee.
+    rosters: mpsc::UnboundedSender<Vec<Node>>,
+    counters: Arc<Counters>,
+}
+
+/// What every task of the transport needs.
+struct Shared<H> {
+    host: Arc<H>,
+    identity: Identity,
+    counters: Arc<Counters>,
+}
+
+impl<H: Host> Transport<H> {
+    /// Spawns the transport on the current runtime. It answers nobody before [`Self::set_peers`].
+    pub fn start(settings: Settings, listener: TcpListener, host: Arc<H>) -> anyhow::Result<Self> {
+        let Settings { id, key, network, contacts, dial } = settings;
+        let identity = Identity::new(id, &key, network)?;
+        let counters = Arc::<Counters>::default();
+        let switchboard = Switchboard {
+            shared: Arc::new(Shared { host, identity, counters: counters.clone() }),
+            peers: Peers::new(id, key.public_key(), contacts, dial),
+            links: BTreeMap::new(),
+        };
+        let (steps, queued_steps) = mpsc::channel(MAX_QUEUED_STEPS);
+        let (rosters, queued_rosters) = mpsc::unbounded_channel();
+        tokio::spawn(switchboard.run(listener, queued_steps, queued_rosters));
+        Ok(Self { steps, rosters, counters })
+    }
+
+    /// Says who may connect and where they are. Anyone else is disconnected.
+    pub fn set_peers(&self, nodes: Vec<Node>) {
+        // The switchboard ends first only when the runtime is shutting down.
+        let _ = self.rosters.send(nodes);
+    }
+
+    /// Never blocks.
+    pub fn send(&self, frames: Vec<(NodeId, H::Frame)>) {
+        let count = frames.len() as u64;
+        if count > 0 && self.steps.try_send(frames).is_err() {
+            self.counters.frames_dropped.fetch_add(count, Relaxed);
+        }
+    }
+
+    pub fn counters(&self) -> &Arc<Counters> {
+        &self.counters
+    }
+}
+
+struct Switchboard<H> {
+    shared: Arc<Shared<H>>,
+    peers: Peers,
+    links: BTreeMap<NodeId, Link>,
+}
+
+impl<H: Host> Switchboard<H> {
+    async fn run(
+        mut self,
+        listener: TcpListener,
+        mut steps: mpsc::Receiver<Vec<(NodeId, H::Frame)>>,
+        mut rosters: mpsc::UnboundedReceiver<Vec<Node>>,
+    ) {
+        let mut handshakes = JoinSet::new();
+        let Some(first) = rosters.recv().await else { return };
+        self.set_peers(first);
+        loop {
+            tokio::select! {
+                // A roster goes first, since the frames of its own step may be for its new nodes.
+                biased;
+                roster = rosters.recv() => match roster {
+                    Some(nodes) => self.set_peers(nodes),
+                    None => return,
+                },
+                Some(Ok(greeted)) = handshakes.join_next() => match greeted {
+                    Ok(caller) => self.answer(caller, &mut handshakes),
+                    Err(error) => debug!(%error, "a caller was not let in"),
+                },
+                accepted = listener.accept(), if handshakes.len() < MAX_HANDSHAKES => match accepted {
+                    Ok((socket, _)) => {
+                        let shared = self.shared.clone();
+                        handshakes.spawn(async move { shared.identity.greet(socket).await });
+                    }
+                    Err(error) => {
+                        warn!(%error, "cannot accept a peer's connection");
+                        tokio::time::sleep(ACCEPT_PAUSE).await;
+                    }
+                },
+                Some(frames) = steps.recv() => self.enqueue(frames),
+            }
+        }
+    }
+
+    fn set_peers(&mut self, nodes: Vec<Node>) {
+        self.peers.set(nodes);
+        self.links.retain(|id, link| self.peers.get(*id).as_ref() == Some(link.peer()));
+    }
+
+    fn link(&mut self, id: NodeId) -> Option<&Link> {
+        if !self.links.contains_key(&id) {
+            self.links.insert(id, Link::spawn(self.peers.get(id)?, self.shared.clone()));
+        }
+        self.links.get(&id)
+    }
+
+    fn enqueue(&mut self, mut frames: Vec<(NodeId, H::Frame)>) {
+        // A link is woken once all of its frames are queued, so that they leave in one write.
+        frames.sort_by_key(|(to, _)| *to);
+        for frames in frames.chunk_by(|(a, _), (b, _)| a == b) {
+            let link = self.link(frames[0].0);
+            let queued = link.map_or(0, |link| link.enqueue::<H>(frames.iter().map(|(_, f)| f)));
+            self.shared.counters.frames_dropped.fetch_add((frames.len() - queued) as u64, Relaxed);
+        }
+    }
+
+    fn answer(&mut self, caller: Caller, handshakes: &mut JoinSet<std::io::Result<Caller>>) {
+        let claimed = self.shared.identity.check(&caller).and_then(|id| {
+            let known = self.peers.get(id).is_some_and(|peer| peer.key == caller.key);
+            known.then_some(id).ok_or(Rejection::NotInRoster)
+        });
+        match claimed {
+            Ok(id) => self.link(id).expect("the peer is known").offer(caller.welcome()),
+            Err(why) => {
+                self.shared.counters.callers_refused.fetch_add(1, Relaxed);
+                handshakes.spawn(caller.refuse(why));
+            }
+        }
+    }
+}

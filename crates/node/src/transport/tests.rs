@@ -1,0 +1,241 @@
+use super::*;
+use tokio::net::TcpStream;
+use tokio::sync::watch;
+
+const NETWORK: Hash = Hash([7; 32]);
+
+#[derive(Debug, PartialEq)]
+enum Event {
+    Frame(NodeId, Bytes),
+    Down(NodeId),
+}
+
+struct Recorder(mpsc::UnboundedSender<Event>);
+
+impl Host for Recorder {
+    type Frame = Bytes;
+    const MAX_FRAME_BYTES: usize = 1 << 20;
+
+    fn encode(frame: &Bytes, to: &mut Vec<u8>) {
+        to.extend_from_slice(frame);
+    }
+
+    fn decode(bytes: Bytes) -> std::io::Result<Bytes> {
+        Ok(bytes)
+    }
+
+    async fn deliver(&self, from: NodeId, frames: Vec<Bytes>, _: usize) {
+        frames.into_iter().for_each(|frame| drop(self.0.send(Event::Frame(from, frame))));
+    }
+
+    fn peer_down(&self, peer: NodeId) {
+        drop(self.0.send(Event::Down(peer)));
+    }
+}
+
+struct End {
+    node: Node,
+    transport: Transport<Recorder>,
+    events: mpsc::UnboundedReceiver<Event>,
+}
+
+fn settings(id: NodeId) -> Settings {
+    let key = SecretKey::from_seed([id as u8; 32]);
+    Settings { id, key, network: NETWORK, contacts: Vec::new(), dial: BTreeMap::new() }
+}
+
+impl End {
+    async fn start(settings: Settings) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let node = Node {
+            id: settings.id,
+            key: settings.key.public_key(),
+            peer_address: listener.local_addr().unwrap().to_string(),
+            client_address: String::new(),
+            zone: String::new(),
+        };
+        let (record, events) = mpsc::unbounded_channel();
+        let transport = Transport::start(settings, listener, Arc::new(Recorder(record))).unwrap();
+        Self { node, transport, events }
+    }
+
+    fn know(&self, ends: &[&End]) {
+        self.transport.set_peers(ends.iter().map(|end| end.node.clone()).collect());
+    }
+
+    fn say(&self, to: NodeId, text: &'static str) {
+        self.transport.send(vec![(to, text.into())]);
+    }
+
+    async fn next(&mut self) -> Event {
+        let event = tokio::time::timeout(Duration::from_secs(30), self.events.recv());
+        event.await.expect("something happens").unwrap()
+    }
+
+    fn connections(&self) -> u64 {
+        let counters = self.transport.counters();
+        counters.connections_opened.load(Relaxed) - counters.connections_closed.load(Relaxed)
+    }
+}
+
+async fn acquainted(a: Settings, b: Settings) -> (End, End) {
+    let (a, b) = (End::start(a).await, End::start(b).await);
+    a.know(&[&a, &b]);
+    b.know(&[&a, &b]);
+    (a, b)
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    let wait = async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(300), wait).await.expect("it comes to hold");
+}
+
+/// Forwards connections to `target`. Each change of the watch turns the open ones silent for good.
+async fn proxy(target: String) -> (String, watch::Sender<()>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let silence = watch::Sender::new(());
+    let silences = silence.clone();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut far = TcpStream::connect(&target).await.unwrap();
+            let mut silenced = silences.subscribe();
+            tokio::spawn(async move {
+                tokio::select! {
+                    _ = tokio::io::copy_bidirectional(&mut near, &mut far) => {}
+                    _ = silenced.changed() => std::future::pending().await,
+                }
+            });
+        }
+    });
+    (address, silence)
+}
+
+/// Two ends that have talked through a proxy.
+async fn proxied() -> (End, End, watch::Sender<()>) {
+    let mut b = End::start(settings(1)).await;
+    let (address, silence) = proxy(b.node.peer_address.clone()).await;
+    let a = End::start(Settings { dial: [(1, address)].into(), ..settings(0) }).await;
+    a.know(&[&a, &b]);
+    b.know(&[&a, &b]);
+    a.say(1, "hello");
+    assert_eq!(b.next().await, Event::Frame(0, "hello".into()));
+    (a, b, silence)
+}
+
+#[tokio::test]
+async fn frames_of_every_size_arrive_in_order_and_replies_share_the_connection() {
+    let (mut a, mut b) = acquainted(settings(0), settings(1)).await;
+    let frames = [0, 1, 5000, 1 << 20, 3].map(|size| Bytes::from(vec![size as u8; size]));
+    a.transport.send(vec![(1, vec![0; (1 << 20) + 1].into())]);
+    a.transport.send(frames.iter().map(|frame| (1, frame.clone())).collect());
+    for frame in frames {
+        assert_eq!(b.next().await, Event::Frame(0, frame));
+    }
+    b.say(0, "thanks");
+    assert_eq!(a.next().await, Event::Frame(1, "thanks".into()));
+    assert_eq!(a.transport.counters().connections_opened.load(Relaxed), 1);
+    assert_eq!(a.transport.counters().frames_dropped.load(Relaxed), 1);
+}
+
+#[tokio::test]
+async fn crossed_calls_lose_nothing_and_leave_one_connection() {
+    let (mut a, mut b) = acquainted(settings(0), settings(1)).await;
+    for _ in 0..2 {
+        a.say(1, "from a");
+        b.say(0, "from b");
+        assert_eq!(a.next().await, Event::Frame(1, "from b".into()));
+        assert_eq!(b.next().await, Event::Frame(0, "from a".into()));
+        until(|| a.connections() == 1 && b.connections() == 1).await;
+    }
+}
+
+#[tokio::test]
+async fn a_caller_with_another_key_number_or_network_is_refused() {
+    let (a, mut b) = acquainted(settings(0), settings(1)).await;
+    let strangers = [
+        settings(2),
+        Settings { id: 0, ..settings(2) },
+        Settings { network: Hash::ZERO, ..settings(0) },
+    ];
+    for stranger in strangers {
+        let mut stranger = End::start(stranger).await;
+        stranger.know(&[&stranger, &b]);
+        stranger.say(1, "let me in");
+        assert_eq!(stranger.next().await, Event::Down(1));
+    }
+    assert_eq!(b.transport.counters().callers_refused.load(Relaxed), 3);
+    a.say(1, "first");
+    assert_eq!(b.next().await, Event::Frame(0, "first".into()));
+}
+
+#[tokio::test]
+async fn nothing_is_sent_to_another_key_at_a_peers_address() {
+    let (mut a, other) = acquainted(settings(0), Settings { id: 1, ..settings(2) }).await;
+    let expected = Node { key: settings(1).key.public_key(), ..other.node.clone() };
+    a.transport.set_peers(vec![a.node.clone(), expected]);
+    a.say(1, "secret");
+    assert_eq!(a.next().await, Event::Down(1));
+}
+
+#[tokio::test]
+async fn a_contact_is_trusted_until_the_roster_has_passed_it() {
+    let mut contact = End::start(settings(1)).await;
+    let contacts = vec![contact.node.clone()];
+    let mut joiner = End::start(Settings { contacts, ..settings(2) }).await;
+    joiner.know(&[]);
+    contact.know(&[&contact, &joiner]);
+    contact.say(2, "welcome");
+    assert_eq!(joiner.next().await, Event::Frame(1, "welcome".into()));
+
+    joiner.know(&[&joiner]);
+    assert_eq!(contact.next().await, Event::Down(2));
+    contact.say(2, "again");
+    assert_eq!(contact.next().await, Event::Down(2));
+}
+
+#[tokio::test]
+async fn a_peer_that_exits_is_reported_without_a_write() {
+    let (mut a, b, _silence) = proxied().await;
+    drop(b);
+    assert_eq!(a.next().await, Event::Down(1));
+}
+
+#[tokio::test]
+async fn a_silent_connection_is_reported_and_replaced() {
+    let (mut a, mut b, silence) = proxied().await;
+    silence.send_replace(());
+    while b.events.is_empty() {
+        a.say(1, "anyone?");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    assert_eq!(a.next().await, Event::Down(1));
+    assert_eq!(b.next().await, Event::Frame(0, "anyone?".into()));
+}
+
+#[tokio::test]
+async fn frames_for_a_peer_that_stops_reading_are_dropped() {
+    let (a, _b, silence) = proxied().await;
+    silence.send_replace(());
+    a.transport.send(vec![(1, Bytes::from(vec![0; 1 << 20])); 20]);
+    until(|| a.transport.counters().frames_dropped.load(Relaxed) == 4).await;
+}
+
+#[tokio::test]
+async fn an_idle_connection_closes_without_a_report() {
+    let (mut a, mut b, _silence) = proxied().await;
+    while a.connections() + b.connections() > 0 {
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(61)).await;
+        tokio::time::resume();
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    b.say(0, "awake");
+    assert_eq!(a.next().await, Event::Frame(1, "awake".into()));
+    a.say(1, "good");
+    assert_eq!(b.next().await, Event::Frame(0, "good".into()));
+}
