@@ -1,0 +1,51 @@
+//! Catch-up: how a witness that has just started becomes sure of a shard.
+//!
+//! Before it started, this node may have acknowledged a link that is still at the gate, and then
+//! lost it with its disk. The leader will count that acknowledgement. Other witnesses need not have
+//! the link yet, and the shard's readers are still shown its parent, so copying from either would
+//! leave a sure majority without it. Only the leader's whole published ledger will do, confirmed by
+//! a ReadIndex round that began after this start.
+//!
+//! This module finds that leader. The question goes along the overlay to the shard's first replica,
+//! or the live node nearest to it, and from there to all the replicas.
+
+use std::collections::BTreeSet;
+
+use quorate_rules::{NodeId, ShardId};
+
+use crate::fleet::Fleet;
+use crate::ledger::Ledgers;
+use crate::message::Topic;
+use crate::relay::peers::Peers;
+use crate::relay::questions::Route;
+
+pub(crate) fn route(
+    now: u64,
+    peers: &mut Peers,
+    fleet: &Fleet,
+    ledgers: &Ledgers,
+    shard: ShardId,
+) -> Route {
+    let overlay = fleet.newest_overlay();
+    let replicas = possible_leaders(fleet, ledgers, shard);
+    let target = replicas.iter().find_map(|&node| overlay.position(node));
+    match target.and_then(|target| peers.towards(now, overlay, target)) {
+        Some(next) => Route::Peers(vec![next], Topic::Head(shard)),
+        None => {
+            let live = replicas.into_iter().filter(|&node| peers.is_usable(now, node));
+            Route::Peers(live.collect(), Topic::Leader(shard))
+        }
+    }
+}
+
+/// The shard's replicas, and those of the placement before: a placement is witnessed before it
+/// takes effect, and it may yet turn out to be an orphan.
+pub(crate) fn possible_leaders(fleet: &Fleet, ledgers: &Ledgers, shard: ShardId) -> Vec<NodeId> {
+    let mut recorded = ledgers.get(shard).placements();
+    let current = fleet.placement(shard, recorded.next());
+    let previous = recorded.next().cloned().unwrap_or_else(|| fleet.founding_placement(shard));
+    let mut seen = BTreeSet::new();
+    ([current.voters, current.outgoing, previous.voters].into_iter().flatten())
+        .filter(|node| !fleet.written_off().contains(node) && seen.insert(*node))
+        .collect()
+}

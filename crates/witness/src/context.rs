@@ -1,0 +1,68 @@
+//! The state that every role of a witness works on.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use quorate_rules::fleet::SignedOrder;
+use quorate_rules::{NodeId, ShardId};
+use rand::rngs::SmallRng;
+
+use crate::fetch::Fetches;
+use crate::fleet::Fleet;
+use crate::ledger::{Ledgers, Stamp};
+use crate::message::{Ask, Offer};
+use crate::relay::peers::Peers;
+use crate::relay::waves::{WaveId, Waves};
+use crate::{Error, Event};
+
+pub(crate) struct Context {
+    pub now: u64,
+    pub rng: SmallRng,
+    pub ledgers: Ledgers,
+    pub fleet: Fleet,
+    pub peers: Peers,
+    pub waves: Waves,
+    pub fetches: Fetches,
+    pub events: VecDeque<Event>,
+}
+
+impl Context {
+    /// Whether the local copy has reached `stamp`. If not it is fetched, from `holder` first.
+    pub fn reach(&mut self, shard: ShardId, stamp: Stamp, holder: Option<NodeId>) -> bool {
+        let ledger = self.ledgers.get(shard);
+        let reached = ledger.accepted >= stamp;
+        if !reached {
+            self.fetches.want(shard, stamp, holder, ledger.stored_length());
+        }
+        reached
+    }
+
+    /// Takes what an offer carries, and fetches the rest from its sender.
+    pub fn learn(&mut self, from: NodeId, offer: &Offer) -> Result<(), Error> {
+        if let Some(after) = self.ledgers.absorb(offer)? {
+            self.fetches.want(offer.shard, offer.accepted, Some(from), after);
+        }
+        Ok(())
+    }
+
+    /// Says whether the order is new.
+    pub fn learn_order(&mut self, order: &SignedOrder) -> bool {
+        let is_new = self.fleet.add_order(&mut self.ledgers.store, order);
+        if is_new {
+            self.events.push_back(Event::OrdersChanged);
+        }
+        is_new
+    }
+
+    /// Puts `ask` to the newest roster.
+    pub fn launch(&mut self, ask: Ask) -> WaveId {
+        let roster = (self.fleet.newest().version(), self.fleet.newest_overlay().clone());
+        self.waves.launch(self.now, &mut self.peers, roster, Arc::new(ask))
+    }
+
+    /// Tells the newest roster once. Gossip reaches those whom this misses.
+    pub fn broadcast(&mut self, ask: Ask) {
+        let wave = self.launch(ask);
+        self.waves.release(wave);
+    }
+}

@@ -1,0 +1,54 @@
+//! What a witness asks of its host, and tells it.
+
+use bytes::Bytes;
+use quorate_rules::ledger::{Ballot, Head, Placement};
+use quorate_rules::{NodeId, ShardId};
+use quorate_store::Job;
+
+use crate::Message;
+
+/// Pairs a request with its answer. It is unique within one start of a witness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Token(pub(crate) u64);
+
+#[derive(Debug)]
+pub enum Effect {
+    /// Send this, at once or not at all. It is never addressed to this node.
+    Send {
+        to: NodeId,
+        message: Message,
+    },
+    /// Run this on any thread, and give the result to [`crate::Witness::handle_disk`].
+    Disk(Job),
+    Event(Event),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// This published prefix has passed the gate, and the local copy holds it.
+    Witnessed { shard: ShardId, ballot: Ballot, head: Head },
+    /// A witness has promised a higher ballot than the one published. A true leader sweeps again.
+    Outbid { shard: ShardId },
+    /// The shard may publish under `ballot`, starting from `best`, which the local copy holds now.
+    ///
+    /// The records after `witnessed` may exist on a few nodes only. Read them before polling again,
+    /// and keep them in the shard's tail until they are witnessed.
+    Swept { shard: ShardId, ballot: Ballot, witnessed: Head, best: Head },
+    /// The sweep was given up, because the shard now lives at `placement`.
+    Superseded { shard: ShardId, placement: Placement },
+    /// Restarted witnesses wait for this shard's head. If this node leads it, run a ReadIndex round
+    /// that starts now, publish the whole tail, and call [`crate::Witness::head_confirmed`].
+    /// Otherwise ignore this; it is repeated for as long as anyone waits.
+    ConfirmHead { shard: ShardId, token: Token },
+    /// For each shard asked about, in order: a witnessed head with everything reported before the
+    /// refresh began, which the local copy holds, or `None` if no sure majority answered in time.
+    Refreshed { token: Token, heads: Vec<(ShardId, Option<Head>)> },
+    /// The status of each node that was reached, in order.
+    Surveyed { token: Token, statuses: Vec<(NodeId, Bytes)> },
+    /// [`crate::Witness::witnessed`] has changed for this shard.
+    LedgerChanged { shard: ShardId },
+    /// [`crate::Witness::roster`] has changed.
+    RosterChanged,
+    /// A write-off or a rebuild has arrived.
+    OrdersChanged,
+}

@@ -1,0 +1,204 @@
+//! The fallback read: learning a shard's ledger from the witnesses, when the shard cannot answer.
+//!
+//! A sure majority is asked what it holds. It meets every majority that ever passed the gate, so its
+//! best prefix has every link that was reported. That prefix may also end in a link that only a few
+//! witnesses have, which a second read could miss. So it is written back through the gate before
+//! anyone is told.
+//!
+//! When a shard is down, every node wants this at once. [`Refreshes`] therefore only asks a
+//! question, and the [`Reader`] at the end of the question's route reads for all of them. Any node
+//! can be that reader, and it keeps nothing.
+
+use std::collections::BTreeMap;
+
+use quorate_rules::ShardId;
+use quorate_rules::ledger::Head;
+
+use crate::context::Context;
+use crate::gate::{Gate, Passage};
+use crate::ledger::Stamp;
+use crate::message::{Ask, Topic};
+use crate::quorum::{Count, Poll};
+use crate::relay::questions::Questions;
+use crate::{Error, Event, Token};
+
+/// A refresh gives up after this long, plus the same again for each level of the overlay, since
+/// each level may have to find its way around dead nodes.
+const REFRESH_MS_PER_LEVEL: u64 = 1_750;
+/// Rounds start at least this far apart for each hundred nodes, so that they are shared.
+const ROUND_GAP_MS_PER_100_NODES: u64 = 5;
+
+/// The reads that this node's host is waiting for.
+#[derive(Default)]
+pub(crate) struct Refreshes {
+    waiting: BTreeMap<Token, Refresh>,
+}
+
+struct Refresh {
+    deadline: u64,
+    /// A shard's stamp is known once the question has been answered.
+    shards: BTreeMap<ShardId, Option<Stamp>>,
+    heads: Vec<(ShardId, Option<Head>)>,
+}
+
+impl Refresh {
+    /// Finishes the shards whose answer has arrived, and is held by the local copy.
+    fn collect_heads(&mut self, cx: &mut Context) -> Result<(), Error> {
+        let known = self.heads.len();
+        for (&shard, answer) in &self.shards {
+            if let Some(stamp) = answer.filter(|&stamp| cx.ledgers.get(shard).accepted >= stamp) {
+                cx.ledgers.mark_witnessed(shard, stamp)?;
+                self.heads.push((shard, Some(cx.ledgers.get(shard).witnessed.head)));
+            }
+        }
+        for (shard, _) in &self.heads[known..] {
+            self.shards.remove(shard);
+        }
+        Ok(())
+    }
+}
+
+impl Refreshes {
+    pub fn start(
+        &mut self,
+        cx: &mut Context,
+        questions: &mut Questions,
+        shards: &[ShardId],
+    ) -> Token {
+        let token = Token(cx.peers.issue_ticket().serial);
+        shards.iter().for_each(|&shard| questions.ask(Topic::Read(shard), token.0));
+        let levels = u64::from(cx.fleet.newest_overlay().depth());
+        let refresh = Refresh {
+            deadline: cx.now + REFRESH_MS_PER_LEVEL * (1 + levels),
+            shards: shards.iter().map(|&shard| (shard, None)).collect(),
+            heads: Vec::new(),
+        };
+        self.waiting.insert(token, refresh);
+        token
+    }
+
+    /// Only refreshes that began before question `serial` was sent may use its answer.
+    pub fn handle_answer(&mut self, shard: ShardId, serial: u64, stamp: Stamp) {
+        for (_, refresh) in self.waiting.range_mut(..Token(serial)) {
+            if let Some(answer) = refresh.shards.get_mut(&shard) {
+                answer.get_or_insert(stamp);
+            }
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, questions: &mut Questions) -> Result<(), Error> {
+        let mut over = Vec::new();
+        for (token, mut refresh) in std::mem::take(&mut self.waiting) {
+            refresh.collect_heads(cx)?;
+            if refresh.shards.is_empty() || cx.now >= refresh.deadline {
+                over.push((token, refresh));
+            } else {
+                self.waiting.insert(token, refresh);
+            }
+        }
+        for (token, Refresh { shards, mut heads, .. }) in over {
+            for shard in shards.into_keys() {
+                heads.push((shard, None));
+                if !self.waiting.values().any(|other| other.shards.contains_key(&shard)) {
+                    questions.withdraw(Topic::Read(shard));
+                }
+            }
+            heads.sort_by_key(|&(shard, _)| shard);
+            cx.events.push_back(Event::Refreshed { token, heads });
+        }
+        Ok(())
+    }
+
+    pub fn next_deadline(&self) -> Option<u64> {
+        self.waiting.values().map(|refresh| refresh.deadline).min()
+    }
+}
+
+/// The reads that this node performs, for whoever asked.
+#[derive(Default)]
+pub(crate) struct Reader {
+    /// Shards to read, each with the serial of the question that its read will answer.
+    queued: BTreeMap<ShardId, u64>,
+    rounds: Vec<Round>,
+    write_backs: BTreeMap<ShardId, (u64, Gate)>,
+    next_round: u64,
+}
+
+struct Round {
+    shards: BTreeMap<ShardId, u64>,
+    poll: Poll,
+}
+
+impl Reader {
+    pub fn enqueue(&mut self, shard: ShardId, serial: u64) {
+        self.queued.insert(shard, serial);
+    }
+
+    /// Returns the reads that have finished: shard, question serial and witnessed prefix.
+    pub fn advance(
+        &mut self,
+        cx: &mut Context,
+        questions: &Questions,
+    ) -> Result<Vec<(ShardId, u64, Stamp)>, Error> {
+        let is_wanted = |shard| questions.is_open(Topic::Read(shard));
+        let mut finished = Vec::new();
+        self.queued.retain(|&shard, _| is_wanted(shard));
+        self.start_round(cx);
+
+        for round in &mut self.rounds {
+            for (shard, serial) in std::mem::take(&mut round.shards) {
+                let best = round.poll.adopt_best(cx, shard)?;
+                let ledger = cx.ledgers.get(shard);
+                let (length, witnessed) = (ledger.accepted.head.length, ledger.witnessed);
+                let enough = round.poll.has_quorum(cx, shard, length, Count::is_sure_majority);
+                match best.filter(|_| enough) {
+                    Some(best) if best <= witnessed || best.head == witnessed.head => {
+                        finished.push((shard, serial, witnessed));
+                    }
+                    Some(_) => {
+                        drop(self.write_backs.insert(shard, (serial, Gate::new(cx, shard)?)))
+                    }
+                    None if is_wanted(shard) => drop(round.shards.insert(shard, serial)),
+                    None => {}
+                }
+            }
+        }
+        for mut round in self.rounds.extract_if(.., |round| round.shards.is_empty()) {
+            round.poll.release(cx);
+        }
+
+        for (shard, (serial, mut gate)) in std::mem::take(&mut self.write_backs) {
+            match gate.advance(cx)? {
+                Some(Passage::Witnessed) => finished.push((shard, serial, gate.stamp)),
+                // A sweep is under way. The question's retry will read whatever it decides.
+                Some(Passage::Outbid(_)) => {}
+                None if is_wanted(shard) => drop(self.write_backs.insert(shard, (serial, gate))),
+                None => gate.close(cx),
+            }
+        }
+        Ok(finished)
+    }
+
+    pub fn next_deadline(&self) -> Option<u64> {
+        self.queued.keys().any(|&shard| !self.is_reading(shard)).then_some(self.next_round)
+    }
+
+    fn is_reading(&self, shard: ShardId) -> bool {
+        self.write_backs.contains_key(&shard)
+            || self.rounds.iter().any(|round| round.shards.contains_key(&shard))
+    }
+
+    fn start_round(&mut self, cx: &mut Context) {
+        if cx.now < self.next_round {
+            return;
+        }
+        let (busy, shards): (_, BTreeMap<_, _>) = (std::mem::take(&mut self.queued).into_iter())
+            .partition(|&(shard, _)| self.is_reading(shard));
+        self.queued = busy;
+        if !shards.is_empty() {
+            let known = shards.keys().map(|&shard| (shard, cx.ledgers.get(shard).witnessed.rank()));
+            self.rounds.push(Round { poll: Poll::new(Ask::Read(known.collect())), shards });
+            self.next_round = cx.now + cx.peers.fleet_size * ROUND_GAP_MS_PER_100_NODES / 100;
+        }
+    }
+}

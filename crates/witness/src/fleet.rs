@@ -1,0 +1,198 @@
+//! What this node knows about the fleet: its rosters, and the detached orders.
+//!
+//! Rosters come from the *witnessed* orders in the fleet committee's ledger, so a version number
+//! means the same on every node that knows it. Detached orders are a set that only grows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use quorate_rules::fleet::{Order, Roster, SignedOrder};
+use quorate_rules::ledger::Placement;
+use quorate_rules::{NodeId, ShardId};
+use quorate_store::{GroupId, Store};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Error;
+use crate::ledger::format::{decode, encode};
+use crate::ledger::{Ledger, Stamp};
+use crate::relay::overlay::Overlay;
+
+/// The store's group for detached orders. The others are numbered after their shards.
+const ORDERS: GroupId = GroupId::MAX;
+/// The overlays of older rosters that are kept at hand. Others are rebuilt when a wave names them.
+const MAX_OLD_OVERLAYS: usize = 8;
+
+pub(crate) struct Fleet {
+    me: NodeId,
+    founding: Arc<Roster>,
+    /// The order that made each later version.
+    changes: Vec<Arc<SignedOrder>>,
+    /// The accepted and witnessed stamps of the ledger that they were read from.
+    followed: (Stamp, Stamp),
+    newest: Arc<Roster>,
+    newest_overlay: Arc<Overlay>,
+    old_overlays: BTreeMap<u64, Arc<Overlay>>,
+    /// By a hash of the order alone, since its signatures may differ.
+    orders: BTreeMap<u64, SignedOrder>,
+    written_off: BTreeSet<NodeId>,
+    rebuilds: BTreeMap<ShardId, Placement>,
+}
+
+impl Fleet {
+    pub fn open(me: NodeId, founding: Arc<Roster>, store: &Store) -> Result<Self, Error> {
+        let mut fleet = Self {
+            me,
+            changes: Vec::new(),
+            followed: Default::default(),
+            newest: founding.clone(),
+            newest_overlay: overlay_of(me, &founding),
+            founding,
+            old_overlays: BTreeMap::new(),
+            orders: BTreeMap::new(),
+            written_off: BTreeSet::new(),
+            rebuilds: BTreeMap::new(),
+        };
+        for index in 1..=store.last_index(ORDERS) {
+            fleet.remember(decode(&store.entry(ORDERS, index)?)?);
+        }
+        Ok(fleet)
+    }
+
+    /// Takes the roster from the fleet committee's ledger, and says whether it changed.
+    pub fn follow(&mut self, ledger: &Ledger) -> bool {
+        let stamps = (ledger.accepted, ledger.witnessed);
+        if std::mem::replace(&mut self.followed, stamps) == stamps {
+            return false;
+        }
+        let changes = ledger.roster_orders();
+        if changes == self.changes {
+            return false;
+        }
+        if changes.starts_with(&self.changes) {
+            self.keep_overlay(self.newest.version(), self.newest_overlay.clone());
+        } else {
+            self.changes.clear();
+            self.old_overlays.clear();
+            self.newest = self.founding.clone();
+        }
+        self.newest = apply(&self.newest, &changes[self.changes.len()..]);
+        self.newest_overlay = overlay_of(self.me, &self.newest);
+        self.changes = changes;
+        true
+    }
+
+    pub fn newest(&self) -> &Arc<Roster> {
+        &self.newest
+    }
+
+    pub fn roster(&self, version: u64) -> Option<Arc<Roster>> {
+        if version == self.newest.version() {
+            return Some(self.newest.clone());
+        }
+        let changes = self.changes.get(..usize::try_from(version).ok()?)?;
+        Some(apply(&self.founding, changes))
+    }
+
+    pub fn newest_overlay(&self) -> &Arc<Overlay> {
+        &self.newest_overlay
+    }
+
+    pub fn overlay(&mut self, version: u64) -> Option<Arc<Overlay>> {
+        if version == self.newest.version() {
+            return Some(self.newest_overlay.clone());
+        }
+        if let Some(overlay) = self.old_overlays.get(&version) {
+            return Some(overlay.clone());
+        }
+        let overlay = overlay_of(self.me, &*self.roster(version)?);
+        self.keep_overlay(version, overlay.clone());
+        Some(overlay)
+    }
+
+    /// Stores a detached order, and says whether it is new.
+    pub fn add_order(&mut self, store: &mut Store, order: &SignedOrder) -> bool {
+        let is_new = order.order.is_detached() && !self.orders.contains_key(&id_of(order));
+        if is_new {
+            store.append(ORDERS, store.last_index(ORDERS) + 1, &encode(order));
+            self.remember(order.clone());
+        }
+        is_new
+    }
+
+    pub fn orders(&self) -> &BTreeMap<u64, SignedOrder> {
+        &self.orders
+    }
+
+    pub fn written_off(&self) -> &BTreeSet<NodeId> {
+        &self.written_off
+    }
+
+    /// Where a shard lives, given the newest placement in its ledger.
+    ///
+    /// A rebuild counts only until the ledger reaches its lineage, so a second order for the same
+    /// lineage cannot unseat a shard that has recorded the first.
+    pub fn placement(&self, shard: ShardId, recorded: Option<&Placement>) -> Placement {
+        let lineage = recorded.map_or(0, |placement| placement.lineage);
+        let rebuild = self.rebuilds.get(&shard).filter(|rebuild| rebuild.lineage > lineage);
+        rebuild.or(recorded).cloned().unwrap_or_else(|| self.founding_placement(shard))
+    }
+
+    pub fn founding_placement(&self, shard: ShardId) -> Placement {
+        Placement { voters: self.founding.planned(shard).to_vec(), ..Placement::default() }
+    }
+
+    /// The placement that retires `claimed`, if this node has heard of one.
+    pub fn placement_after(
+        &self,
+        shard: ShardId,
+        ledger: &Ledger,
+        claimed: &Placement,
+    ) -> Option<Placement> {
+        let current = self.placement(shard, ledger.placements().next());
+        let is_newer = (current.lineage, current.version) > (claimed.lineage, claimed.version);
+        let is_rival = (current.lineage, current.version, claimed.version)
+            == (claimed.lineage, 0, 0)
+            && BTreeSet::from_iter(&current.voters) != BTreeSet::from_iter(&claimed.voters);
+        (is_newer || is_rival).then_some(current)
+    }
+
+    pub fn rebuild(&self, shard: ShardId) -> Option<&Placement> {
+        self.rebuilds.get(&shard)
+    }
+
+    fn remember(&mut self, signed: SignedOrder) {
+        match &signed.order {
+            Order::WriteOff { nodes } => self.written_off.extend(nodes),
+            &Order::Rebuild { shard, lineage, ref replicas } => {
+                // Of two orders for one lineage, every node keeps the same one.
+                let kept = self.rebuilds.entry(shard).or_default();
+                if (lineage, replicas) > (kept.lineage, &kept.voters) {
+                    *kept = Placement { lineage, voters: replicas.clone(), ..Placement::default() };
+                }
+            }
+            Order::ChangeRoster { .. } => {}
+        }
+        self.orders.insert(id_of(&signed), signed);
+    }
+
+    fn keep_overlay(&mut self, version: u64, overlay: Arc<Overlay>) {
+        if self.old_overlays.len() >= MAX_OLD_OVERLAYS {
+            self.old_overlays.pop_first();
+        }
+        self.old_overlays.insert(version, overlay);
+    }
+}
+
+fn apply(roster: &Arc<Roster>, changes: &[Arc<SignedOrder>]) -> Arc<Roster> {
+    changes.iter().fold(roster.clone(), |roster, signed| {
+        Arc::new(roster.apply(&signed.order).expect("a shard records only orders that apply"))
+    })
+}
+
+fn overlay_of(me: NodeId, roster: &Roster) -> Arc<Overlay> {
+    Arc::new(Overlay::new(me, roster.nodes().iter().map(|node| node.id)))
+}
+
+fn id_of(signed: &SignedOrder) -> u64 {
+    xxh3_64(&postcard::to_stdvec(&signed.order).expect("orders serialise"))
+}

@@ -1,0 +1,98 @@
+//! Anti-entropy: how those whom a wave missed come up to date, and how everyone learns what passed
+//! the gate.
+//!
+//! Once a second a node sends one neighbour a fingerprint of what it knows. That is all the traffic
+//! of an idle fleet. Gossip never makes a witness sure, since its neighbours may be as stale as it is.
+
+use quorate_rules::NodeId;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Error;
+use crate::context::Context;
+use crate::ledger::Rank;
+use crate::message::Body;
+
+const GOSSIP_MS: u64 = 1_000;
+
+pub(crate) struct Gossip {
+    /// Current nodes, for a node that has not yet read the roster that admits it.
+    contacts: Vec<NodeId>,
+    pub next_round: u64,
+}
+
+impl Gossip {
+    pub fn new(contacts: Vec<NodeId>) -> Self {
+        Self { contacts, next_round: 0 }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) {
+        if cx.now < self.next_round {
+            return;
+        }
+        self.next_round = cx.now + cx.rng.random_range(GOSSIP_MS / 2..GOSSIP_MS * 3 / 2);
+        cx.peers.age();
+        let overlay = cx.fleet.newest_overlay().clone();
+        let is_outsider = overlay.my_position().is_none();
+        let contact = self.contacts.choose(&mut cx.rng).copied().filter(|_| is_outsider);
+        let branch = overlay.branches(overlay.everyone()).choose(&mut cx.rng).copied();
+        let neighbour = branch.and_then(|branch| cx.peers.pick(cx.now, &overlay, branch));
+        for partner in contact.into_iter().chain(neighbour) {
+            let summary = Body::Summary { fingerprint: fingerprint(cx) };
+            // Members leave it to waves to find the dead. An outsider has no waves yet.
+            match is_outsider {
+                true => cx.peers.request(cx.now, partner, summary),
+                false => cx.peers.send(partner, summary),
+            }
+        }
+    }
+}
+
+pub(crate) fn handle_summary(cx: &mut Context, from: NodeId, theirs: u64) {
+    if theirs != fingerprint(cx) {
+        cx.peers.send(from, inventory(cx, false));
+    }
+}
+
+pub(crate) fn handle_inventory(
+    cx: &mut Context,
+    from: NodeId,
+    witnessed: &[Rank],
+    orders: &[u64],
+    is_reply: bool,
+) -> Result<(), Error> {
+    let mut is_behind = orders.iter().any(|id| !cx.fleet.orders().contains_key(id));
+    for (shard, &theirs) in cx.ledgers.shards().zip(witnessed) {
+        let mine = cx.ledgers.get(shard).witnessed.rank();
+        is_behind |= theirs > mine;
+        if mine > theirs {
+            // No records: most often the peer has them, and lacks only the news that they passed.
+            cx.peers.send(from, Body::Offer(cx.ledgers.offer(shard, u64::MAX)?.into()));
+        }
+    }
+    let missing = cx.fleet.orders().iter().filter(|(id, _)| orders.binary_search(id).is_err());
+    for (_, order) in missing {
+        cx.peers.send(from, Body::Order(order.clone().into()));
+    }
+    if is_behind && !is_reply {
+        cx.peers.send(from, inventory(cx, true));
+    }
+    Ok(())
+}
+
+pub(crate) fn inventory(cx: &Context, is_reply: bool) -> Body {
+    Body::Inventory {
+        witnessed: cx
+            .ledgers
+            .shards()
+            .map(|shard| cx.ledgers.get(shard).witnessed.rank())
+            .collect(),
+        orders: cx.fleet.orders().keys().copied().collect(),
+        is_reply,
+    }
+}
+
+fn fingerprint(cx: &Context) -> u64 {
+    xxh3_64(&postcard::to_stdvec(&inventory(cx, false)).expect("inventories serialise"))
+}

@@ -1,0 +1,146 @@
+//! What a witness does for the shards that its node leads: a sweep, or one gate after another.
+
+use std::collections::BTreeMap;
+
+use quorate_rules::ShardId;
+use quorate_rules::ledger::{Ballot, Head, Placement, Record};
+
+use crate::context::Context;
+use crate::gate::{Gate, Passage};
+use crate::ledger::Stamp;
+use crate::message::Offer;
+use crate::sweep::Sweep;
+use crate::{Error, Event};
+
+enum Task {
+    Sweeping(Sweep),
+    Publishing(Publication),
+}
+
+struct Publication {
+    /// The shard's whole ledger, as the host last described it.
+    offer: Offer,
+    /// One gate is open at a time. Records that arrive meanwhile share the next.
+    gate: Option<Gate>,
+    is_concluded: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Leader {
+    tasks: BTreeMap<ShardId, Task>,
+    /// The highest ballot that has outbid each shard, so that its next sweep starts above it.
+    rivals: BTreeMap<ShardId, Ballot>,
+}
+
+impl Leader {
+    pub fn sweep(&mut self, cx: &mut Context, shard: ShardId, placement: Placement) {
+        self.stop(cx, shard);
+        let above = self.rivals.remove(&shard).unwrap_or_default();
+        self.tasks.insert(shard, Task::Sweeping(Sweep::new(cx, shard, placement, above)));
+    }
+
+    pub fn publish(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        ballot: Ballot,
+        base: Head,
+        records: Vec<Record>,
+    ) {
+        let accepted = Stamp { ballot, head: records.iter().fold(base, Head::after) };
+        let offer = Offer { shard, accepted, witnessed: Stamp::default(), base, records };
+        match self.tasks.get_mut(&shard) {
+            Some(Task::Sweeping(_)) => {}
+            Some(Task::Publishing(current)) if current.offer.accepted.ballot == ballot => {
+                current.offer = offer;
+                current.is_concluded = false;
+            }
+            _ => {
+                self.stop(cx, shard);
+                let publication = Publication { offer, gate: None, is_concluded: false };
+                self.tasks.insert(shard, Task::Publishing(publication));
+            }
+        }
+    }
+
+    pub fn stop(&mut self, cx: &mut Context, shard: ShardId) {
+        match self.tasks.remove(&shard) {
+            Some(Task::Sweeping(mut sweep)) => sweep.abandon(cx),
+            Some(Task::Publishing(Publication { gate: Some(mut gate), .. })) => gate.close(cx),
+            _ => {}
+        }
+    }
+
+    /// What a restarted witness must hold before it is sure: everything published, whether or not
+    /// it has passed the gate, because the witness may have acknowledged it in an earlier life.
+    ///
+    /// During a sweep there is no such thing. The witness may have made a promise to that sweep and
+    /// forgotten it, and catching up to the old ballot would let it break the promise.
+    pub fn published(&self, shard: ShardId) -> Option<Stamp> {
+        match self.tasks.get(&shard)? {
+            Task::Publishing(publication) => Some(publication.offer.accepted),
+            Task::Sweeping(_) => None,
+        }
+    }
+
+    pub fn advance(&mut self, cx: &mut Context) -> Result<(), Error> {
+        let mut swept = Vec::new();
+        for (&shard, task) in &mut self.tasks {
+            match task {
+                Task::Sweeping(sweep) => {
+                    if let Some(event) = sweep.advance(cx)? {
+                        cx.events.push_back(event);
+                        swept.push(shard);
+                    }
+                }
+                Task::Publishing(publication) => {
+                    if let Some(rival) = publication.advance(cx)? {
+                        self.rivals.insert(shard, rival);
+                        cx.events.push_back(Event::Outbid { shard });
+                    }
+                }
+            }
+        }
+        self.tasks.retain(|shard, _| !swept.contains(shard));
+        Ok(())
+    }
+}
+
+impl Publication {
+    /// Returns the ballot that outbid this one, if any did.
+    fn advance(&mut self, cx: &mut Context) -> Result<Option<Ballot>, Error> {
+        let Offer { shard, accepted: goal, .. } = self.offer;
+        while !self.is_concluded {
+            let gate = match &mut self.gate {
+                Some(gate) => gate,
+                None => {
+                    cx.ledgers.absorb(&self.offer)?;
+                    let accepted = cx.ledgers.get(shard).accepted;
+                    if accepted.ballot > goal.ballot {
+                        self.is_concluded = true;
+                        return Ok(Some(accepted.ballot));
+                    }
+                    if !cx.reach(shard, goal, None) {
+                        break;
+                    }
+                    self.gate.insert(Gate::new(cx, shard)?)
+                }
+            };
+            let Some(passage) = gate.advance(cx)? else { break };
+            let passed = gate.stamp.min(goal);
+            self.gate = None;
+            self.is_concluded = passed == goal;
+            match passage {
+                Passage::Witnessed => {
+                    let Stamp { ballot, head } = passed;
+                    cx.events.push_back(Event::Witnessed { shard, ballot, head });
+                }
+                Passage::Outbid(rival) => {
+                    self.is_concluded = true;
+                    return Ok(Some(rival));
+                }
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,168 @@
+//! The part of a ledger that is kept in memory: where things are, but no links.
+
+use std::collections::BTreeMap;
+
+use quorate_crypto::{Hash, PublicKey};
+use quorate_rules::ledger::{Placement, Record};
+use quorate_rules::{EpochNumber, Name, ShardId};
+use quorate_store::Store;
+use serde::{Deserialize, Serialize};
+
+use super::format::{Earlier, Entry, skip_from};
+use crate::Error;
+
+/// Half of a key's hash, which is too long to collide and halves the index.
+type KeyTag = [u8; 16];
+
+/// One link of a committee, and its position in the ledger.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Place {
+    pub number: EpochNumber,
+    pub position: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Chain {
+    founded_at: u64,
+    newest: Place,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Directory {
+    chains: BTreeMap<Name, Chain>,
+    /// For a key and the genesis position of a committee: the first link that enrolled it there.
+    enrolments: BTreeMap<(KeyTag, u64), u64>,
+    /// The records that are not links, by position. There is one for each act of an operator.
+    landmarks: Vec<(u64, Record)>,
+}
+
+impl Directory {
+    /// The back pointers for a record that is about to be appended.
+    pub fn earlier(
+        &self,
+        store: &Store,
+        shard: ShardId,
+        record: &Record,
+    ) -> Result<Earlier, Error> {
+        let Record::Link(link) = record else { return Ok(Earlier::default()) };
+        let epoch = link.epoch();
+        let Some(chain) = self.chains.get(&epoch.committee()) else {
+            return Ok(Earlier::default());
+        };
+        let target = skip_from(epoch.number());
+        let skip = match target {
+            0 => None,
+            _ => chain.newest.back_to(store, shard, |place| place.number > target, target)?,
+        };
+        Ok(Earlier { parent: chain.newest.position, skip: skip.map_or(0, |place| place.position) })
+    }
+
+    pub fn add(&mut self, position: u64, record: &Record) {
+        let Record::Link(link) = record else {
+            return self.landmarks.push((position, record.clone()));
+        };
+        let epoch = link.epoch();
+        let newest = Place { number: epoch.number(), position };
+        let chain = self.chains.entry(epoch.committee());
+        let chain = chain.or_insert(Chain { founded_at: position, newest });
+        chain.newest = newest;
+        for member in epoch.members() {
+            self.enrolments.entry((tag(&member.key), chain.founded_at)).or_insert(position);
+        }
+    }
+
+    /// Forgets the records after the first `length`, which must still be in the store.
+    pub fn truncate(&mut self, store: &Store, shard: ShardId, length: u64) -> Result<(), Error> {
+        self.landmarks.retain(|&(position, _)| position <= length);
+        self.enrolments.retain(|_, position| *position <= length);
+        self.chains.retain(|_, chain| chain.founded_at <= length);
+        for chain in self.chains.values_mut() {
+            chain.newest = chain.newest.within(store, shard, length)?.unwrap_or(chain.newest);
+        }
+        Ok(())
+    }
+
+    /// A committee's last link in the whole copy.
+    pub fn newest(&self, committee: &Name) -> Option<Place> {
+        self.chains.get(committee).map(|chain| chain.newest)
+    }
+
+    /// The committees founded in the first `length` records, in order of name.
+    pub fn committees(&self, length: u64) -> impl Iterator<Item = Name> {
+        self.chains
+            .iter()
+            .filter(move |(_, chain)| chain.founded_at <= length)
+            .map(|(name, _)| *name)
+    }
+
+    /// The position of one link for each committee that has ever held `key`.
+    pub fn enrolments(&self, key: &PublicKey) -> impl Iterator<Item = u64> {
+        let tag = tag(key);
+        self.enrolments.range((tag, 0)..=(tag, u64::MAX)).map(|(_, &position)| position)
+    }
+
+    /// The records other than links at positions `after + 1..=until`.
+    pub fn landmarks(&self, after: u64, until: u64) -> impl DoubleEndedIterator<Item = &Record> {
+        let index = |length| self.landmarks.partition_point(|&(position, _)| position <= length);
+        self.landmarks[index(after.min(until))..index(until)].iter().map(|(_, record)| record)
+    }
+
+    /// The placements among the first `length` records, the newest first.
+    pub fn placements(&self, length: u64) -> impl Iterator<Item = &Placement> {
+        self.landmarks(0, length).rev().filter_map(|record| match record {
+            Record::Placement(placement) => Some(placement),
+            _ => None,
+        })
+    }
+
+    /// The version of the roster that witnesses the record after the first `length`.
+    pub fn witnesses(&self, length: u64) -> u64 {
+        self.landmarks(0, length).rev().find_map(witnesses_named).unwrap_or(0)
+    }
+}
+
+pub(super) fn witnesses_named(record: &Record) -> Option<u64> {
+    match record {
+        Record::Witnesses(version) => Some(*version),
+        _ => None,
+    }
+}
+
+impl Place {
+    /// The newest link of this chain, up to this one, among the first `length` records.
+    pub fn within(self, store: &Store, shard: ShardId, length: u64) -> Result<Option<Self>, Error> {
+        self.back_to(store, shard, |place| place.position > length, 0)
+    }
+
+    /// The link of this chain with a given number, no higher than this one's.
+    pub fn numbered(
+        self,
+        store: &Store,
+        shard: ShardId,
+        number: EpochNumber,
+    ) -> Result<Option<Self>, Error> {
+        self.back_to(store, shard, |place| place.number > number, number)
+    }
+
+    /// Walks back to the newest link that is not `too_new`, in O(log² n) reads.
+    fn back_to(
+        mut self,
+        store: &Store,
+        shard: ShardId,
+        too_new: impl Fn(Self) -> bool,
+        wanted: EpochNumber,
+    ) -> Result<Option<Self>, Error> {
+        while self.position > 0 && too_new(self) {
+            let Earlier { parent, skip } = Entry::read(store, shard, self.position)?.earlier;
+            let far = Self { number: skip_from(self.number), position: skip };
+            let may_skip = skip > 0 && (too_new(far) || far.number == wanted);
+            self = if may_skip { far } else { Self { number: self.number - 1, position: parent } };
+        }
+        Ok((self.position > 0).then_some(self))
+    }
+}
+
+fn tag(key: &PublicKey) -> KeyTag {
+    let Hash(hash) = Hash::of(key.as_bytes());
+    std::array::from_fn(|at| hash[at])
+}

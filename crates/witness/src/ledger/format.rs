@@ -1,0 +1,80 @@
+//! What a witness writes to its store. Every value begins with a format byte.
+
+use quorate_crypto::Hash;
+use quorate_rules::ledger::{Ballot, Record};
+use quorate_rules::{Link, ShardId};
+use quorate_store::Store;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::Stamp;
+use crate::{Error, STORE_DIR};
+
+const FORMAT: u8 = 1;
+
+/// The state of a shard's group.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct State {
+    pub promised: Ballot,
+    pub accepted: Stamp,
+    pub witnessed: Stamp,
+}
+
+/// One entry of a shard's group: the record at that position of its ledger.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Entry {
+    /// Of the prefix that ends here.
+    pub digest: Hash,
+    pub earlier: Earlier,
+    pub record: Record,
+}
+
+/// Where a committee's earlier links are, or 0. They make each chain a skip list on disk, so that
+/// memory needs to hold only its end.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Earlier {
+    pub parent: u64,
+    /// The link whose number is [`skip_from`] this one's.
+    pub skip: u64,
+}
+
+pub(super) fn skip_from(number: u64) -> u64 {
+    number & number.saturating_sub(1)
+}
+
+impl Entry {
+    pub fn read(store: &Store, shard: ShardId, position: u64) -> Result<Self, Error> {
+        decode(&store.entry(shard.into(), position)?)
+    }
+
+    pub fn read_link(
+        store: &Store,
+        shard: ShardId,
+        position: u64,
+    ) -> Result<(std::sync::Arc<Link>, Earlier), Error> {
+        match Self::read(store, shard, position)? {
+            Self { record: Record::Link(link), earlier, .. } => Ok((link, earlier)),
+            _ => Err(damaged(format!("record {position} of shard {shard} should be a link"))),
+        }
+    }
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![FORMAT]).expect("stored values serialise")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    match bytes {
+        [FORMAT, body @ ..] => postcard::from_bytes(body).map_err(damaged),
+        [found, ..] if *found > FORMAT => Err(Error::NewerFormat {
+            path: STORE_DIR.into(),
+            found: (*found).into(),
+            supported: FORMAT.into(),
+        }),
+        _ => Err(damaged("a value has no format")),
+    }
+}
+
+pub(crate) fn damaged(problem: impl ToString) -> Error {
+    Error::Damaged { path: STORE_DIR.into(), problem: problem.to_string() }
+}

@@ -1,0 +1,354 @@
+//! This node's copy of every shard's ledger.
+//!
+//! A copy climbs to the highest [`Stamp`] it hears of, from anyone and whatever it has promised.
+//! That is safe because stamps only ever come from a leader: holding one is not a vote for it.
+//! Promises decide what a witness may *acknowledge*, and that is in `respond`.
+//!
+//! A long prefix arrives in pieces, which lie past the end of the accepted one until it is whole.
+//! Taking its ballot any sooner would let a short copy outrank one with witnessed records.
+
+mod directory;
+pub(crate) mod format;
+mod stamp;
+mod view;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use quorate_rules::ShardId;
+use quorate_rules::fleet::SignedOrder;
+use quorate_rules::ledger::{Ballot, Head, Placement, Record};
+use quorate_store::{Disk, Options, Run, Store};
+
+use crate::message::Offer;
+use crate::{Error, STORE_DIR};
+use directory::{Directory, witnesses_named};
+use format::{Entry, State, decode, encode};
+pub(crate) use stamp::{Rank, Stamp};
+pub use view::View;
+
+/// The records in one offer, unless a single one is larger.
+const MAX_OFFER_BYTES: usize = 128 << 10;
+/// The records of one shard that a restart reads again, roughly.
+const CHECKPOINT_RECORDS: u64 = 64;
+/// Small segments bound what a restart verifies. A witness writes little.
+const SEGMENT_BYTES: u64 = 16 << 20;
+
+/// A node cannot tell that its disk was rolled back, so every start begins unsure of every shard.
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    Unsure,
+    /// The shard's leader confirmed this stamp after the node started.
+    CatchingUp(Stamp),
+    Sure,
+}
+
+pub(crate) struct Ledger {
+    promised: Ballot,
+    /// The highest prefix that is held whole.
+    pub accepted: Stamp,
+    /// The highest prefix of `accepted` that is known to have passed the gate.
+    pub witnessed: Stamp,
+    /// The store's batch that holds the latest promise or acceptance.
+    pub written: u64,
+    /// The last record stored, accepted or not.
+    end: Head,
+    standing: Standing,
+    directory: Directory,
+}
+
+impl Ledger {
+    pub fn promised(&self) -> Ballot {
+        self.promised.max(self.accepted.ballot)
+    }
+
+    pub fn is_sure(&self) -> bool {
+        self.standing == Standing::Sure
+    }
+
+    /// Where a fetch should try to carry on.
+    pub fn stored_length(&self) -> u64 {
+        self.end.length
+    }
+
+    /// The rosters that have a say in the records that are not known to be witnessed, up to `length`.
+    pub fn rosters_up_to(&self, length: u64) -> Vec<u64> {
+        let from = self.witnessed.head.length;
+        let later = self.directory.landmarks(from, length).filter_map(witnesses_named);
+        std::iter::once(self.directory.witnesses(from)).chain(later).collect()
+    }
+
+    /// Whether those same records change where shards live or who witnesses them.
+    pub fn reshapes_fleet_up_to(&self, length: u64) -> bool {
+        self.directory.landmarks(self.witnessed.head.length, length).next().is_some()
+    }
+
+    /// The accepted placements, the newest first.
+    pub fn placements(&self) -> impl Iterator<Item = &Placement> {
+        self.directory.placements(self.accepted.head.length)
+    }
+
+    /// The roster orders that are known to have passed the gate.
+    ///
+    /// A shard names a roster only once its order has passed. So an accepted `Witnesses` record
+    /// vouches for that order even if the news was lost, and the gate can count the roster it names.
+    pub fn roster_orders(&self) -> Vec<Arc<SignedOrder>> {
+        let orders = |length| {
+            self.directory.landmarks(0, length).filter_map(|record| match record {
+                Record::Roster(order) => Some(order.clone()),
+                _ => None,
+            })
+        };
+        let (accepted, witnessed) = (self.accepted.head.length, self.witnessed.head.length);
+        let known = orders(witnessed).count().max(self.directory.witnesses(accepted) as usize);
+        orders(accepted).take(known).collect()
+    }
+
+    fn new(State { promised, accepted, witnessed }: State) -> Self {
+        let (end, directory) = (Head::EMPTY, Directory::default());
+        Self {
+            promised,
+            accepted,
+            witnessed,
+            written: 0,
+            end,
+            standing: Standing::Unsure,
+            directory,
+        }
+    }
+
+    fn check_standing(&mut self) {
+        if matches!(self.standing, Standing::CatchingUp(goal) if self.accepted >= goal) {
+            self.standing = Standing::Sure;
+        }
+    }
+}
+
+pub(crate) struct Ledgers {
+    pub store: Store,
+    ledgers: Vec<Ledger>,
+    /// The shards whose witnessed prefix has changed since the host was last told.
+    pub changed: BTreeSet<ShardId>,
+}
+
+impl Ledgers {
+    pub fn open(disk: Arc<dyn Disk>, shards: u32) -> Result<Self, Error> {
+        let options = Options { segment_bytes: SEGMENT_BYTES, ..Options::default() };
+        let (store, mut recovered) = Store::open(disk, STORE_DIR, options)?;
+        let mut ledgers = Vec::with_capacity(shards as usize);
+        for shard in 0..shards {
+            let Some(group) = recovered.groups.remove(&shard.into()) else {
+                ledgers.push(Ledger::new(State::default()));
+                continue;
+            };
+            let state =
+                if group.state.is_empty() { State::default() } else { decode(&group.state)? };
+            let mut ledger = Ledger::new(state);
+            if let Some(checkpoint) = group.checkpoint {
+                (ledger.end, ledger.directory) = decode(&checkpoint.bytes)?;
+            }
+            for length in ledger.end.length + 1..=group.last_index {
+                let entry = Entry::read(&store, shard, length)?;
+                ledger.directory.add(length, &entry.record);
+                ledger.end = Head { length, digest: entry.digest };
+            }
+            ledgers.push(ledger);
+        }
+        Ok(Self { store, ledgers, changed: BTreeSet::new() })
+    }
+
+    pub fn shards(&self) -> std::ops::Range<ShardId> {
+        0..self.ledgers.len() as ShardId
+    }
+
+    pub fn get(&self, shard: ShardId) -> &Ledger {
+        &self.ledgers[shard as usize]
+    }
+
+    pub fn is_durable(&self, write: u64) -> bool {
+        self.store.durable() >= write
+    }
+
+    pub fn view(&self, shard: ShardId, head: Head) -> Result<Option<View<'_>>, Error> {
+        Ok(self.holds(shard, head)?.then(|| self.view_of_held(shard, head)))
+    }
+
+    pub fn view_of_held(&self, shard: ShardId, head: Head) -> View<'_> {
+        View { store: &self.store, directory: &self.get(shard).directory, shard, head }
+    }
+
+    /// Describes the accepted prefix, with some of its records that follow the first `after`.
+    pub fn offer(&self, shard: ShardId, after: u64) -> Result<Offer, Error> {
+        let &Ledger { accepted, witnessed, .. } = self.get(shard);
+        let base = self.head_at(shard, after.min(accepted.head.length))?;
+        let records = self.view_of_held(shard, accepted.head).records(after, MAX_OFFER_BYTES)?;
+        Ok(Offer { shard, accepted, witnessed, base, records })
+    }
+
+    pub fn promise(&mut self, shard: ShardId, ballot: Ballot) {
+        if ballot > self.get(shard).promised() {
+            self.get_mut(shard).promised = ballot;
+            self.save(shard);
+        }
+    }
+
+    /// Makes this witness sure of the shard as soon as it holds `goal`.
+    pub fn catch_up_to(&mut self, shard: ShardId, goal: Stamp) {
+        let ledger = self.get_mut(shard);
+        if ledger.standing == Standing::Unsure {
+            ledger.standing = Standing::CatchingUp(goal);
+            ledger.check_standing();
+        }
+    }
+
+    /// Takes what is new in an offer. If its prefix is still not held, returns the length after
+    /// which to ask for more.
+    pub fn absorb(&mut self, offer: &Offer) -> Result<Option<u64>, Error> {
+        let shard = offer.shard;
+        // Before the new records too: a checkpoint needs a moment with nothing unwitnessed.
+        self.mark_witnessed(shard, offer.witnessed)?;
+        if offer.accepted <= self.get(shard).accepted {
+            return Ok(None);
+        }
+        let resume = self.extend(offer)?;
+        if resume.is_none() {
+            let ledger = self.get_mut(shard);
+            ledger.accepted = offer.accepted;
+            ledger.check_standing();
+            self.save(shard);
+            self.mark_witnessed(shard, offer.witnessed)?;
+        }
+        Ok(resume)
+    }
+
+    /// Notes that `stamp` has passed the gate, if it is a prefix of the accepted one.
+    ///
+    /// Forgetting this costs only time, so it is saved with the next write. The exception is a
+    /// change of roster, after which the old witnesses may be gone.
+    pub fn mark_witnessed(&mut self, shard: ShardId, stamp: Stamp) -> Result<(), Error> {
+        let ledger = self.get(shard);
+        let lengths = ledger.witnessed.head.length..=ledger.accepted.head.length;
+        let is_next = ledger.witnessed < stamp && stamp <= ledger.accepted;
+        if !(is_next && lengths.contains(&stamp.head.length) && self.holds(shard, stamp.head)?) {
+            return Ok(());
+        }
+        let must_save = ledger.reshapes_fleet_up_to(stamp.head.length);
+        let checkpointed = self.store.checkpoint_index(shard.into()).unwrap_or(0);
+        let may_checkpoint =
+            ledger.end == stamp.head && stamp.head.length >= checkpointed + CHECKPOINT_RECORDS;
+        if ledger.witnessed.head != stamp.head {
+            self.changed.insert(shard);
+        }
+        self.get_mut(shard).witnessed = stamp;
+        if must_save || may_checkpoint {
+            self.save(shard);
+        }
+        if may_checkpoint {
+            let state = encode(&(stamp.head, &self.get(shard).directory));
+            self.store.checkpoint(shard.into(), stamp.head.length, 0, 1, state, Run::new());
+        }
+        Ok(())
+    }
+
+    /// Stores the records of a higher offer. Returns where to resume, or `None` if it is now held.
+    fn extend(&mut self, offer: &Offer) -> Result<Option<u64>, Error> {
+        let shard = offer.shard;
+        let witnessed = self.get(shard).witnessed.head.length;
+        if offer.accepted.head.length < witnessed {
+            self.start_over(shard, offer.accepted);
+            return self.extend(offer);
+        }
+        if offer.base.length > self.get(shard).end.length {
+            return Ok(Some(self.get(shard).end.length));
+        }
+        if !self.holds(shard, offer.base)? {
+            if offer.base.length <= witnessed {
+                self.start_over(shard, offer.accepted);
+            }
+            return Ok(Some(self.get(shard).witnessed.head.length));
+        }
+        let mut head = offer.base;
+        for record in &offer.records {
+            let next = head.after(record);
+            if !self.holds(shard, next)? {
+                if head.length < witnessed {
+                    self.start_over(shard, offer.accepted);
+                    return Ok(Some(0));
+                }
+                self.truncate(shard, head)?;
+                self.append(shard, next, record)?;
+            }
+            head = next;
+        }
+        Ok((!self.holds(shard, offer.accepted.head)?).then_some(head.length))
+    }
+
+    /// Drops an orphan suffix. A higher ballot differs from it, so none of it was ever witnessed or
+    /// ever will be, and the shortened stamp still has all that was.
+    fn truncate(&mut self, shard: ShardId, common: Head) -> Result<(), Error> {
+        let ledger = &mut self.ledgers[shard as usize];
+        if ledger.end.length > common.length {
+            ledger.directory.truncate(&self.store, shard, common.length)?;
+            ledger.end = common;
+            if ledger.accepted.head.length > common.length {
+                ledger.accepted.head = common;
+            }
+            self.store.truncate(shard.into(), common.length + 1);
+            self.save(shard);
+        }
+        Ok(())
+    }
+
+    fn append(&mut self, shard: ShardId, head: Head, record: &Record) -> Result<(), Error> {
+        let ledger = &mut self.ledgers[shard as usize];
+        let earlier = ledger.directory.earlier(&self.store, shard, record)?;
+        let entry = Entry { digest: head.digest, earlier, record: record.clone() };
+        self.store.append(shard.into(), head.length, &encode(&entry));
+        ledger.directory.add(head.length, record);
+        ledger.end = head;
+        ledger.written = self.store.staged();
+        Ok(())
+    }
+
+    /// A higher ballot lacks a witnessed record, so more disks were lost than a sweep allows for.
+    /// The shard serves that ballot's history, and this copy has to follow it.
+    fn start_over(&mut self, shard: ShardId, goal: Stamp) {
+        let old = self.get(shard);
+        tracing::error!(
+            shard,
+            witnessed = old.witnessed.head.length,
+            "a sweep missed witnessed records, so too many disks were lost; copying the ledger anew"
+        );
+        let mut fresh = Ledger::new(State { promised: old.promised(), ..State::default() });
+        if old.standing != Standing::Unsure {
+            fresh.standing = Standing::CatchingUp(goal);
+        }
+        *self.get_mut(shard) = fresh;
+        self.store.drop_group(shard.into());
+        self.save(shard);
+        self.changed.insert(shard);
+    }
+
+    fn holds(&self, shard: ShardId, head: Head) -> Result<bool, Error> {
+        Ok(head.length <= self.get(shard).end.length && self.head_at(shard, head.length)? == head)
+    }
+
+    fn head_at(&self, shard: ShardId, length: u64) -> Result<Head, Error> {
+        let ledger = self.get(shard);
+        let at_hand = [ledger.end, ledger.witnessed.head, ledger.accepted.head, Head::EMPTY];
+        match at_hand.into_iter().find(|head| head.length == length) {
+            Some(head) => Ok(head),
+            None => Ok(Head { length, digest: Entry::read(&self.store, shard, length)?.digest }),
+        }
+    }
+
+    fn save(&mut self, shard: ShardId) {
+        let &Ledger { promised, accepted, witnessed, .. } = self.get(shard);
+        self.store.set_state(shard.into(), &encode(&State { promised, accepted, witnessed }));
+        self.get_mut(shard).written = self.store.staged();
+    }
+
+    fn get_mut(&mut self, shard: ShardId) -> &mut Ledger {
+        &mut self.ledgers[shard as usize]
+    }
+}

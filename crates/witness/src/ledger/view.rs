@@ -1,0 +1,116 @@
+//! Reading one prefix of a ledger.
+
+use std::sync::Arc;
+
+use quorate_crypto::PublicKey;
+use quorate_rules::ledger::{Head, Placement, Record};
+use quorate_rules::{Epoch, EpochNumber, Generation, Link, Name, ShardId};
+use quorate_store::Store;
+
+use super::directory::{Directory, Place};
+use super::format::{Entry, decode};
+use crate::Error;
+
+/// A shard's ledger as of one head. It reveals nothing that came later.
+///
+/// Methods that return a `Result` block on a few small reads.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub(super) store: &'a Store,
+    pub(super) directory: &'a Directory,
+    pub(super) shard: ShardId,
+    pub(super) head: Head,
+}
+
+impl<'a> View<'a> {
+    pub fn head(&self) -> Head {
+        self.head
+    }
+
+    /// The records that follow the first `after`: about `max_bytes` of them, and at least one
+    /// unless there are none.
+    pub fn records(&self, after: u64, max_bytes: usize) -> Result<Vec<Record>, Error> {
+        if after >= self.head.length {
+            return Ok(Vec::new());
+        }
+        let entries = self.store.read(self.shard.into(), after + 1, max_bytes)?;
+        let within = entries.iter().take((self.head.length - after) as usize);
+        within.map(|bytes| Ok(decode::<Entry>(bytes)?.record)).collect()
+    }
+
+    /// The shard's committees, in order of name.
+    pub fn committees(&self) -> impl Iterator<Item = Name> + 'a {
+        self.directory.committees(self.head.length)
+    }
+
+    /// The number of a committee's newest epoch. This seldom reads the disk.
+    pub fn epoch_number(&self, committee: &Name) -> Result<Option<EpochNumber>, Error> {
+        Ok(self.newest(committee)?.map(|place| place.number))
+    }
+
+    /// A committee's newest epoch.
+    pub fn epoch(&self, committee: &Name) -> Result<Option<Arc<Epoch>>, Error> {
+        let Some(place) = self.newest(committee)? else { return Ok(None) };
+        Ok(Some(Entry::read_link(self.store, self.shard, place.position)?.0.epoch().clone()))
+    }
+
+    pub fn link(&self, committee: &Name, number: EpochNumber) -> Result<Option<Arc<Link>>, Error> {
+        Ok(self.links(committee, number, number)?.pop())
+    }
+
+    /// Those of a committee's links `first..=last` that exist, in order.
+    pub fn links(
+        &self,
+        committee: &Name,
+        first: EpochNumber,
+        last: EpochNumber,
+    ) -> Result<Vec<Arc<Link>>, Error> {
+        let mut links = Vec::new();
+        let Some(newest) = self.newest(committee)? else { return Ok(links) };
+        let Some(end) = newest.numbered(self.store, self.shard, last)? else { return Ok(links) };
+        let mut position = end.position;
+        for _ in first.max(1)..=end.number {
+            let (link, earlier) = Entry::read_link(self.store, self.shard, position)?;
+            links.push(link);
+            position = earlier.parent;
+        }
+        links.reverse();
+        Ok(links)
+    }
+
+    /// The committees that hold `key` or ever did, in order of name, each with the first epoch that did.
+    pub fn committees_with(&self, key: &PublicKey) -> Result<Vec<(Name, EpochNumber)>, Error> {
+        let mut committees = Vec::new();
+        for position in self.directory.enrolments(key).filter(|&at| at <= self.head.length) {
+            let (link, _) = Entry::read_link(self.store, self.shard, position)?;
+            committees.push((link.epoch().committee(), link.epoch().number()));
+        }
+        committees.sort();
+        Ok(committees)
+    }
+
+    /// The newest placement, or `None` while the charter's plan holds.
+    pub fn placement(&self) -> Option<&'a Placement> {
+        self.directory.placements(self.head.length).next()
+    }
+
+    pub fn generation(&self) -> Generation {
+        let generation = |record: &Record| match record {
+            Record::Generation(generation) => Some(*generation),
+            _ => None,
+        };
+        self.directory.landmarks(0, self.head.length).rev().find_map(generation).unwrap_or(0)
+    }
+
+    /// The version of the roster that witnesses the shard.
+    pub fn witnesses(&self) -> u64 {
+        self.directory.witnesses(self.head.length)
+    }
+
+    fn newest(&self, committee: &Name) -> Result<Option<Place>, Error> {
+        match self.directory.newest(committee) {
+            Some(newest) => newest.within(self.store, self.shard, self.head.length),
+            None => Ok(None),
+        }
+    }
+}

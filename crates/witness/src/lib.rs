@@ -1,0 +1,63 @@
+//! The fleet layer of Quorate: every node keeps every shard's ledger, so that a reported epoch
+//! outlives any minority of the fleet, even one that includes all of its shard.
+//!
+//! A ledger is one hash-chained sequence of [`Record`](quorate_rules::ledger::Record)s. Its shard
+//! decides what goes in; this crate replicates it to the whole roster, much as Zab would.
+//!
+//! | Step | When | What it does |
+//! |---|---|---|
+//! | Gate | The shard has committed records | Puts them on the disks of a sure majority before anything reveals them |
+//! | Catch-up | A node starts | Makes it *sure* of a shard once it holds all that the shard's leader has published |
+//! | Sweep | The shard may have lost data | Shuts out lower ballots, then adopts the highest prefix |
+//! | Fallback read | The shard cannot answer | Reads a sure majority, and writes its best prefix back |
+//!
+//! All four travel over a relay in which a node has a few dozen neighbours at any fleet size.
+//!
+//! # The host's duties
+//!
+//! A [`Witness`] owns no thread, socket or clock, and replays exactly from its seed.
+//!
+//! 1. Feed it messages, broken connections and finished disk jobs. After each batch, and at
+//!    [`Witness::next_deadline`], call [`Witness::poll_effect`] until it returns `None`.
+//! 2. When a shard is founded, rebuilt, elected by all its replicas or outbid, call
+//!    [`Witness::sweep`]. Commit the ballot of [`Event::Swept`] in the shard's log, with the records
+//!    that are not yet witnessed. Then publish, and serve only after [`Event::Witnessed`].
+//! 3. [`Witness::publish`] only what the shard has committed, and reveal it only after
+//!    [`Event::Witnessed`]. A new leader publishes again what it finds unwitnessed.
+//! 4. Answer [`Event::ConfirmHead`] after a ReadIndex round, having published the whole tail.
+//! 5. Append `Record::Witnesses(v)` only once [`Witness::roster`] has reached version `v`.
+//!
+//! Peers may crash, stall and lose or roll back their disks, but they do not lie: nothing here
+//! checks a signature.
+
+mod catch_up;
+mod context;
+mod event;
+mod fallback;
+mod fetch;
+mod fleet;
+mod gate;
+mod gossip;
+mod leader;
+mod ledger;
+mod message;
+mod quorum;
+mod relay;
+mod respond;
+mod survey;
+mod sweep;
+mod tally;
+mod witness;
+
+pub use event::{Effect, Event, Token};
+pub use ledger::View;
+pub use message::Message;
+/// A witness fails only when its store does.
+pub use quorate_store::Error;
+pub use witness::{Setup, Witness};
+
+/// The witness's store, within the node's data directory.
+pub const STORE_DIR: &str = "witness";
+
+/// The most that one node may contribute to a survey.
+pub const MAX_STATUS_BYTES: usize = 64 << 10;

@@ -1,0 +1,157 @@
+//! What witnesses say to each other. Any message may be lost, repeated or overtaken.
+
+use std::sync::Arc;
+
+use quorate_rules::ShardId;
+use quorate_rules::fleet::SignedOrder;
+use quorate_rules::ledger::{Ballot, Head, Placement, Record};
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::{Rank, Stamp};
+use crate::relay::overlay::Block;
+use crate::tally::Tally;
+
+/// A message between witnesses. The host encodes it, under the version of its peer protocol.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Message(pub(crate) Body);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// The sender has just started.
+    Hello,
+    Ping {
+        sent_at: u64,
+    },
+    Pong {
+        sent_at: u64,
+    },
+
+    Delegation(Delegation),
+    /// Everything heard so far from a delegated block. `settled` says that no more is expected.
+    Report {
+        ticket: Ticket,
+        tally: Box<Tally>,
+        settled: bool,
+    },
+
+    Question {
+        ticket: Ticket,
+        topics: Vec<Topic>,
+    },
+    Answer {
+        ticket: Ticket,
+        topic: Topic,
+        stamp: Stamp,
+    },
+
+    /// Asks for a piece with the records after the first `after`.
+    Fetch {
+        shard: ShardId,
+        after: u64,
+    },
+    Piece(Box<Offer>),
+    /// News that nobody asked for.
+    Offer(Box<Offer>),
+
+    /// A hash of everything the sender knows to be witnessed, and of its detached orders.
+    Summary {
+        fingerprint: u64,
+    },
+    /// The same in detail, after summaries differed. The receiver offers what the sender lacks.
+    Inventory {
+        witnessed: Vec<Rank>,
+        orders: Vec<u64>,
+        is_reply: bool,
+    },
+    Order(Box<SignedOrder>),
+}
+
+/// Names a request, and the start of the node that made it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Ticket {
+    pub start: u64,
+    pub serial: u64,
+}
+
+/// Asks the receiver to put `ask` to one block of a roster's overlay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Delegation {
+    pub ticket: Ticket,
+    pub roster: u64,
+    pub block: Block,
+    pub lifetime: u64,
+    pub ask: Arc<Ask>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Ask {
+    /// Store this prefix, and answer once it is on disk and you are sure.
+    Accept(Offer),
+    /// Refuse lower ballots from now on, and say what you hold.
+    Promise { shard: ShardId, ballot: Ballot, placement: Placement },
+    /// For each shard, say whether you are sure, and what you hold if it outranks this.
+    Read(Vec<(ShardId, Rank)>),
+    /// Take note: this is witnessed, and matters too much to wait for gossip.
+    Announce(Offer),
+    /// Store this order.
+    Order(SignedOrder),
+    /// Give your status.
+    Survey,
+}
+
+impl Ask {
+    /// An acknowledgement stays true, while a witness that was unsure may since have caught up, and
+    /// the holder of the best prefix may have died.
+    pub fn answers_go_stale(&self) -> bool {
+        matches!(self, Self::Promise { .. } | Self::Read(_))
+    }
+}
+
+/// The sender's copy of a ledger, with some of its records.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub shard: ShardId,
+    pub accepted: Stamp,
+    /// A prefix of `accepted` that has passed the gate.
+    pub witnessed: Stamp,
+    /// The prefix of `accepted` that `records` continue. They may stop short of its end.
+    pub base: Head,
+    pub records: Vec<Record>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Topic {
+    /// The shard's head, as its leader confirms it. Routed towards the shard.
+    Head(ShardId),
+    /// The last hop of `Head`, put to every replica because any of them may lead.
+    Leader(ShardId),
+    /// A fallback read of the shard. Routed to one node, which reads for everybody.
+    Read(ShardId),
+}
+
+impl Topic {
+    pub fn shard(self) -> ShardId {
+        let (Self::Head(shard) | Self::Leader(shard) | Self::Read(shard)) = self;
+        shard
+    }
+}
+
+impl Body {
+    /// The highest shard that the message would make its receiver look up.
+    pub fn highest_shard(&self) -> Option<ShardId> {
+        match self {
+            Self::Delegation(delegation) => match &*delegation.ask {
+                Ask::Accept(offer) | Ask::Announce(offer) => Some(offer.shard),
+                Ask::Promise { shard, .. } => Some(*shard),
+                Ask::Read(shards) => shards.iter().map(|&(shard, _)| shard).max(),
+                Ask::Order(_) | Ask::Survey => None,
+            },
+            Self::Question { topics, .. } => topics.iter().map(|topic| topic.shard()).max(),
+            Self::Answer { topic, .. } => Some(topic.shard()),
+            Self::Fetch { shard, .. } => Some(*shard),
+            Self::Piece(offer) | Self::Offer(offer) => Some(offer.shard),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Counting answers: which rosters must be asked, and when enough of each has answered.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use quorate_rules::ShardId;
+
+use crate::Error;
+use crate::context::Context;
+use crate::ledger::Stamp;
+use crate::message::Ask;
+use crate::relay::waves::WaveId;
+use crate::tally::Tally;
+
+/// How one roster has answered about one shard. A written-off node is never sure or restarted,
+/// whatever it says, but it stays in `size`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Count {
+    pub size: u32,
+    pub sure: u32,
+    /// Those who answered, but have not caught up since they last started.
+    pub restarted: u32,
+    pub written_off: u32,
+}
+
+impl Count {
+    pub fn is_sure_majority(self) -> bool {
+        2 * self.sure > self.size
+    }
+
+    /// Whether a sweep has heard enough.
+    ///
+    /// After a power cut nobody is sure, and nobody can become sure until the shard has swept. Half
+    /// of the roster would not do instead: it may be the restarted witnesses that never had the last
+    /// link, and one that had it and was rolled back. So a sweep without a sure majority must prove
+    /// that the faults are past a minority, and then hear three quarters of those left.
+    pub fn is_enough_to_sweep(self) -> bool {
+        let past_a_minority = 2 * (self.restarted + self.written_off) >= self.size;
+        let three_quarters = 4 * (self.sure + self.restarted) >= 3 * (self.size - self.written_off);
+        self.is_sure_majority() || (past_a_minority && three_quarters)
+    }
+}
+
+/// One request, put to every roster that turns out to matter.
+pub(crate) struct Poll {
+    ask: Arc<Ask>,
+    waves: BTreeMap<u64, WaveId>,
+}
+
+impl Poll {
+    pub fn new(ask: Ask) -> Self {
+        Self { ask: Arc::new(ask), waves: BTreeMap::new() }
+    }
+
+    /// Whether `is_enough` holds in every roster that witnesses the first `length` records of the
+    /// local copy, from the last one known to be witnessed onwards.
+    ///
+    /// This is what makes a change of roster joint. A `Witnesses` record counts in both rosters, so
+    /// whoever still asks the old one finds the record there, and must then ask the new one too.
+    pub fn has_quorum(
+        &mut self,
+        cx: &mut Context,
+        shard: ShardId,
+        length: u64,
+        is_enough: fn(Count) -> bool,
+    ) -> bool {
+        let mut enough = true;
+        for roster in cx.ledgers.get(shard).rosters_up_to(length) {
+            enough &= self.count(cx, shard, roster).is_some_and(is_enough);
+        }
+        enough
+    }
+
+    /// The highest prefix that anyone has reported, if the local copy has reached it. Otherwise
+    /// the copy is fetched.
+    pub fn adopt_best(&self, cx: &mut Context, shard: ShardId) -> Result<Option<Stamp>, Error> {
+        let findings = self.tallies(cx).filter_map(|tally| tally.findings.get(&shard));
+        let witnessed = findings.clone().map(|finding| finding.witnessed).max();
+        let best = findings.map(|finding| (finding.best, finding.holder)).max();
+        let (Some((best, holder)), Some(witnessed)) = (best, witnessed) else {
+            return Ok(Some(Stamp::default()));
+        };
+        if !cx.reach(shard, best, Some(holder)) {
+            return Ok(None);
+        }
+        cx.ledgers.mark_witnessed(shard, witnessed)?;
+        Ok(Some(best))
+    }
+
+    pub fn tallies<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = &'a Tally> + Clone {
+        self.waves.values().map(|&wave| cx.waves.tally(wave))
+    }
+
+    /// Stops the retries. Every poll must end this way.
+    pub fn release(&mut self, cx: &mut Context) {
+        for wave in std::mem::take(&mut self.waves).into_values() {
+            cx.waves.release(wave);
+        }
+    }
+
+    /// `None` while this node has not heard of that roster.
+    fn count(&mut self, cx: &mut Context, shard: ShardId, roster: u64) -> Option<Count> {
+        let overlay = cx.fleet.overlay(roster)?;
+        let wave = *self.waves.entry(roster).or_insert_with(|| {
+            cx.waves.launch(cx.now, &mut cx.peers, (roster, overlay.clone()), self.ask.clone())
+        });
+        let tally = cx.waves.tally(wave);
+        let unsure = tally.findings.get(&shard).map(|finding| &finding.unsure);
+        let mut answered = tally.answered.len();
+        let mut restarted = unsure.map_or(0, |unsure| unsure.len());
+        let mut written_off = 0;
+        for position in cx.fleet.written_off().iter().filter_map(|&node| overlay.position(node)) {
+            written_off += 1;
+            answered -= u32::from(tally.answered.contains(position));
+            restarted -= u32::from(unsure.is_some_and(|unsure| unsure.contains(position)));
+        }
+        let sure = answered.saturating_sub(restarted);
+        Some(Count { size: overlay.len(), sure, restarted, written_off })
+    }
+}

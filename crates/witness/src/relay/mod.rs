@@ -1,0 +1,10 @@
+//! How one node reaches thousands through a few dozen connections.
+//!
+//! [`waves`] go from one node to all, and [`questions`] from all to one. Both follow the
+//! [`overlay`], around the nodes that [`peers`] suspects.
+
+pub(crate) mod overlay;
+pub(crate) mod peers;
+pub(crate) mod positions;
+pub(crate) mod questions;
+pub(crate) mod waves;

@@ -1,0 +1,198 @@
+//! The shape of the relay: a generalised hypercube over one roster.
+//!
+//! Nodes are given positions `0..n`. That range is split into at most eight blocks, each block is
+//! split again, and so on down to single nodes. At every depth a node has one neighbour in each
+//! sibling of its own block: the node at the same offset. So 3,000 nodes have about 26 neighbours
+//! each, no path is longer than four hops, and no node is more important than another.
+
+use quorate_rules::NodeId;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+const MAX_RADIX: u32 = 8;
+
+/// The positions `start..end` of an overlay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Block {
+    start: u32,
+    end: u32,
+}
+
+impl Block {
+    pub fn len(self) -> u32 {
+        self.end - self.start
+    }
+
+    pub fn contains(self, position: u32) -> bool {
+        (self.start..self.end).contains(&position)
+    }
+}
+
+/// A block that a node does not belong to, and the offset of its neighbour there.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Branch {
+    pub block: Block,
+    offset: u32,
+}
+
+pub(crate) struct Overlay {
+    /// Ordered by a hash of the id. Nodes that fail together tend to have adjacent ids, and a
+    /// block that is dead throughout is the one case that is expensive to route around.
+    nodes: Vec<NodeId>,
+    me: NodeId,
+    my_position: Option<u32>,
+    radix: u32,
+    depth: u32,
+}
+
+impl Overlay {
+    pub fn new(me: NodeId, nodes: impl IntoIterator<Item = NodeId>) -> Self {
+        let mut nodes: Vec<NodeId> = nodes.into_iter().collect();
+        nodes.sort_by_cached_key(|&node| rank(node));
+        let size = nodes.len() as u64;
+        let depth = (1..).find(|&depth| u64::from(MAX_RADIX).pow(depth) >= size).unwrap_or(1);
+        let radix = (2..MAX_RADIX).find(|&radix| u64::from(radix).pow(depth) >= size);
+        let mut overlay =
+            Self { nodes, me, my_position: None, radix: radix.unwrap_or(MAX_RADIX), depth };
+        overlay.my_position = overlay.position(me);
+        overlay
+    }
+
+    pub fn len(&self) -> u32 {
+        self.nodes.len() as u32
+    }
+
+    /// The most hops between two nodes.
+    pub fn depth(&self) -> u32 {
+        self.depth
+    }
+
+    pub fn everyone(&self) -> Block {
+        Block { start: 0, end: self.len() }
+    }
+
+    pub fn my_position(&self) -> Option<u32> {
+        self.my_position
+    }
+
+    pub fn position(&self, node: NodeId) -> Option<u32> {
+        self.nodes.binary_search_by_key(&rank(node), |&node| rank(node)).ok().map(|at| at as u32)
+    }
+
+    pub fn node_at(&self, position: u32) -> NodeId {
+        self.nodes[position as usize]
+    }
+
+    /// Whether a peer may ask this node to cover `block`.
+    pub fn is_mine(&self, block: Block) -> bool {
+        block.end <= self.len() && self.my_position.is_some_and(|me| block.contains(me))
+    }
+
+    /// Disjoint blocks that, with this node, make up `block`; the largest first.
+    pub fn branches(&self, mut block: Block) -> Vec<Branch> {
+        let Some(me) = self.my_position else { return vec![self.entrance()] };
+        let mut branches = Vec::new();
+        while block.len() > 1 {
+            let mine = self.part_holding(block, me);
+            let siblings = self.parts(block).filter(|&part| part != mine);
+            branches.extend(siblings.map(|block| Branch { block, offset: me - mine.start }));
+            block = mine;
+        }
+        branches
+    }
+
+    /// The branches that are nearer to `target` than this node is, the nearest first.
+    ///
+    /// Distance is measured going round each block's parts from the one that holds the target. So
+    /// nodes that pass a message to their first live branch never form a loop, and if the target is
+    /// dead they agree on who stands in for it.
+    pub fn towards(&self, mut target: u32) -> Vec<Branch> {
+        let Some(me) = self.my_position else { return vec![self.entrance()] };
+        let mut branches = Vec::new();
+        let mut block = self.everyone();
+        while block.len() > 1 {
+            let mine = self.part_holding(block, me);
+            let parts = self.parts(block).cycle().skip_while(|part| !part.contains(target));
+            let nearer = parts.take_while(|&part| part != mine);
+            branches.extend(nearer.map(|block| Branch { block, offset: me - mine.start }));
+            if !mine.contains(target) {
+                target = mine.start;
+            }
+            block = mine;
+        }
+        branches
+    }
+
+    /// The nodes of a branch: this node's neighbour first, then those who may stand in for it.
+    pub fn candidates(&self, branch: Branch) -> impl Iterator<Item = NodeId> {
+        let Branch { block, offset } = branch;
+        (0..block.len()).map(move |step| self.node_at(block.start + (offset + step) % block.len()))
+    }
+
+    /// How a node outside the roster reaches it.
+    fn entrance(&self) -> Branch {
+        Branch { block: self.everyone(), offset: (rank(self.me).0 >> 40) as u32 }
+    }
+
+    fn parts(&self, block: Block) -> impl Iterator<Item = Block> + Clone {
+        let count = self.radix.min(block.len());
+        let edge = move |part: u32| block.start + block.len() * part / count;
+        (0..count).map(move |part| Block { start: edge(part), end: edge(part + 1) })
+    }
+
+    fn part_holding(&self, block: Block, position: u32) -> Block {
+        self.parts(block).find(|part| part.contains(position)).expect("parts cover their block")
+    }
+}
+
+fn rank(node: NodeId) -> (u64, NodeId) {
+    (xxh3_64(&node.to_le_bytes()), node)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn branches_cover_every_other_node_once() {
+        for size in [1, 2, 5, 9, 15, 64, 65, 301, 3000] {
+            let overlay = Overlay::new(size / 2, 0..size);
+            let branches = overlay.branches(overlay.everyone());
+            let mut nodes: Vec<_> = branches.iter().flat_map(|&b| overlay.candidates(b)).collect();
+            nodes.push(size / 2);
+            nodes.sort_unstable();
+            assert_eq!(nodes, Vec::from_iter(0..size));
+        }
+    }
+
+    #[test]
+    fn no_node_of_a_thousand_has_more_than_forty_links() {
+        let mut links = vec![std::collections::BTreeSet::new(); 1000];
+        for node in 0..1000 {
+            let overlay = Overlay::new(node, 0..1000);
+            for branch in overlay.branches(overlay.everyone()) {
+                let neighbour = overlay.candidates(branch).next().unwrap();
+                links[node as usize].insert(neighbour);
+                links[neighbour as usize].insert(node);
+            }
+        }
+        assert!(links.iter().all(|links| links.len() <= 40));
+    }
+
+    #[test]
+    fn routes_meet_at_one_stand_in_when_the_target_is_dead() {
+        let overlays: Vec<_> = (0..100).map(|node| Overlay::new(node, 0..100)).collect();
+        let alive = |node: &NodeId| node.is_multiple_of(3);
+        for target in 0..100 {
+            let walk = |from: NodeId| {
+                let hops = std::iter::successors(Some(from), |&at| {
+                    let overlay = &overlays[at as usize];
+                    let branches = overlay.towards(target);
+                    branches.into_iter().find_map(|branch| overlay.candidates(branch).find(alive))
+                });
+                hops.take(2 * overlays[0].depth() as usize + 1).last()
+            };
+            assert!((0..100).filter(alive).all(|from| walk(from) == walk(0)), "target {target}");
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! Sending, and guessing who is dead.
+//!
+//! There are no heartbeats. A peer is watched only while it owes an answer: if it stays silent it is
+//! pinged, and if it ignores the ping it is *suspected* until it is next heard. Suspicion only picks
+//! routes, so a wrong guess costs messages and never an answer.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use quorate_rules::NodeId;
+
+use super::overlay::{Branch, Overlay};
+use crate::message::{Body, Ticket};
+
+/// Silence from a peer that owes an answer, before it is pinged.
+const QUIET_MS: u64 = 100;
+/// The least time a ping is given. Slow pongs stretch it, so that an overloaded fleet does not
+/// answer its own slowness with more traffic.
+const MIN_PATIENCE_MS: u64 = 300;
+/// One pong from a process that was paused says little about the network.
+const MAX_ROUND_TRIP_SAMPLE_MS: u64 = 3_000;
+/// Retries back off to `1 << MAX_DOUBLINGS` times their first interval.
+const MAX_DOUBLINGS: u32 = 2;
+/// The most stand-ins that are pinged ahead of need in one block.
+const MAX_LOOKAHEAD: usize = 16;
+
+enum Watch {
+    Owing { since: u64 },
+    Pinged { at: u64 },
+}
+
+#[derive(Default)]
+struct Suspect {
+    probes: u32,
+    next_probe: u64,
+}
+
+pub(crate) struct Peers {
+    pub me: NodeId,
+    start: u64,
+    serial: u64,
+    /// The size of the newest roster, which slows retries: each one costs more in a large fleet.
+    pub fleet_size: u64,
+    pub outbox: VecDeque<(NodeId, Body)>,
+    watched: BTreeMap<NodeId, Watch>,
+    suspects: BTreeMap<NodeId, Suspect>,
+    round_trip: u64,
+    changes: Changes,
+}
+
+/// What has happened to routes since [`Peers::take_changes`] was last called.
+#[derive(Default)]
+pub(crate) struct Changes {
+    /// Peers that may have lost what was sent to them.
+    pub lost: BTreeSet<NodeId>,
+    /// Whether routes that had no live node are worth another look.
+    pub look_again: bool,
+}
+
+impl Peers {
+    pub fn new(me: NodeId, start: u64) -> Self {
+        Self {
+            me,
+            start,
+            serial: 0,
+            fleet_size: 0,
+            outbox: VecDeque::new(),
+            watched: BTreeMap::new(),
+            suspects: BTreeMap::new(),
+            round_trip: 0,
+            changes: Changes::default(),
+        }
+    }
+
+    /// A ticket later than all before it. Its first serial is 1.
+    pub fn issue_ticket(&mut self) -> Ticket {
+        self.serial += 1;
+        self.ticket(self.serial)
+    }
+
+    pub fn ticket(&self, serial: u64) -> Ticket {
+        Ticket { start: self.start, serial }
+    }
+
+    /// The serial of a returned ticket, unless it was issued by an earlier start of this node.
+    pub fn redeem(&self, ticket: Ticket) -> Option<u64> {
+        (ticket.start == self.start).then_some(ticket.serial)
+    }
+
+    pub fn send(&mut self, to: NodeId, body: Body) {
+        self.outbox.push_back((to, body));
+    }
+
+    /// Sends a message that deserves an answer, and watches the peer until it is heard.
+    pub fn request(&mut self, now: u64, to: NodeId, body: Body) {
+        self.send(to, body);
+        self.expect(now, to);
+    }
+
+    pub fn expect(&mut self, now: u64, peer: NodeId) {
+        if !self.is_suspected(peer) {
+            self.watched.entry(peer).or_insert(Watch::Owing { since: now });
+        }
+    }
+
+    pub fn heard(&mut self, peer: NodeId) {
+        self.watched.remove(&peer);
+        self.changes.look_again |= self.suspects.remove(&peer).is_some();
+    }
+
+    pub fn ponged(&mut self, round_trip: u64) {
+        self.round_trip = (3 * self.round_trip + round_trip.min(MAX_ROUND_TRIP_SAMPLE_MS)) / 4;
+    }
+
+    pub fn suspect(&mut self, peer: NodeId) {
+        self.watched.remove(&peer);
+        self.suspects.entry(peer).or_default();
+        self.changes.lost.insert(peer);
+    }
+
+    pub fn is_suspected(&self, peer: NodeId) -> bool {
+        self.suspects.contains_key(&peer)
+    }
+
+    /// Whether `peer` is fit to be asked. Suspects are probed here, so only those that somebody
+    /// wants cost any traffic.
+    pub fn is_usable(&mut self, now: u64, peer: NodeId) -> bool {
+        let Some(&Suspect { probes, next_probe }) = self.suspects.get(&peer) else { return true };
+        if now >= next_probe {
+            let next_probe = now + self.backoff(probes);
+            self.suspects.insert(peer, Suspect { probes: probes + 1, next_probe });
+            self.send(peer, Body::Ping { sent_at: now });
+        }
+        false
+    }
+
+    /// The first node of `branch` that is not suspected.
+    ///
+    /// With half the fleet silently dead, some block starts with ten dead nodes in a row. To avoid
+    /// ten timeouts in turn, a search that passes newly suspected nodes also pings those ahead.
+    pub fn pick(&mut self, now: u64, overlay: &Overlay, branch: Branch) -> Option<NodeId> {
+        let mut candidates = overlay.candidates(branch);
+        let (mut passed, mut fresh) = (0, false);
+        let picked = candidates.find(|&node| {
+            fresh |= self.suspects.get(&node).is_some_and(|suspect| suspect.probes == 0);
+            passed += 1;
+            self.is_usable(now, node)
+        });
+        if fresh {
+            for node in candidates.take(passed.min(MAX_LOOKAHEAD)) {
+                if !self.is_suspected(node) && !self.watched.contains_key(&node) {
+                    self.ping(now, node);
+                }
+            }
+        }
+        picked
+    }
+
+    /// The next hop towards a position, or `None` if this node is the nearest live one.
+    pub fn towards(&mut self, now: u64, overlay: &Overlay, target: u32) -> Option<NodeId> {
+        overlay.towards(target).into_iter().find_map(|branch| self.pick(now, overlay, branch))
+    }
+
+    /// How long a ping may take.
+    pub fn patience(&self) -> u64 {
+        MIN_PATIENCE_MS + 3 * self.round_trip
+    }
+
+    pub fn round_trip(&self) -> u64 {
+        self.round_trip
+    }
+
+    /// How long to wait after something fleet-wide has been tried `retries + 1` times.
+    pub fn backoff(&self, retries: u32) -> u64 {
+        (self.patience() + self.fleet_size) << retries.min(MAX_DOUBLINGS)
+    }
+
+    /// Forgets old slowness a little, and lets stalled routes probe their suspects again.
+    pub fn age(&mut self) {
+        self.round_trip = self.round_trip * 7 / 8;
+        self.changes.look_again = true;
+    }
+
+    pub fn take_changes(&mut self, now: u64) -> Changes {
+        let due: Vec<NodeId> = (self.watched.iter())
+            .filter_map(|(&peer, watch)| (self.due(watch) <= now).then_some(peer))
+            .collect();
+        for peer in due {
+            match self.watched[&peer] {
+                Watch::Owing { .. } => self.ping(now, peer),
+                Watch::Pinged { .. } => self.suspect(peer),
+            }
+        }
+        std::mem::take(&mut self.changes)
+    }
+
+    pub fn next_deadline(&self) -> Option<u64> {
+        self.watched.values().map(|watch| self.due(watch)).min()
+    }
+
+    fn ping(&mut self, now: u64, peer: NodeId) {
+        self.watched.insert(peer, Watch::Pinged { at: now });
+        self.send(peer, Body::Ping { sent_at: now });
+    }
+
+    fn due(&self, watch: &Watch) -> u64 {
+        match *watch {
+            Watch::Owing { since } => since + QUIET_MS + self.round_trip,
+            Watch::Pinged { at } => at + self.patience(),
+        }
+    }
+}

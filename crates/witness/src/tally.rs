@@ -1,0 +1,58 @@
+//! The merged answers to a wave: unions and maxima, so that hearing an answer twice changes nothing.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use quorate_rules::ledger::Ballot;
+use quorate_rules::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::Stamp;
+use crate::relay::positions::Positions;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    /// Those who did as they were asked.
+    pub answered: Positions,
+    /// The highest ballot that made somebody refuse.
+    pub outbid: Option<Ballot>,
+    /// Absent for a shard about which everyone was sure and nobody had news.
+    pub findings: BTreeMap<ShardId, Finding>,
+    pub statuses: BTreeMap<NodeId, Bytes>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Finding {
+    pub unsure: Positions,
+    /// The highest prefix that anybody has accepted, and somebody who has it.
+    pub best: Stamp,
+    pub holder: NodeId,
+    pub witnessed: Stamp,
+}
+
+impl Tally {
+    pub fn of(position: u32) -> Self {
+        Self { answered: Positions::of(position), ..Self::default() }
+    }
+
+    /// Adds `other`, and says whether there is now more worth reporting.
+    pub fn merge(&mut self, other: Self) -> bool {
+        let mut grew = self.answered.merge(&other.answered) || other.outbid > self.outbid;
+        self.outbid = self.outbid.max(other.outbid);
+        self.statuses.extend(other.statuses);
+        for (shard, theirs) in other.findings {
+            let Some(mine) = self.findings.get_mut(&shard) else {
+                self.findings.insert(shard, theirs);
+                grew = true;
+                continue;
+            };
+            mine.unsure.merge(&theirs.unsure);
+            mine.witnessed = mine.witnessed.max(theirs.witnessed);
+            if theirs.best > mine.best {
+                (mine.best, mine.holder) = (theirs.best, theirs.holder);
+                grew = true;
+            }
+        }
+        grew
+    }
+}

@@ -1,0 +1,267 @@
+//! The host's side of a witness. How inputs become effects is in `drive`.
+
+mod drive;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_rules::fleet::{Roster, SignedOrder};
+use quorate_rules::ledger::{Ballot, Head, Placement, Record};
+use quorate_rules::{Name, NodeId, ShardId};
+use quorate_store::Disk;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::context::Context;
+use crate::fallback::{Reader, Refreshes};
+use crate::fleet::Fleet;
+use crate::gossip::Gossip;
+use crate::leader::Leader;
+use crate::ledger::Ledgers;
+use crate::message::{Ask, Body, Delegation, Topic};
+use crate::relay::peers::Peers;
+use crate::relay::questions::Questions;
+use crate::survey::Surveys;
+use crate::{Error, MAX_STATUS_BYTES, Token, View, catch_up};
+
+/// Who a witness is, and which fleet it belongs to.
+pub struct Setup {
+    pub id: NodeId,
+    /// Random, and different at every start of this node.
+    pub start: u64,
+    pub seed: u64,
+    /// The charter's number of shards.
+    pub shards: u32,
+    /// The charter's roster.
+    pub founding: Arc<Roster>,
+    /// Nodes to learn from while this one is in no roster that it knows.
+    pub contacts: Vec<NodeId>,
+}
+
+/// One node's part in the fleet layer. See the [crate documentation](crate).
+///
+/// Methods that take a shard panic if the charter has no such shard.
+pub struct Witness {
+    cx: Context,
+    fleet_shard: ShardId,
+    leader: Leader,
+    questions: Questions,
+    refreshes: Refreshes,
+    reader: Reader,
+    surveys: Surveys,
+    gossip: Gossip,
+    status: Bytes,
+    /// Waves that name a roster which this node is still fetching.
+    early: VecDeque<(NodeId, Delegation)>,
+    has_input: bool,
+    deadline: u64,
+    /// No disk job is handed out before this, after the disk was found full.
+    disk_retry_at: u64,
+}
+
+impl Witness {
+    /// Opens the store in [`crate::STORE_DIR`] and starts to catch up. On [`Error::Damaged`], from
+    /// this or any later call, quarantine that directory and open again under a new start id.
+    pub fn open(setup: Setup, disk: Arc<dyn Disk>, now: u64) -> Result<Self, Error> {
+        let Setup { id, start, seed, shards, founding, contacts } = setup;
+        let ledgers = Ledgers::open(disk, shards)?;
+        let fleet_shard = Name::fleet().shard(shards);
+        let mut fleet = Fleet::open(id, founding, &ledgers.store)?;
+        fleet.follow(ledgers.get(fleet_shard));
+        let mut peers = Peers::new(id, start);
+        peers.fleet_size = fleet.newest_overlay().len().into();
+
+        let mut questions = Questions::default();
+        ledgers.shards().for_each(|shard| questions.ask(Topic::Head(shard), 0));
+        let cx = Context {
+            now,
+            rng: SmallRng::seed_from_u64(seed ^ start),
+            ledgers,
+            fleet,
+            peers,
+            waves: Default::default(),
+            fetches: Default::default(),
+            events: VecDeque::new(),
+        };
+        let mut witness = Self {
+            cx,
+            fleet_shard,
+            leader: Leader::default(),
+            questions,
+            refreshes: Refreshes::default(),
+            reader: Reader::default(),
+            surveys: Surveys::default(),
+            gossip: Gossip::new(contacts),
+            status: Bytes::new(),
+            early: VecDeque::new(),
+            has_input: true,
+            deadline: now,
+            disk_retry_at: 0,
+        };
+        witness.greet();
+        Ok(witness)
+    }
+
+    /// Sweeps the witnesses for a shard that this node leads with `placement`, until
+    /// [`Swept`](crate::Event::Swept) or [`Superseded`](crate::Event::Superseded). Meanwhile
+    /// [`Witness::publish`] and [`Witness::head_confirmed`] do nothing for that shard.
+    pub fn sweep(&mut self, now: u64, shard: ShardId, placement: Placement) {
+        self.wake(now);
+        self.leader.sweep(&mut self.cx, shard, placement);
+    }
+
+    /// Takes a shard's ledger through the gate, until [`Witnessed`](crate::Event::Witnessed) for all
+    /// of it or [`Outbid`](crate::Event::Outbid). The ballot and the records must be committed in the
+    /// shard's log, and `tail` is every record after `witnessed`.
+    ///
+    /// This costs no message if the local copy already knows all of it to be witnessed.
+    pub fn publish(&mut self, shard: ShardId, ballot: Ballot, witnessed: Head, tail: Vec<Record>) {
+        self.has_input = true;
+        if self.leader.published(shard).is_none() {
+            self.questions.hurry(Topic::Leader(shard));
+        }
+        self.leader.publish(&mut self.cx, shard, ballot, witnessed, tail);
+    }
+
+    /// Answers [`ConfirmHead`](crate::Event::ConfirmHead) with what was last published.
+    pub fn head_confirmed(&mut self, shard: ShardId, token: Token) {
+        self.has_input = true;
+        if let Some(stamp) = self.leader.published(shard) {
+            self.questions.resolve(&mut self.cx.peers, Topic::Leader(shard), token.0, stamp);
+        }
+    }
+
+    /// Ends any sweep or publication for the shard.
+    pub fn stop_leading(&mut self, shard: ShardId) {
+        self.leader.stop(&mut self.cx, shard);
+    }
+
+    /// Reads these shards from the witnesses. [`Refreshed`](crate::Event::Refreshed) always follows,
+    /// within 3.5 s in a fleet of up to 8 nodes and 8.75 s in one of up to 4,096.
+    pub fn refresh(&mut self, now: u64, shards: &[ShardId]) -> Token {
+        self.wake(now);
+        self.refreshes.start(&mut self.cx, &mut self.questions, shards)
+    }
+
+    /// Collects every node's status. [`Surveyed`](crate::Event::Surveyed) always follows.
+    pub fn survey(&mut self, now: u64) -> Token {
+        self.wake(now);
+        self.surveys.start(&mut self.cx)
+    }
+
+    /// Sets this node's answer to surveys.
+    ///
+    /// # Panics
+    /// If it is over [`MAX_STATUS_BYTES`].
+    pub fn set_status(&mut self, status: Bytes) {
+        assert!(
+            status.len() <= MAX_STATUS_BYTES,
+            "a status of {} bytes is too large",
+            status.len()
+        );
+        self.status = status;
+    }
+
+    /// Stores a write-off or a rebuild, whose authority the host has checked, and tells every node.
+    pub fn add_order(&mut self, now: u64, order: SignedOrder) {
+        self.wake(now);
+        if self.cx.learn_order(&order) {
+            self.cx.broadcast(Ask::Order(order));
+        }
+    }
+
+    /// Where to send something that is meant for `to`: a neighbour that is nearer to it and is not
+    /// suspected, or else `to` itself.
+    pub fn next_hop(&mut self, now: u64, to: NodeId) -> NodeId {
+        let overlay = self.cx.fleet.newest_overlay();
+        let branch = overlay.position(to).and_then(|target| {
+            overlay
+                .towards(target)
+                .into_iter()
+                .next()
+                .filter(|branch| branch.block.contains(target))
+        });
+        branch.and_then(|branch| self.cx.peers.pick(now, overlay, branch)).unwrap_or(to)
+    }
+
+    /// Tells the witness that the host waits for `node`. Unless [`Witness::handle_message`] or
+    /// [`Witness::heard_from`] follows soon, it is pinged, and if it is dead routes will avoid it.
+    pub fn expect(&mut self, now: u64, node: NodeId) {
+        self.wake(now);
+        self.cx.peers.expect(now, node);
+    }
+
+    /// Tells the witness that the host has had a message of its own from `node`.
+    pub fn heard_from(&mut self, node: NodeId) {
+        self.has_input |= self.cx.peers.is_suspected(node);
+        self.cx.peers.heard(node);
+    }
+
+    /// Whether `node` failed to answer, and has not been heard since.
+    pub fn is_suspected(&self, node: NodeId) -> bool {
+        self.cx.peers.is_suspected(node)
+    }
+
+    /// The shard's ledger as of `head`, if the local copy has exactly that prefix.
+    pub fn view(&self, shard: ShardId, head: Head) -> Result<Option<View<'_>>, Error> {
+        self.cx.ledgers.view(shard, head)
+    }
+
+    /// As much of the shard's ledger as this node knows to be witnessed. It may be stale, so it is
+    /// a hint; only [`Witness::refresh`] or the shard can say what is current.
+    pub fn witnessed(&self, shard: ShardId) -> View<'_> {
+        self.cx.ledgers.view_of_held(shard, self.cx.ledgers.get(shard).witnessed.head)
+    }
+
+    /// Where the shard lives, by its witnessed ledger, the rebuild orders and the charter. A hint.
+    pub fn placement(&self, shard: ShardId) -> Placement {
+        self.cx.fleet.placement(shard, self.witnessed(shard).placement())
+    }
+
+    /// Whether this witness has caught up with the shard since it started.
+    pub fn is_sure(&self, shard: ShardId) -> bool {
+        self.cx.ledgers.get(shard).is_sure()
+    }
+
+    /// The newest roster that this node knows to be witnessed.
+    pub fn roster(&self) -> &Arc<Roster> {
+        self.cx.fleet.newest()
+    }
+
+    /// That roster or an earlier one. An earlier one is computed anew at each call.
+    pub fn roster_at(&self, version: u64) -> Option<Arc<Roster>> {
+        self.cx.fleet.roster(version)
+    }
+
+    pub fn written_off(&self) -> &BTreeSet<NodeId> {
+        self.cx.fleet.written_off()
+    }
+
+    /// The first placement of the newest lineage that the fleet committee has ordered for a shard.
+    pub fn rebuild(&self, shard: ShardId) -> Option<&Placement> {
+        self.cx.fleet.rebuild(shard)
+    }
+
+    /// Every detached order, in no useful order.
+    pub fn orders(&self) -> impl Iterator<Item = &SignedOrder> {
+        self.cx.fleet.orders().values()
+    }
+
+    /// Ends suspicion among those who may be holding a wave or a question for this node.
+    fn greet(&mut self) {
+        let Context { fleet, ledgers, peers, .. } = &mut self.cx;
+        let overlay = fleet.newest_overlay();
+        let branches = overlay.branches(overlay.everyone());
+        let mut greeted: BTreeSet<NodeId> =
+            branches.into_iter().filter_map(|branch| overlay.candidates(branch).next()).collect();
+        let cells = ledgers.shards().map(|shard| catch_up::possible_leaders(fleet, ledgers, shard));
+        greeted.extend(cells.filter(|cell| cell.contains(&peers.me)).map(|cell| cell[0]));
+        greeted.into_iter().for_each(|node| peers.send(node, Body::Hello));
+    }
+
+    fn wake(&mut self, now: u64) {
+        self.cx.now = self.cx.now.max(now);
+        self.has_input = true;
+    }
+}

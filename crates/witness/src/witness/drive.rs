@@ -1,0 +1,252 @@
+//! From inputs to effects.
+//!
+//! Inputs only change state. The work that follows is done in one pass when the host polls, so
+//! whatever arrived together leaves together: the busier a node is, the more each packet carries.
+
+use quorate_rules::{NodeId, ShardId};
+use quorate_store::Done;
+
+use super::Witness;
+use crate::context::Context;
+use crate::ledger::Stamp;
+use crate::message::{Ask, Body, Delegation, Offer, Topic};
+use crate::relay::peers::Changes;
+use crate::relay::questions::Route;
+use crate::respond::Responder;
+use crate::{Effect, Error, Event, Message, Token, catch_up, fetch, gossip};
+
+/// Waves kept while their roster is fetched. The oldest is dropped, and its origin retries.
+const MAX_EARLY_WAVES: usize = 1_024;
+const FULL_DISK_RETRY_MS: u64 = 250;
+/// Fallback reads are routed to this position, or to the live node nearest to it.
+const READER_POSITION: u32 = 0;
+
+impl Witness {
+    pub fn handle_message(
+        &mut self,
+        now: u64,
+        from: NodeId,
+        message: Message,
+    ) -> Result<(), Error> {
+        self.wake(now);
+        self.cx.peers.heard(from);
+        let Message(body) = message;
+        if body.highest_shard().is_some_and(|shard| !self.cx.ledgers.shards().contains(&shard)) {
+            tracing::warn!(from, "ignored a witness message about a shard that does not exist");
+            return Ok(());
+        }
+        self.dispatch(from, body)
+    }
+
+    /// Reports that a connection to `node` broke or was refused.
+    pub fn peer_down(&mut self, node: NodeId) {
+        self.has_input = true;
+        self.cx.peers.suspect(node);
+    }
+
+    /// Takes the result of a disk job. A full disk is waited out; any error is fatal.
+    pub fn handle_disk(&mut self, now: u64, done: Done) -> Result<(), Error> {
+        self.wake(now);
+        match self.cx.ledgers.store.finish(done) {
+            Err(Error::Full) => self.disk_retry_at = now + FULL_DISK_RETRY_MS,
+            result => result?,
+        }
+        Ok(())
+    }
+
+    /// The next thing for the host to do. Call it until `None` after each batch of inputs, and at
+    /// [`Witness::next_deadline`]. With nothing to do it is cheap.
+    pub fn poll_effect(&mut self, now: u64) -> Result<Option<Effect>, Error> {
+        loop {
+            // Events go first and alone, so that the host sees the copy that each one describes.
+            if let Some(event) = self.cx.events.pop_front() {
+                return Ok(Some(Effect::Event(event)));
+            }
+            if let Some((to, body)) = self.cx.peers.outbox.pop_front() {
+                if to != self.cx.peers.me {
+                    return Ok(Some(Effect::Send { to, message: Message(body) }));
+                }
+                self.handle_message(now, to, Message(body))?;
+            } else if self.has_input || now >= self.deadline {
+                self.wake(now);
+                self.advance()?;
+            } else if now < self.disk_retry_at {
+                return Ok(None);
+            } else {
+                let store = &mut self.cx.ledgers.store;
+                return Ok(store
+                    .take_write()
+                    .or_else(|| store.take_background())
+                    .map(Effect::Disk));
+            }
+        }
+    }
+
+    /// When to poll again, given that the last poll returned `None`.
+    pub fn next_deadline(&self) -> u64 {
+        self.deadline
+    }
+
+    fn dispatch(&mut self, from: NodeId, body: Body) -> Result<(), Error> {
+        let cx = &mut self.cx;
+        match body {
+            Body::Hello => {}
+            Body::Ping { sent_at } => cx.peers.send(from, Body::Pong { sent_at }),
+            Body::Pong { sent_at } => cx.peers.ponged(cx.now.saturating_sub(sent_at)),
+            Body::Delegation(delegation) => self.handle_delegation(from, delegation)?,
+            Body::Report { ticket, tally, settled } => {
+                if let Some(wave) = cx.peers.redeem(ticket) {
+                    cx.waves.handle_report(from, wave, *tally, settled);
+                }
+            }
+            Body::Question { ticket, topics } => {
+                self.questions.handle_question(cx.now, &mut cx.peers, from, ticket, topics);
+            }
+            Body::Answer { ticket, topic, stamp } => {
+                if let Some(serial) = cx.peers.redeem(ticket) {
+                    self.handle_answer(from, serial, topic, stamp)?;
+                }
+            }
+            Body::Fetch { shard, after } => {
+                cx.peers.send(from, Body::Piece(cx.ledgers.offer(shard, after)?.into()));
+            }
+            Body::Piece(offer) => fetch::handle_piece(cx, from, &offer)?,
+            Body::Offer(offer) => cx.learn(from, &offer)?,
+            Body::Summary { fingerprint } => gossip::handle_summary(cx, from, fingerprint),
+            Body::Inventory { witnessed, orders, is_reply } => {
+                gossip::handle_inventory(cx, from, &witnessed, &orders, is_reply)?;
+            }
+            Body::Order(order) => drop(cx.learn_order(&order)),
+        }
+        Ok(())
+    }
+
+    fn handle_delegation(&mut self, from: NodeId, delegation: Delegation) -> Result<(), Error> {
+        let cx = &mut self.cx;
+        match &*delegation.ask {
+            Ask::Accept(offer) | Ask::Announce(offer) => cx.learn(from, offer)?,
+            Ask::Order(order) => drop(cx.learn_order(order)),
+            Ask::Promise { .. } | Ask::Read(_) | Ask::Survey => {}
+        }
+        if let Some(overlay) = cx.fleet.overlay(delegation.roster) {
+            cx.waves.handle_delegation(cx.now, &mut cx.peers, from, overlay, delegation);
+            return Ok(());
+        }
+        // The sender knows that roster, so its copy of the fleet committee's ledger is ahead.
+        if self.early.back().is_none_or(|&(sender, _)| sender != from) {
+            cx.peers.send(from, gossip::inventory(cx, true));
+        }
+        if self.early.len() == MAX_EARLY_WAVES {
+            self.early.pop_front();
+        }
+        self.early.push_back((from, delegation));
+        Ok(())
+    }
+
+    fn handle_answer(
+        &mut self,
+        from: NodeId,
+        serial: u64,
+        topic: Topic,
+        stamp: Stamp,
+    ) -> Result<(), Error> {
+        let shard = topic.shard();
+        let (base, witnessed) = (stamp.head, Stamp::default());
+        let offer = Offer { shard, accepted: stamp, witnessed, base, records: Vec::new() };
+        self.cx.learn(from, &offer)?;
+        match topic {
+            Topic::Head(_) | Topic::Leader(_) => {
+                self.cx.ledgers.catch_up_to(shard, stamp);
+                self.questions.resolve(&mut self.cx.peers, Topic::Head(shard), serial, stamp);
+            }
+            Topic::Read(_) => self.finish_read(shard, serial, stamp),
+        }
+        Ok(())
+    }
+
+    fn finish_read(&mut self, shard: ShardId, serial: u64, stamp: Stamp) {
+        self.has_input = true;
+        self.refreshes.handle_answer(shard, serial, stamp);
+        self.questions.resolve(&mut self.cx.peers, Topic::Read(shard), serial, stamp);
+    }
+
+    /// One pass over everything in progress.
+    fn advance(&mut self) -> Result<(), Error> {
+        self.has_input = false;
+        self.gossip.advance(&mut self.cx);
+        let changes = self.cx.peers.take_changes(self.cx.now);
+        self.advance_questions(&changes);
+
+        let cx = &mut self.cx;
+        cx.waves.reroute(&changes);
+        let (me, status) = (cx.peers.me, &self.status);
+        let mut responder = Responder { me, ledgers: &mut cx.ledgers, fleet: &cx.fleet, status };
+        cx.waves.advance(cx.now, &mut cx.peers, &mut responder);
+
+        for (shard, serial, stamp) in self.reader.advance(&mut self.cx, &self.questions)? {
+            self.finish_read(shard, serial, stamp);
+        }
+        self.refreshes.advance(&mut self.cx, &mut self.questions)?;
+        self.surveys.advance(&mut self.cx);
+        self.leader.advance(&mut self.cx)?;
+        fetch::advance(&mut self.cx, &changes);
+        self.follow_ledgers()?;
+
+        self.has_input |= self.cx.waves.has_unsent();
+        self.deadline = self.earliest_deadline();
+        Ok(())
+    }
+
+    fn follow_ledgers(&mut self) -> Result<(), Error> {
+        let cx = &mut self.cx;
+        let changed = std::mem::take(&mut cx.ledgers.changed);
+        cx.events.extend(changed.iter().map(|&shard| Event::LedgerChanged { shard }));
+        if cx.fleet.follow(cx.ledgers.get(self.fleet_shard)) {
+            cx.peers.fleet_size = cx.fleet.newest_overlay().len().into();
+            cx.events.push_back(Event::RosterChanged);
+            self.has_input = true;
+            for (from, delegation) in std::mem::take(&mut self.early) {
+                self.handle_delegation(from, delegation)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn advance_questions(&mut self, changes: &Changes) {
+        let Context { now, peers, fleet, ledgers, events, .. } = &mut self.cx;
+        let (serial, here) =
+            self.questions.advance(*now, peers, changes, |peers, topic| match topic {
+                Topic::Head(shard) => catch_up::route(*now, peers, fleet, ledgers, shard),
+                Topic::Leader(_) => Route::Here,
+                Topic::Read(_) => {
+                    match peers.towards(*now, fleet.newest_overlay(), READER_POSITION) {
+                        Some(next) => Route::Peers(vec![next], topic),
+                        None => Route::Here,
+                    }
+                }
+            });
+        for topic in here {
+            match topic {
+                Topic::Read(shard) => self.reader.enqueue(shard, serial),
+                Topic::Head(shard) | Topic::Leader(shard) => {
+                    events.push_back(Event::ConfirmHead { shard, token: Token(serial) });
+                }
+            }
+        }
+    }
+
+    fn earliest_deadline(&self) -> u64 {
+        let cx = &self.cx;
+        let timers = [
+            cx.peers.next_deadline(),
+            cx.waves.next_deadline(),
+            cx.fetches.next_deadline(),
+            self.questions.next_deadline(),
+            self.refreshes.next_deadline(),
+            self.reader.next_deadline(),
+            self.surveys.next_deadline(),
+            Some(self.disk_retry_at).filter(|&at| at > cx.now),
+        ];
+        timers.into_iter().flatten().fold(self.gossip.next_round, u64::min)
+    }
+}
