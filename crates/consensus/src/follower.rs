@@ -35,7 +35,10 @@ impl Follower {
             Content::Chunk(chunk) => self.take_chunk(local, *chunk),
         };
         local.log.commit_through(append.commit.min(self.matched));
-        if let Err(hint) = misfit {
+        // The first misfit of an attempt has the best hint. Later ones only repeat the last rewind.
+        if let Err(hint) = misfit
+            && self.gap.is_none_or(|gap| gap.attempt < append.attempt)
+        {
             self.gap = Some(Gap { attempt: append.attempt, hint, commit: local.log.commit() });
             self.owes_reply = true;
         }

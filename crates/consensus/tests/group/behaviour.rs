@@ -3,7 +3,6 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use quorate_consensus::message::{Append, Body, Content};
 use quorate_consensus::{Entry, Limits, Refusal, Role};
 
 use crate::host::Disk;
@@ -11,12 +10,7 @@ use crate::network::{Fate, Group, Packet};
 use crate::script::*;
 
 fn entry_bytes(packet: &Packet) -> usize {
-    match &packet.message.body {
-        Body::Append(Append { content: Content::Entries { entries, .. }, .. }) => {
-            entries.iter().map(Entry::size).sum()
-        }
-        _ => 0,
-    }
+    packet.entries().iter().map(Entry::size).sum()
 }
 
 /// Sums `measure` over the packets from now on, which all arrive after `delay`.

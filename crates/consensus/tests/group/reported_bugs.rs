@@ -9,6 +9,27 @@ use crate::host::Disk;
 use crate::network::{Fate, Group};
 use crate::script::*;
 
+/// Figure 8 of the Raft paper. A majority holds x, and yet C's later term can overwrite it.
+#[test]
+fn an_earlier_terms_entry_is_not_committed_by_counting() {
+    let mut group = Group::led_by_a(3, 3);
+    // So large that it travels without the entry after it.
+    let x = bytes::Bytes::from(vec![0; 500]);
+    group.connect(&[]);
+    let index = group.raft(A).propose(x).unwrap();
+    group.route(|it| if it.is_append() { Fate::Lost } else { it.favouring(C, &[B, C]) });
+    group.await_role(C, Role::Leader);
+    group.route(move |it| match it.entries().last() {
+        Some(entry) if entry.index > index => Fate::Lost,
+        _ => it.favouring(A, &[A, B]),
+    });
+    group.wait("B holds x", |it| it.running(B).unwrap().raft.last_index() == index);
+    group.run(SHORT);
+
+    group.elect(C, &[B, C]);
+    group.converge();
+}
+
 /// etcd 20418, and raft-rs 0.7.0 when a read's context is used twice.
 #[test]
 fn delayed_heartbeat_replies_do_not_confirm_a_later_read() {

@@ -1,8 +1,8 @@
 //! The words in which schedules are written.
 
 use bytes::Bytes;
-use quorate_consensus::message::Body;
-use quorate_consensus::{Index, NodeId, Payload, Role};
+use quorate_consensus::message::{Append, Body, Content};
+use quorate_consensus::{Entry, Index, NodeId, Payload, Role};
 
 use crate::host::Disk;
 use crate::network::{Fate, Group, Packet};
@@ -44,6 +44,13 @@ impl Packet {
 
     pub fn is_append_reply(&self) -> bool {
         matches!(self.message.body, Body::AppendReply(_))
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        match &self.message.body {
+            Body::Append(Append { content: Content::Entries { entries, .. }, .. }) => entries,
+            _ => &[],
+        }
     }
 
     /// Delivers it only within `nodes`, and lets only `candidate` stand.
