@@ -10,6 +10,8 @@ use std::{collections::VecDeque, sync::Arc};
 pub struct Ledger {
     ballot: Ballot,
     needs_sweep: bool,
+    /// Whether a majority of the fleet has accepted `ballot`.
+    established: bool,
     witnessed: Head,
     /// The records after `witnessed`, each with the head that it makes.
     tail: VecDeque<(Head, Record)>,
@@ -22,6 +24,7 @@ impl Ledger {
         Self {
             ballot: Ballot::default(),
             needs_sweep: true,
+            established: false,
             witnessed: Head::EMPTY,
             tail: VecDeque::new(),
             placement: Placement::first(0, founders),
@@ -32,6 +35,11 @@ impl Ledger {
     /// The ballot to publish under, unless the witnesses must be swept first.
     pub fn ballot(&self) -> Option<Ballot> {
         (!self.needs_sweep).then_some(self.ballot)
+    }
+
+    /// Whether a new leader may serve without first hearing from the fleet.
+    pub fn is_established(&self) -> bool {
+        self.established && !self.needs_sweep
     }
 
     /// The prefix that the log has marked as witnessed. A leader may know of more.
@@ -58,6 +66,16 @@ impl Ledger {
 
     pub fn records_after(&self, length: u64) -> impl Iterator<Item = &Record> {
         self.tail.iter().filter(move |(head, _)| head.length > length).map(|(_, record)| record)
+    }
+
+    /// Whether a change of placement lies past `length`.
+    pub fn moves_after(&self, length: u64) -> bool {
+        self.records_after(length).any(|record| matches!(record, Record::Placement(_)))
+    }
+
+    /// Whether a change of witnesses lies past `length`.
+    pub fn changes_witnesses_after(&self, length: u64) -> bool {
+        self.records_after(length).any(|record| matches!(record, Record::Witnesses(_)))
     }
 
     pub(super) fn links(&self) -> impl Iterator<Item = &Arc<Link>> {
@@ -107,12 +125,12 @@ impl Ledger {
     pub(super) fn mark_witnessed(&mut self, ballot: Ballot, length: u64) {
         if let Some(head) = self.head_at(length).filter(|_| ballot == self.ballot) {
             self.tail.drain(..(head.length - self.witnessed.length) as usize);
-            self.witnessed = head;
+            (self.witnessed, self.established) = (head, true);
         }
     }
 
     pub(super) fn adopt(&mut self, ballot: Ballot, placement: Placement) {
-        (self.ballot, self.needs_sweep) = (ballot, false);
+        (self.ballot, self.needs_sweep, self.established) = (ballot, false, false);
         self.place(placement);
     }
 
