@@ -36,6 +36,8 @@ pub enum Problem {
     SeveralKeys,
     #[error("this is a private key; give its public key instead")]
     SecretForPublic,
+    #[error("this is the key itself; give the path of its file")]
+    SecretForPath,
     #[error("this is a public key; give its private key, or put `agent:` before it for ssh-agent")]
     PublicForSecret,
     #[error("its cipher is not supported; convert it with `openssl pkcs8 -topk8 -in OLD -out NEW`")]

@@ -52,6 +52,9 @@ pub fn open_signer(
         Box::new(agent::Agent::from_environment(read_public_key(key)?)?)
     } else if let Some(line) = spec.strip_prefix("command:") {
         Box::new(command::SignerCommand::open(line)?)
+    } else if spec.contains(pem::BEGIN) {
+        // Taken for a path, it would be quoted in the error.
+        return Err(Error { subject: "the signer given".into(), problem: Problem::SecretForPath });
     } else {
         Box::new(read_secret_key(Path::new(spec), passphrase)?)
     })

@@ -7,6 +7,8 @@ use crate::error::{Problem, Result};
 use base64ct::{Base64, Encoding};
 use zeroize::Zeroizing;
 
+pub(crate) const BEGIN: &str = "-----BEGIN ";
+
 pub(crate) struct Block<'a> {
     pub label: &'a str,
     body: &'a str,
@@ -15,7 +17,7 @@ pub(crate) struct Block<'a> {
 /// The one block in `text` that holds a key, passing over certificates and curve parameters.
 pub(crate) fn key_block(text: &str) -> Result<Option<Block<'_>>, Problem> {
     let mut found = None;
-    for rest in text.split("-----BEGIN ").skip(1) {
+    for rest in text.split(BEGIN).skip(1) {
         let (label, body) = rest
             .split_once("-----")
             .and_then(|(label, rest)| Some((label, rest.split_once("-----END ")?.0)))

@@ -21,7 +21,7 @@ pub fn read_public_key(source: &str) -> Result<PublicKey> {
 }
 
 fn is_literal(source: &str) -> bool {
-    is_native(source) || source.contains("-----BEGIN ") || openssh_blob(source).is_some()
+    is_native(source) || source.contains(pem::BEGIN) || openssh_blob(source).is_some()
 }
 
 fn is_native(text: &str) -> bool {
