@@ -194,6 +194,9 @@ pub struct FleetView {
     pub reports: Vec<NodeReport>,
     /// Nodes of the roster that did not report.
     pub down: Vec<NodeId>,
+    /// The epoch hash that a write-off or rebuild must name. It is given even while the fleet
+    /// committee cannot be read, provided that most nodes reported.
+    pub order_epoch_hash: Option<Hash>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -1,0 +1,81 @@
+//! The disk work that a replica hands out, and what it knows of the room left.
+
+use crate::{Output, Stop};
+use quorate_store::{Error, Store};
+
+/// The store of the shards' logs, within the data directory.
+pub(crate) const LOG_DIR: &str = "log";
+
+const FULL_RETRY_MS: u64 = 200;
+
+/// Jobs of different lanes should run on different threads, so that none waits for another's sync.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    Log,
+    Witness,
+    Background,
+}
+
+pub struct Job {
+    pub(crate) lane: Lane,
+    pub(crate) job: quorate_store::Job,
+}
+
+/// The result of a [`Job`], for [`Replica::handle_done`](crate::Replica::handle_done).
+pub struct Done {
+    pub(crate) lane: Lane,
+    pub(crate) done: quorate_store::Done,
+}
+
+impl Job {
+    pub fn lane(&self) -> Lane {
+        self.lane
+    }
+
+    /// Blocks until the work is durable.
+    pub fn run(self) -> Done {
+        Done { lane: self.lane, done: self.job.run() }
+    }
+}
+
+/// The store of the logs, and when it may next be tried after it was found full.
+pub(crate) struct LogDisk {
+    pub store: Store,
+    pub is_low: bool,
+    retry_at: u64,
+}
+
+impl LogDisk {
+    pub fn new(store: Store) -> Self {
+        Self { store, is_low: false, retry_at: 0 }
+    }
+
+    pub fn finish(&mut self, now: u64, done: quorate_store::Done) -> Result<(), Stop> {
+        match self.store.finish(done) {
+            Err(Error::Full) => {
+                (self.is_low, self.retry_at) = (true, now + FULL_RETRY_MS);
+                Ok(())
+            }
+            result => Ok(result?),
+        }
+    }
+
+    pub fn hand_out(&mut self, now: u64, output: &mut Output) {
+        if now >= self.retry_at {
+            output.jobs.extend(self.store.take_write().map(|job| Job { lane: Lane::Log, job }));
+            output.jobs.extend(
+                self.store.take_background().map(|job| Job { lane: Lane::Background, job }),
+            );
+        }
+    }
+
+    pub fn measure(&mut self, now: u64, reserve_bytes: u64) -> Result<(), Stop> {
+        let (free, was_low) = (self.store.free_bytes()?, self.is_low);
+        self.is_low =
+            free < reserve_bytes || now < self.retry_at + FULL_RETRY_MS && self.retry_at > 0;
+        if self.is_low && !was_low {
+            tracing::warn!(free, "the disk is nearly full");
+        }
+        Ok(())
+    }
+}

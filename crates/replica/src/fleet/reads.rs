@@ -1,0 +1,89 @@
+//! Epochs, read from this node's copy of the ledgers once a majority of the fleet has vouched for it.
+
+use crate::Stop;
+use crate::host::Host;
+use quorate_crypto::PublicKey;
+use quorate_rules::ledger::Head;
+use quorate_rules::proof::Chain;
+use quorate_rules::reply::{CommitteeView, Committees};
+use quorate_rules::{Answer, MAX_PAGE_SEATS, Name, Refusal, Reply, Request, ShardId, Unknown};
+use quorate_witness::View;
+
+/// Epochs without their signatures are small, so a page of them may hold more seats than others.
+const LIST_SEATS: usize = 4 * MAX_PAGE_SEATS;
+
+pub(super) fn answer(
+    host: &Host,
+    request: &Request,
+    heads: &[(ShardId, Option<Head>)],
+) -> Result<Answer, Stop> {
+    let (mut views, mut unreachable) = (Vec::new(), Vec::new());
+    for &(shard, head) in heads {
+        match head.map(|head| host.witness.view(shard, head)).transpose()?.flatten() {
+            Some(view) => views.push(view),
+            None => unreachable.push(shard),
+        }
+    }
+    if let Request::Committees { key, after, limit } = request {
+        return Ok(Ok(Reply::Committees(Box::new(list(
+            &views,
+            unreachable,
+            key.as_ref(),
+            *after,
+            *limit,
+        )?))));
+    }
+    let (Some(view), Some(committee)) = (views.first(), request.committee()) else {
+        return Ok(Err(Unknown::WaitingForWitnesses { shard: heads[0].0 }.into()));
+    };
+    let Some(epoch) = view.epoch(&committee)? else {
+        // Until its shard first serves, the fleet committee is in the charter only.
+        let is_early = committee == Name::fleet();
+        return Ok(Err(if is_early {
+            Unknown::NoLeader { shard: heads[0].0 }.into()
+        } else {
+            Refusal::NoSuchCommittee.into()
+        }));
+    };
+    let Request::Chain { from, limit, .. } = *request else {
+        return Ok(Ok(Reply::Committee(CommitteeView { epoch, generation: view.generation() })));
+    };
+    let first = from.max(1);
+    let links = view.links(&committee, first, first.saturating_add(u64::from(limit) - 1))?;
+    let link =
+        |number: u64| links.get((number - first) as usize).cloned().ok_or(Unknown::Busy.into());
+    let chain = Chain::page(first, limit, epoch.number(), link, |message| host.receipt(message));
+    Ok(chain.map(|chain| Reply::Chain(Box::new(chain))))
+}
+
+fn list(
+    views: &[View<'_>],
+    unreachable: Vec<ShardId>,
+    key: Option<&PublicKey>,
+    after: Option<Name>,
+    limit: u32,
+) -> Result<Committees, Stop> {
+    let mut names = Vec::new();
+    for view in views {
+        let held: Vec<_> = match key {
+            Some(key) => view.committees_with(key)?.into_iter().map(|(name, _)| name).collect(),
+            None => view.committees().collect(),
+        };
+        names.extend(held.into_iter().filter(|name| Some(*name) > after).map(|name| (name, view)));
+    }
+    names.sort_unstable_by_key(|(name, _)| *name);
+    let (mut page, mut seats) = (Committees { epochs: Vec::new(), next: None, unreachable }, 0);
+    for (name, view) in names {
+        if page.epochs.len() == limit as usize || seats >= LIST_SEATS {
+            page.next = page.epochs.last().map(|last| last.committee());
+            break;
+        }
+        if let Some(epoch) =
+            view.epoch(&name)?.filter(|epoch| key.is_none_or(|key| epoch.member(key).is_some()))
+        {
+            seats += epoch.members().len();
+            page.epochs.push(epoch);
+        }
+    }
+    Ok(page)
+}

@@ -1,0 +1,407 @@
+//! The loop of a node: inputs in, one step, outputs out.
+
+use crate::disk::{LOG_DIR, LogDisk};
+use crate::fleet::{self, Fleet};
+use crate::frame::{Call, Message};
+use crate::host::{Host, Origin, Pending};
+use crate::map::Acquaintance;
+use crate::pace::Pace;
+use crate::router::{Router, Shards};
+use crate::shard::{Group, Shard};
+use crate::{Done, Frame, Job, Lane, Metrics, Now, Output, Settings, Stop, Ticket};
+use quorate_crypto::BulkVerifier;
+use quorate_rules::ledger::Placement;
+use quorate_rules::{NodeId, Refusal, Route, ShardId, Verified};
+use quorate_store::{Disk, Options, Store, quarantine};
+use quorate_witness::{Effect, Event, Setup, Witness};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use std::sync::Arc;
+
+/// Timeouts, moves and status are seen to this often, on the same beat as consensus's heartbeats.
+const HOUSEKEEPING_MS: u64 = 100;
+/// What one step applies, over all shards, beyond one batch each.
+const APPLY_BYTES_PER_STEP: usize = 1 << 20;
+
+/// One node. See the [crate documentation](crate).
+pub struct Replica {
+    host: Host,
+    shards: Shards,
+    router: Router,
+    fleet: Fleet,
+    acquaintance: Acquaintance,
+    disk: Arc<dyn Disk>,
+    pace: Pace,
+    has_input: bool,
+    map_changed: bool,
+    housekeeping_at: u64,
+    jobs_out: usize,
+    /// Once set, nothing more is done. It is reported when the last job has come back.
+    stop: Option<Stop>,
+}
+
+impl Replica {
+    /// Starts from whatever the disk holds, which may be old or nothing. A damaged store is set aside.
+    pub fn open(
+        settings: Settings,
+        disk: Arc<dyn Disk>,
+        verifier: Arc<BulkVerifier>,
+        now: Now,
+    ) -> Result<Self, Stop> {
+        match Self::try_open(settings.clone(), disk.clone(), verifier.clone(), now) {
+            Err(stop @ Stop::Damaged { store, .. }) => {
+                tracing::error!(%stop, "setting the store aside, to refill it from peers");
+                quarantine(&*disk, store)?;
+                Self::open(settings, disk, verifier, now)
+            }
+            result => result,
+        }
+    }
+
+    fn try_open(
+        settings: Settings,
+        disk: Arc<dyn Disk>,
+        verifier: Arc<BulkVerifier>,
+        now: Now,
+    ) -> Result<Self, Stop> {
+        let mut rng = SmallRng::seed_from_u64(settings.seed);
+        let Settings { id, ref charter, retention_ms, ref tuning, .. } = settings;
+        let options =
+            Options { retention_ms, segment_bytes: tuning.segment_bytes, ..Options::default() };
+        let (store, recovered) = Store::open(disk.clone(), LOG_DIR, options)?;
+        let first_roster = Arc::new(charter.roster());
+        let (start, seed, contacts) = (rng.random(), rng.random(), settings.contacts.clone());
+        let setup = Setup {
+            id,
+            start,
+            seed,
+            shards: charter.shards,
+            founding: first_roster.clone(),
+            contacts,
+        };
+        let mut replica = Self {
+            router: Router::new(rng.random()),
+            pace: Pace::new(tuning.pace_ms),
+            host: Host {
+                witness: Witness::open(setup, disk.clone(), now.monotonic_ms)?,
+                network: charter.network(),
+                settings,
+                first_roster,
+                verifier,
+                now,
+                rng,
+                disk: LogDisk::new(store),
+                peers: Default::default(),
+                outbox: Default::default(),
+                returned: Vec::new(),
+                handing_over: false,
+            },
+            shards: Shards::new(),
+            fleet: Fleet::default(),
+            acquaintance: Acquaintance::default(),
+            disk,
+            has_input: true,
+            map_changed: true,
+            housekeeping_at: 0,
+            jobs_out: 0,
+            stop: None,
+        };
+        // Later lineages have higher ids. What a rebuild left behind stays on disk, unopened.
+        for (&id, found) in recovered.groups.iter().rev() {
+            let group = Group::from_id(id);
+            if !replica.shards.contains_key(&group.shard) {
+                replica
+                    .shards
+                    .insert(group.shard, Shard::open(&mut replica.host, group, Some(found))?);
+            }
+        }
+        replica.obey_orders()?;
+        Ok(replica)
+    }
+
+    pub fn handle_request(&mut self, now: Now, ticket: Ticket, request: Verified) {
+        self.handle(now, |this| {
+            this.dispatch(Pending::new(this.host.clock(), Origin::Client(ticket), request));
+            Ok(())
+        });
+    }
+
+    pub fn handle_frame(&mut self, now: Now, from: NodeId, frame: Frame) {
+        self.handle(now, |this| {
+            this.host.peers.hear(this.host.clock(), from, frame.vitals);
+            this.host.witness.heard_from(from);
+            frame.messages.into_iter().try_for_each(|message| this.handle_message(from, message))
+        });
+    }
+
+    /// Reports that a connection to `node` closed, or could not be made.
+    pub fn handle_peer_down(&mut self, now: Now, node: NodeId) {
+        self.handle(now, |Self { host, shards, router, .. }| {
+            host.peers.close(host.clock(), node);
+            host.witness.peer_down(node);
+            shards.values_mut().for_each(|shard| shard.core.raft.peer_down(host.clock(), node));
+            router.handle_peer_down(host, node);
+            Ok(())
+        });
+    }
+
+    pub fn handle_done(&mut self, now: Now, Done { lane, done }: Done) {
+        self.jobs_out -= 1;
+        self.handle(now, |Self { host, .. }| match lane {
+            Lane::Witness => Ok(host.witness.handle_disk(host.clock(), done)?),
+            Lane::Log | Lane::Background => host.disk.finish(host.clock(), done),
+        });
+    }
+
+    /// Starts to give up every leadership, before a planned stop. [`Metrics::leading`] tells when it has.
+    pub fn hand_over(&mut self) {
+        (self.host.handing_over, self.housekeeping_at) = (true, 0);
+    }
+
+    fn handle(&mut self, now: Now, work: impl FnOnce(&mut Self) -> Result<(), Stop>) {
+        self.host.now = Now { monotonic_ms: now.monotonic_ms.max(self.host.clock()), ..now };
+        self.has_input = true;
+        if self.stop.is_none()
+            && let Err(stop) = work(self)
+        {
+            self.stop = Some(stop);
+        }
+    }
+
+    fn dispatch(&mut self, pending: Pending) {
+        let Self { host, shards, router, fleet, .. } = self;
+        match pending.request.route(host.settings.charter.shards) {
+            Route::Shard(shard) if shard < host.settings.charter.shards => {
+                router.dispatch(host, shards, shard, pending)
+            }
+            Route::Shard(shard) => host.reply(
+                pending.caller,
+                Err(Refusal::invalid(format!("there is no shard {shard}")).into()),
+            ),
+            Route::AnyNode => fleet.accept(host, shards, None, pending),
+        }
+    }
+
+    fn handle_message(&mut self, from: NodeId, message: Message) -> Result<(), Stop> {
+        let now = self.host.clock();
+        match message {
+            Message::Call { from, to, hops, id, call } if to != self.host.id() => {
+                self.host.relay(from, to, hops, id, call)
+            }
+            Message::Call { from, id, call, .. } => match call {
+                Call::Request(request) => {
+                    self.dispatch(Pending::new(now, Origin::Peer { node: from, id }, request))
+                }
+                Call::Answer(answer) => self.router.handle_answer(&mut self.host, from, id, answer),
+                Call::Declined { leader, why } => {
+                    self.router.handle_declined(&self.host, from, id, leader, why)
+                }
+            },
+            Message::Consensus { group, message } => {
+                if let Some(shard) = self.host_group(group)? {
+                    shard.handle_message(now, from, message);
+                }
+            }
+            Message::Witness(message) => self.host.witness.handle_message(now, from, *message)?,
+            Message::StateHash { group, index, hash } => {
+                if let Some(shard) =
+                    self.shards.get_mut(&group.shard).filter(|shard| shard.core.group == group)
+                {
+                    shard.handle_state_hash(&self.host, from, index, hash)?;
+                }
+            }
+            Message::Ping => self.host.outbox.send(from, Message::Pong),
+            Message::Pong => {}
+        }
+        Ok(())
+    }
+
+    /// This node's replica of `group`, started empty if need be, unless the shard was rebuilt since.
+    fn host_group(&mut self, group: Group) -> Result<Option<&mut Shard>, Stop> {
+        let hosted = self.shards.get(&group.shard).map(|shard| shard.core.group);
+        if hosted != Some(group) {
+            if group.shard >= self.host.settings.charter.shards
+                || hosted.is_some_and(|hosted| hosted.lineage > group.lineage)
+                || self.host.witness.placement(group.shard).lineage > group.lineage
+                || self.host.disk.store.groups().any(|id| id == group.id())
+            {
+                return Ok(None);
+            }
+            self.close(group.shard);
+            self.shards.insert(group.shard, Shard::open(&mut self.host, group, None)?);
+        }
+        Ok(self.shards.get_mut(&group.shard))
+    }
+
+    fn close(&mut self, shard: ShardId) {
+        if let Some(mut closed) = self.shards.remove(&shard) {
+            closed.resign(&mut self.host);
+        }
+    }
+
+    /// Starts, informs or closes the local replica, as the fleet's record of a shard's placement asks.
+    fn follow_placement(&mut self, shard: ShardId, placement: &Placement) -> Result<(), Stop> {
+        if self.shards.get(&shard).is_some_and(|local| local.core.group.lineage < placement.lineage)
+        {
+            self.close(shard);
+        }
+        if placement.nodes().any(|node| node == self.host.id()) {
+            self.host_group(Group { shard, lineage: placement.lineage })?;
+        }
+        self.shards.entry(shard).and_modify(|local| local.learn_placement(placement));
+        self.map_changed = true;
+        Ok(())
+    }
+
+    fn obey_orders(&mut self) -> Result<(), Stop> {
+        let gone = self.host.witness.written_off();
+        if gone.contains(&self.host.id()) {
+            return Err(Stop::WrittenOff);
+        }
+        self.shards
+            .values_mut()
+            .for_each(|shard| shard.core.raft.set_written_off(gone.iter().copied()));
+        (0..self.host.settings.charter.shards)
+            .try_for_each(|shard| self.follow_placement(shard, &self.host.witness.placement(shard)))
+    }
+
+    /// Does all the work that is due, unless it is too soon after the last step.
+    pub fn step(&mut self, now: Now) -> Result<Output, Stop> {
+        if now.monotonic_ms < self.rests_until() {
+            return Ok(Output::default());
+        }
+        self.pace.record_step(now.monotonic_ms);
+        self.handle(now, |this| {
+            this.has_input = false;
+            this.work()
+        });
+        if self.stop.is_none() {
+            let output = self.host.outbox.take(self.host.vitals());
+            self.jobs_out += output.jobs.len();
+            return Ok(output);
+        }
+        // A store can be set aside only once no job is writing to it.
+        match self.stop.take_if(|_| self.jobs_out == 0) {
+            Some(stop @ Stop::Damaged { store, .. }) => {
+                quarantine(&*self.disk, store).map_err(Stop::from).and(Err(stop))
+            }
+            Some(stop) => Err(stop),
+            None => Ok(Output::default()),
+        }
+    }
+
+    fn work(&mut self) -> Result<(), Stop> {
+        self.drain_witness()?;
+        if self.host.clock() >= self.housekeeping_at {
+            self.keep_house()?;
+        }
+        self.router.advance(&mut self.host, &mut self.shards);
+        let mut budget = APPLY_BYTES_PER_STEP;
+        for shard in self.shards.values_mut() {
+            shard.advance(&mut self.host, &mut budget)?;
+        }
+        self.has_input = !self.host.returned.is_empty();
+        std::mem::take(&mut self.host.returned)
+            .into_iter()
+            .for_each(|pending| self.dispatch(pending));
+        self.router.advance(&mut self.host, &mut self.shards);
+        self.fleet.advance(&mut self.host);
+        self.has_input |= self.drain_witness()?;
+        self.host.disk.hand_out(self.host.clock(), &mut self.host.outbox.output);
+        Ok(())
+    }
+
+    /// Returns whether there was any event, which may have left work for another step.
+    fn drain_witness(&mut self) -> Result<bool, Stop> {
+        let mut any = false;
+        while let Some(effect) = self.host.witness.poll_effect(self.host.clock())? {
+            match effect {
+                Effect::Send { to, message } => {
+                    self.host.outbox.send(to, Message::Witness(Box::new(message)))
+                }
+                Effect::Disk(job) => {
+                    self.host.outbox.output.jobs.push(Job { lane: Lane::Witness, job })
+                }
+                Effect::Event(event) => {
+                    any = true;
+                    self.handle_witness(event)?;
+                }
+            }
+        }
+        Ok(any)
+    }
+
+    fn handle_witness(&mut self, event: Event) -> Result<(), Stop> {
+        let Self { host, shards, fleet, .. } = self;
+        match event {
+            Event::Witnessed { shard, .. }
+            | Event::Outbid { shard }
+            | Event::Swept { shard, .. }
+            | Event::ConfirmHead { shard, .. } => {
+                shards.get_mut(&shard).map_or(Ok(()), |local| local.handle_witness(host, event))
+            }
+            Event::Superseded { shard, placement } => self.follow_placement(shard, &placement),
+            Event::LedgerChanged { shard } => {
+                self.follow_placement(shard, &self.host.witness.placement(shard))
+            }
+            Event::Refreshed { token, heads } => fleet.handle_refreshed(host, token, &heads),
+            Event::Surveyed { token, statuses } => {
+                fleet.handle_surveyed(host, shards, token, &statuses)
+            }
+            Event::OrdersChanged => self.obey_orders(),
+            Event::RosterChanged => {
+                self.host.outbox.output.peers = self.acquaintance.update(&self.host);
+                Ok(())
+            }
+        }
+    }
+
+    fn keep_house(&mut self) -> Result<(), Stop> {
+        let Self { host, shards, router, fleet, .. } = self;
+        self.housekeeping_at = (host.clock() + 1).next_multiple_of(HOUSEKEEPING_MS);
+        host.disk.measure(host.clock(), host.settings.tuning.disk_reserve_bytes)?;
+        let is_copying = |shard: &&Shard| {
+            shard.leads() && shard.core.raft.membership().is_some_and(|it| !it.learners.is_empty())
+        };
+        let mut moves = shards.values().filter(is_copying).count();
+        shards.values_mut().try_for_each(|shard| shard.keep_house(host, &mut moves))?;
+        for (shard, retired) in
+            shards.extract_if(.., |_, shard| shard.is_retired(host)).collect::<Vec<_>>()
+        {
+            tracing::info!(shard, "the shard has left this node");
+            host.disk.store.drop_group(retired.core.group.id());
+        }
+        router.keep_house(host, shards);
+        router
+            .stranded
+            .drain(..)
+            .for_each(|(shard, pending)| fleet.accept(host, shards, Some(shard), pending));
+        if std::mem::take(&mut self.map_changed)
+            && let Some(peers) = self.acquaintance.update(host)
+        {
+            host.outbox.output.peers = Some(peers);
+        }
+        fleet::publish_status(host, shards)
+    }
+
+    /// Before this time a step does nothing, so the caller may sleep through any input until then.
+    pub fn rests_until(&self) -> u64 {
+        self.pace.rests_until()
+    }
+
+    /// When to step if no input comes first.
+    pub fn next_deadline(&self) -> u64 {
+        let now = self.host.clock();
+        let timers = [
+            self.housekeeping_at,
+            self.host.witness.next_deadline(),
+            self.router.next_deadline(now),
+        ];
+        let due = self.shards.values().map(Shard::next_deadline).chain(timers).min();
+        due.filter(|_| !self.has_input).unwrap_or(now).max(self.rests_until())
+    }
+
+    pub fn metrics(&self) -> Metrics {
+        Metrics::of(&self.host, &self.shards, self.router.len())
+    }
+}

@@ -1,0 +1,53 @@
+//! The one place where a shard's answers are released.
+//!
+//! Without it: the shard commits epoch N on its five replicas and says so, the five are among the
+//! 1,499 machines that burn, and a survivor reads N - 1. So an answer that reveals N waits here
+//! until a majority of the fleet holds N. It is never replaced by an older answer.
+
+use crate::host::{Caller, Host};
+use quorate_rules::book::Gated;
+use quorate_rules::ledger::Head;
+use quorate_rules::{ShardId, Unknown};
+
+pub(super) struct Gate {
+    witnessed: Head,
+    held: Vec<(Caller, Gated)>,
+}
+
+impl Gate {
+    pub fn new(witnessed: Head) -> Self {
+        Self { witnessed, held: Vec::new() }
+    }
+
+    pub fn witnessed(&self) -> Head {
+        self.witnessed
+    }
+
+    pub fn held(&self) -> usize {
+        self.held.len()
+    }
+
+    pub fn pass(&mut self, host: &mut Host, caller: Caller, gated: Gated) {
+        if gated.reveals <= self.witnessed.length {
+            host.reply(caller, gated.answer);
+        } else {
+            self.held.push((caller, gated));
+        }
+    }
+
+    pub fn open_to(&mut self, host: &mut Host, witnessed: Head) {
+        if witnessed.length > self.witnessed.length {
+            self.witnessed = witnessed;
+            for (caller, gated) in std::mem::take(&mut self.held) {
+                self.pass(host, caller, gated);
+            }
+        }
+    }
+
+    /// Gives up on the answers that are due by `time`.
+    pub fn expire(&mut self, host: &mut Host, shard: ShardId, time: u64) {
+        for (caller, _) in self.held.extract_if(.., |(caller, _)| caller.until <= time) {
+            host.reply(caller, Err(Unknown::WaitingForWitnesses { shard }.into()));
+        }
+    }
+}

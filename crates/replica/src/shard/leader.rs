@@ -1,0 +1,337 @@
+//! What a shard's leader does with requests, for one term.
+//!
+//! Each step seals the queued requests behind one *barrier*: a log entry if any of them changes the
+//! book, and a ReadIndex round if none does. Passing either proves that this node still led after
+//! they arrived, and that its book holds all that was committed before. Only then are they answered,
+//! refusals included: a deposed leader that answered from its own book could deny an epoch, or admit
+//! a signer, that its successor has already dealt with.
+
+use super::Core;
+use super::gate::Gate;
+use super::mover::Mover;
+use super::past::Stored;
+use super::tenure::Tenure;
+use super::waiters::Waiters;
+use crate::host::{Host, Pending};
+use crate::{Stop, format};
+use quorate_consensus::{Index, Refusal, Role, Round, Term};
+use quorate_rules::book::{Batch, Command, Gated};
+use quorate_rules::fleet::Order;
+use quorate_rules::{NodeId, Request, Unknown};
+use quorate_witness::{Event, Token};
+use std::collections::VecDeque;
+
+/// Requests that may wait to be sealed. Past this, only governance is taken.
+const MAX_QUEUED: usize = 50_000;
+/// An entry is closed at about this size.
+const FULL_ENTRY_BYTES: usize = 256 << 10;
+
+pub(super) struct Leader {
+    pub term: Term,
+    /// Its first entry, once it has one.
+    first_index: Option<Index>,
+    tenure: Tenure,
+    /// Present while the leader serves.
+    gate: Option<Gate>,
+    queue: VecDeque<Pending>,
+    /// Restarted witnesses that wait for the next barrier.
+    confirmations: Vec<Token>,
+    sealed: VecDeque<Sealed>,
+    waiters: Waiters,
+    mover: Mover,
+    /// The last entry that carried a command or a checkpoint of the leader's own.
+    chores_at: Index,
+    /// When the clock alone next gives it something to do.
+    wake_at: u64,
+}
+
+struct Sealed {
+    index: Index,
+    /// Zero when the entry at `index` is the barrier.
+    round: Round,
+    requests: Vec<Pending>,
+    confirmations: Vec<Token>,
+}
+
+impl Core {
+    pub(super) fn propose(
+        &mut self,
+        host: &Host,
+        commands: Vec<Command>,
+        checkpoint: bool,
+    ) -> Result<Index, Refusal> {
+        let mut data = Vec::with_capacity(commands.len() * 96);
+        format::encode(&Batch { time_ms: self.time(host), checkpoint, commands }, &mut data);
+        self.raft.propose(data.into())
+    }
+
+    /// A node whose disk is nearly full, if there are so many that no quorum has room.
+    fn short_of_room(&self, host: &Host) -> Option<NodeId> {
+        let voters = &self.raft.membership()?.voters;
+        voters.iter().copied().filter(|node| host.disk_is_low(*node)).nth((voters.len() - 1) / 2)
+    }
+}
+
+impl Leader {
+    pub fn new(host: &mut Host, core: &Core, term: Term) -> Self {
+        Self {
+            term,
+            first_index: (core.raft.role() == Role::Leader).then(|| core.raft.last_index()),
+            tenure: Tenure::new(host, core),
+            gate: None,
+            queue: VecDeque::new(),
+            confirmations: Vec::new(),
+            sealed: VecDeque::new(),
+            waiters: Waiters::new(&core.book),
+            mover: Mover::new(host),
+            chores_at: 0,
+            wake_at: u64::MAX,
+        }
+    }
+
+    pub fn serves(&self) -> bool {
+        self.gate.is_some()
+    }
+
+    /// A leader that has just been elected takes requests too: it will serve within a round trip.
+    pub fn accepts(&self, core: &Core) -> bool {
+        core.raft.role() == Role::Leader
+            && (self.serves() || matches!(self.tenure, Tenure::Starting))
+    }
+
+    pub fn held(&self) -> usize {
+        self.gate.as_ref().map_or(0, Gate::held)
+    }
+
+    pub fn next_deadline(&self) -> u64 {
+        self.wake_at
+    }
+
+    pub fn enqueue(&mut self, host: &mut Host, pending: Pending) {
+        if self.queue.len() < MAX_QUEUED {
+            self.queue.push_back(pending);
+        } else if pending.request.is_governance() && self.queue.len() < 2 * MAX_QUEUED {
+            self.queue.push_front(pending);
+        } else {
+            host.reply(pending.caller, Err(Unknown::Busy.into()));
+        }
+    }
+
+    pub fn handle_witness(
+        &mut self,
+        host: &mut Host,
+        core: &mut Core,
+        event: Event,
+    ) -> Result<(), Stop> {
+        match event {
+            Event::Witnessed { ballot, head, .. } if self.tenure.ballot() == Some(ballot) => {
+                self.gate.get_or_insert_with(|| Gate::new(head)).open_to(host, head);
+            }
+            Event::Outbid { .. } if self.tenure.ballot().is_some() => {
+                self.stop_serving(host, core);
+                self.tenure = Tenure::sweep(host, core);
+            }
+            Event::Swept { ballot, witnessed, best, .. }
+                if matches!(self.tenure, Tenure::Sweeping) =>
+            {
+                self.tenure = Tenure::swept(host, core, ballot, witnessed, best)?;
+                if core.raft.confirm(self.term).is_ok() {
+                    self.first_index = Some(core.raft.last_index());
+                }
+            }
+            Event::ConfirmHead { token, .. } if self.tenure.ballot().is_some() => {
+                self.confirmations.push(token)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn advance(&mut self, host: &mut Host, core: &mut Core) -> Result<(), Stop> {
+        self.wake_at = u64::MAX;
+        if self.first_index.is_none_or(|first| core.applied < first) {
+            return Ok(());
+        }
+        let was_starting = matches!(self.tenure, Tenure::Starting);
+        self.tenure.advance(host, core);
+        if was_starting && core.book.ledger().is_established() {
+            self.gate = Some(Gate::new(core.book.ledger().witnessed()));
+        }
+        if !self.serves() {
+            host.returned.extend(self.queue.drain(..));
+        }
+        self.release(host, core)?;
+        self.seal(host, core);
+        Ok(())
+    }
+
+    /// Answers the waiters that have news, and the requests whose barrier has been passed.
+    fn release(&mut self, host: &mut Host, core: &Core) -> Result<(), Stop> {
+        let mut passed = Vec::new();
+        let is_passed = |sealed: &mut Sealed| {
+            sealed.index <= core.applied && sealed.round <= core.raft.confirmed_round()
+        };
+        while let Some(sealed) = self.sealed.pop_front_if(is_passed) {
+            sealed
+                .confirmations
+                .into_iter()
+                .for_each(|token| host.witness.head_confirmed(core.group.shard, token));
+            passed.push(sealed.requests);
+        }
+        let Some(gate) = &mut self.gate else { return Ok(()) };
+        let (book, now) = (&core.book, host.clock());
+        let woken = self.waiters.wake(now, book);
+        if passed.is_empty() && woken.is_empty() {
+            return Ok(());
+        }
+        let (time, stored) = (core.time(host), Stored::new(host, core.group, gate.witnessed()));
+        let mut answers: Vec<(_, Gated)> = Vec::with_capacity(passed.iter().map(Vec::len).sum());
+        for (Pending { caller, request }, quiet_until) in woken {
+            let gated = match &*request {
+                Request::Events { topic, .. } => book.answer_events(topic, Some(quiet_until)),
+                request => {
+                    book.answer(request, time, &stored).expect("a read always has an answer")
+                }
+            };
+            answers.push((caller, gated));
+        }
+        for pending in passed.into_iter().flatten() {
+            match book.answer(&pending.request, time, &stored) {
+                Some(gated) if self.waiters.would_wait(now, &pending, &gated.answer) => {
+                    self.waiters.park(pending)
+                }
+                Some(gated) => answers.push((pending.caller, gated)),
+                None => self.queue.push_back(pending),
+            }
+        }
+        stored.finish()?;
+        answers.into_iter().for_each(|(caller, gated)| gate.pass(host, caller, gated));
+        Ok(())
+    }
+
+    fn seal(&mut self, host: &mut Host, core: &mut Core) {
+        if self.tenure.ballot().is_none() {
+            return;
+        }
+        if !self.queue.is_empty()
+            && let Some(node) = core.short_of_room(host)
+        {
+            self.refuse(host, Unknown::DiskFull { node }, |it| {
+                matches!(*it.request, Request::Open(_))
+            });
+        }
+        let time = core.time(host);
+        loop {
+            let chores = (core.applied >= self.chores_at && self.serves())
+                .then(|| self.chores(host, core, time));
+            let (mut commands, checkpoint, must_log) = chores.unwrap_or_default();
+            let (mut taken, mut bytes) = (0, 0);
+            for pending in &self.queue {
+                taken += 1;
+                bytes += logged_bytes(&pending.request);
+                commands.extend(core.book.prepare(&pending.request, time));
+                if bytes >= FULL_ENTRY_BYTES {
+                    break;
+                }
+            }
+            let barrier = if must_log || !commands.is_empty() {
+                core.propose(host, commands, checkpoint).map(|index| (index, 0))
+            } else if taken > 0 || !self.confirmations.is_empty() {
+                core.raft.request_round().map(|round| (core.raft.last_index(), round))
+            } else {
+                break;
+            };
+            // Consensus is backed up or handing over. The requests wait, and time out if that lasts.
+            let Ok((index, round)) = barrier else { return };
+            if must_log {
+                self.chores_at = index;
+            }
+            let (requests, confirmations) =
+                (self.queue.drain(..taken).collect(), std::mem::take(&mut self.confirmations));
+            self.sealed.push_back(Sealed { index, round, requests, confirmations });
+        }
+        if let Some(deadline) = core.book.next_deadline().filter(|deadline| *deadline > time) {
+            self.wake_at = host.clock() + (deadline - time);
+        }
+    }
+
+    /// What the leader logs unasked: its commands, whether to checkpoint, and whether any entry is due.
+    fn chores(&self, host: &Host, core: &Core, time: u64) -> (Vec<Command>, bool, bool) {
+        let (ledger, mut commands) = (core.book.ledger(), Vec::new());
+        if let (Some(ballot), Some(gate)) = (self.tenure.ballot(), &self.gate) {
+            let (length, roster_version) =
+                (gate.witnessed().length, host.witness.roster().version());
+            if length > ledger.witnessed().length || !ledger.is_established() {
+                commands.push(Command::Witnessed { ballot, length });
+            }
+            // Two rosters at a time must agree, so the last change has to pass the gate first.
+            if roster_version > ledger.roster_version() && !ledger.changes_witnesses_after(length) {
+                commands.push(Command::WitnessBy { roster_version });
+            }
+        }
+        let checkpoint = core.wants_checkpoint(host);
+        let expires = core.book.next_deadline().is_some_and(|deadline| deadline <= time);
+        let is_due = !commands.is_empty() || checkpoint || expires;
+        (commands, checkpoint, is_due)
+    }
+
+    fn refuse(&mut self, host: &mut Host, why: Unknown, unwanted: impl Fn(&Pending) -> bool) {
+        self.queue.retain(|pending| {
+            let refused = unwanted(pending);
+            if refused {
+                host.reply(pending.caller, Err(why.clone().into()));
+            }
+            !refused
+        });
+    }
+
+    pub fn keep_house(&mut self, host: &mut Host, core: &mut Core, moves: &mut usize) {
+        let now = host.clock();
+        let why = if host.disk.is_low {
+            Unknown::DiskFull { node: host.id() }
+        } else {
+            Unknown::TimedOut
+        };
+        self.refuse(host, why.clone(), |pending| pending.caller.until <= now);
+        for sealed in &mut self.sealed {
+            for late in sealed.requests.extract_if(.., |pending| pending.caller.until <= now) {
+                host.reply(late.caller, Err(why.clone().into()));
+            }
+        }
+        if let Some(gate) = &mut self.gate {
+            gate.expire(host, core.group.shard, now);
+            self.mover.advance(host, core, gate.witnessed(), moves);
+        }
+    }
+
+    /// Every request is safe to repeat, so those without an answer simply start again.
+    fn stop_serving(&mut self, host: &mut Host, core: &Core) {
+        host.returned.extend(self.sealed.drain(..).flat_map(|sealed| sealed.requests));
+        host.returned.extend(self.queue.drain(..).chain(self.waiters.drain()));
+        self.confirmations.clear();
+        if let Some(mut gate) = self.gate.take() {
+            gate.expire(host, core.group.shard, u64::MAX);
+        }
+    }
+
+    pub fn resign(mut self, host: &mut Host, core: &Core) {
+        self.stop_serving(host, core);
+        host.witness.stop_leading(core.group.shard);
+    }
+}
+
+/// Roughly what a request adds to an entry. A read is counted too, to bound the work of one barrier.
+fn logged_bytes(request: &Request) -> usize {
+    const SEAT_BYTES: usize = 220;
+    const NODE_BYTES: usize = 200;
+    match request {
+        Request::Open(open) => 256 + open.body.payload.0.len(),
+        Request::Propose(proposal) => SEAT_BYTES * proposal.body.next.members().len(),
+        Request::Found(link) => SEAT_BYTES * link.epoch().members().len(),
+        Request::Order(signed) => match &signed.order {
+            Order::ChangeRoster { put, .. } => NODE_BYTES * (put.len() + signed.approvals.len()),
+            _ => 0,
+        },
+        _ => 80,
+    }
+}

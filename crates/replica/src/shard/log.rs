@@ -1,0 +1,87 @@
+//! One group's part of the node's shared store, as consensus sees it.
+
+use super::Group;
+use crate::{Stop, format};
+use quorate_consensus::{Chunk, Entry, History, Index, Restored, Summary, Write};
+use quorate_store::{RecoveredGroup, Store};
+use std::io;
+
+/// A summary is at most this long, and starts every checkpoint.
+const SUMMARY_BYTES: usize = 4096;
+
+pub(super) struct Log<'a> {
+    pub store: &'a Store,
+    pub group: Group,
+}
+
+impl Log<'_> {
+    pub fn read(&self, from: Index, max_bytes: usize) -> Result<Vec<Entry>, Stop> {
+        let records = self.store.read(self.group.id(), from, max_bytes)?;
+        records.iter().map(|record| Ok(format::decode(record)?.0)).collect()
+    }
+
+    /// What consensus restarts from, and the bytes of the book at the same index.
+    pub fn restore<'r>(
+        &self,
+        found: &'r RecoveredGroup,
+    ) -> Result<(Restored, Option<&'r [u8]>), Stop> {
+        let mut restored = Restored::default();
+        if !found.state.is_empty() {
+            restored.hard_state = format::decode(&found.state)?.0;
+        }
+        let checkpoint =
+            found.checkpoint.as_ref().map(|it| format::decode::<Summary>(&it.bytes)).transpose()?;
+        let book = checkpoint.map(|(summary, book)| {
+            restored.summary = summary;
+            book
+        });
+        let mut next = restored.summary.index + 1;
+        while next <= found.last_index {
+            let entries = self.read(next, 1 << 20)?;
+            next += entries.len() as Index;
+            restored.entries.extend(entries);
+        }
+        Ok((restored, book))
+    }
+
+    fn chunk(&self, offset: u64, max_bytes: usize) -> Result<Chunk, Stop> {
+        let id = self.group.id();
+        let base = self.store.base(id).expect("consensus asks for a base only if there is one");
+        let summary = format::decode(&self.store.read_base(id, base.index, 0, SUMMARY_BYTES)?)?.0;
+        Ok(Chunk {
+            summary,
+            total: base.size,
+            offset,
+            data: self.store.read_base(id, base.index, offset, max_bytes)?,
+        })
+    }
+}
+
+impl History for Log<'_> {
+    fn base(&self) -> Index {
+        self.store.first_index(self.group.id()) - 1
+    }
+
+    fn entries(&self, from: Index, max_bytes: usize) -> io::Result<Vec<Entry>> {
+        self.read(from, max_bytes).map_err(io::Error::other)
+    }
+
+    fn base_chunk(&self, offset: u64, max_bytes: usize) -> io::Result<Chunk> {
+        self.chunk(offset, max_bytes).map_err(io::Error::other)
+    }
+}
+
+/// Stages a write. It is durable once the store has synced what is staged now.
+pub(super) fn stage(store: &mut Store, group: Group, write: Write, scratch: &mut Vec<u8>) {
+    if let Some(state) = write.hard_state {
+        format::encode(&state, scratch);
+        store.set_state(group.id(), scratch);
+    }
+    if let Some(base) = write.base {
+        store.install_base(group.id(), base.summary.index, base.data);
+    }
+    for entry in write.entries {
+        format::encode(&entry, scratch);
+        store.append(group.id(), entry.index, scratch);
+    }
+}

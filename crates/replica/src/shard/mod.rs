@@ -1,0 +1,419 @@
+//! This node's replica of one shard: consensus, the book that it feeds, and the leader's work.
+
+mod agreement;
+mod gate;
+mod leader;
+mod log;
+mod mover;
+mod past;
+mod tenure;
+mod waiters;
+
+use crate::frame::Message;
+use crate::host::{Host, Pending};
+use crate::{Stop, format};
+use agreement::{Agreement, Verdict};
+use bytes::Bytes;
+use leader::Leader;
+use log::Log;
+use quorate_consensus::{
+    Committed, Config, Effect, Entry, Index, Membership, Payload, Raft, Role, Summary,
+};
+use quorate_rules::book::{Batch, Book};
+use quorate_rules::ledger::Placement;
+use quorate_rules::reply::ReplicaReport;
+use quorate_rules::{Millis, NodeId, ShardId, Unknown};
+use quorate_store::{GroupId, RecoveredGroup, Run};
+use quorate_witness::Event;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A checkpoint is taken once the log has grown by this many times the size of the last one.
+const LOG_PER_CHECKPOINT: u64 = 8;
+/// How long a replica that is in no placement must go unaddressed before its data is dropped.
+const RETIRE_AFTER_MS: u64 = 15_000;
+
+/// A consensus group. A rebuild gives a shard a new one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Group {
+    pub shard: ShardId,
+    pub lineage: u32,
+}
+
+impl Group {
+    pub fn id(self) -> GroupId {
+        u64::from(self.lineage) << 32 | u64::from(self.shard)
+    }
+
+    pub fn from_id(id: GroupId) -> Self {
+        Self { shard: id as ShardId, lineage: (id >> 32) as u32 }
+    }
+}
+
+/// The replicated part of a shard, which a leader drives.
+pub(crate) struct Core {
+    pub group: Group,
+    pub raft: Raft,
+    pub book: Book,
+    applied: Index,
+    checkpointed: Checkpointed,
+}
+
+#[derive(Default)]
+struct Checkpointed {
+    bytes: u64,
+    at: u64,
+    logged_since: u64,
+}
+
+pub(crate) struct Shard {
+    pub core: Core,
+    leader: Option<Box<Leader>>,
+    /// Writes that wait for the disk: the store's number for each, and consensus's.
+    writing: VecDeque<(u64, u64)>,
+    agreement: Agreement,
+    addressed_at: u64,
+    scratch: Vec<u8>,
+}
+
+impl Core {
+    /// The voters as this replica's log has them.
+    fn placement(&self) -> Placement {
+        placement_of(self.group, self.raft.membership().expect("a leader has a membership"))
+    }
+
+    /// What the next entry would be stamped with.
+    fn time(&self, host: &Host) -> Millis {
+        let members = self.raft.membership().into_iter().flat_map(Membership::members);
+        host.peers.median_time(host.now, members.filter(|node| *node != host.id()))
+    }
+
+    fn wants_checkpoint(&self, host: &Host) -> bool {
+        let (Checkpointed { bytes, at, logged_since }, tuning) =
+            (&self.checkpointed, &host.settings.tuning);
+        let holds_ended = self.book.resident_items() > self.book.open_items();
+        *logged_since >= tuning.checkpoint_bytes.max(bytes * LOG_PER_CHECKPOINT)
+            || holds_ended && host.clock() >= at + tuning.checkpoint_ms
+    }
+}
+
+fn placement_of(group: Group, membership: &Membership) -> Placement {
+    let list = |nodes: &std::collections::BTreeSet<NodeId>| nodes.iter().copied().collect();
+    let Membership { version, voters, outgoing, .. } = membership;
+    Placement {
+        lineage: group.lineage,
+        version: *version,
+        voters: list(voters),
+        outgoing: list(outgoing),
+    }
+}
+
+impl Shard {
+    /// Starts the replica, unsure, from what the disk holds of it.
+    pub fn open(
+        host: &mut Host,
+        group: Group,
+        found: Option<&RecoveredGroup>,
+    ) -> Result<Self, Stop> {
+        let log = Log { store: &host.disk.store, group };
+        let (restored, saved) =
+            found.map(|found| log.restore(found)).transpose()?.unwrap_or_default();
+        let mut book = Book::new(
+            &host.settings.charter,
+            &host.first_roster,
+            group.shard,
+            host.verifier.clone(),
+        );
+        saved.map(|bytes| book.restore(bytes)).transpose().map_err(Stop::damaged_log)?;
+        let checkpointed = Checkpointed {
+            bytes: saved.map_or(0, |it| it.len() as u64),
+            at: host.clock(),
+            logged_since: 0,
+        };
+        let limits = host.settings.tuning.consensus.clone();
+        let config =
+            Config { limits, ..Config::new(host.id(), host.rng.random(), host.rng.random()) };
+        let (applied, raft) = (restored.summary.index, Raft::new(config, restored, host.clock()));
+        let mut shard = Self {
+            core: Core { group, raft, book, applied, checkpointed },
+            leader: None,
+            writing: VecDeque::new(),
+            agreement: Agreement::default(),
+            addressed_at: host.clock(),
+            scratch: Vec::new(),
+        };
+        shard.learn_placement(&host.witness.placement(group.shard));
+        shard.core.raft.set_written_off(host.witness.written_off().iter().copied());
+        Ok(shard)
+    }
+
+    /// Takes a placement that the fleet has on record, which an old disk may not know.
+    pub fn learn_placement(
+        &mut self,
+        Placement { lineage, version, voters, outgoing }: &Placement,
+    ) {
+        let set = |nodes: &[NodeId]| nodes.iter().copied().collect();
+        let known = Membership {
+            version: *version,
+            voters: set(voters),
+            outgoing: set(outgoing),
+            learners: set(&[]),
+        };
+        if *lineage == self.core.group.lineage && known.is_valid() {
+            self.core.raft.set_known_membership(known);
+        }
+    }
+
+    pub fn handle_message(&mut self, now: u64, from: NodeId, message: quorate_consensus::Message) {
+        if matches!(message.body, quorate_consensus::message::Body::Append(_)) {
+            self.addressed_at = now;
+        }
+        self.core.raft.handle_message(now, from, message);
+    }
+
+    pub fn handle_witness(&mut self, host: &mut Host, event: Event) -> Result<(), Stop> {
+        self.follow_role(host);
+        self.leader
+            .as_mut()
+            .map_or(Ok(()), |leader| leader.handle_witness(host, &mut self.core, event))
+    }
+
+    pub fn handle_state_hash(
+        &mut self,
+        host: &Host,
+        from: NodeId,
+        index: Index,
+        hash: u64,
+    ) -> Result<(), Stop> {
+        self.agreement.record(index, from, hash);
+        let shard = self.core.group.shard;
+        match self
+            .core
+            .raft
+            .membership()
+            .map(|voters| self.agreement.judge(index, host.id(), voters))
+        {
+            Some(Verdict::Outvoted) => return Err(Stop::Diverged { shard, index }),
+            Some(Verdict::Disputed) => {
+                tracing::error!(shard, index, "replicas differ in their state")
+            }
+            Some(Verdict::Agreed) | None => {}
+        }
+        Ok(())
+    }
+
+    /// Takes a request, or gives it back if this replica does not serve.
+    pub fn offer(&mut self, host: &mut Host, pending: Pending) -> Option<Pending> {
+        match &mut self.leader {
+            Some(leader) if leader.accepts(&self.core) => leader.enqueue(host, pending),
+            _ => return Some(pending),
+        }
+        None
+    }
+
+    pub fn accepts(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.accepts(&self.core))
+    }
+
+    /// Why this replica does not serve.
+    pub fn hindrance(&self) -> Unknown {
+        let shard = self.core.group.shard;
+        match self.core.raft.status().waiting_for {
+            _ if self.leader.is_some() => Unknown::WaitingForWitnesses { shard },
+            nodes if nodes.is_empty() => Unknown::NoLeader { shard },
+            nodes => Unknown::WaitingForReplicas { shard, nodes },
+        }
+    }
+
+    /// Does everything that is due, and applies at least one batch if any is committed. Further
+    /// batches come out of `budget`, in bytes, so that catching up does not stall the node.
+    pub fn advance(&mut self, host: &mut Host, budget: &mut usize) -> Result<(), Stop> {
+        while let Some((_, sequence)) =
+            self.writing.pop_front_if(|(staged, _)| *staged <= host.disk.store.durable())
+        {
+            self.core.raft.handle_durable(sequence);
+        }
+        self.core.raft.tick(host.clock());
+        self.follow_role(host);
+        while let Some(committed) = self
+            .core
+            .raft
+            .take_committed(&Log { store: &host.disk.store, group: self.core.group })?
+        {
+            *budget = budget.saturating_sub(self.apply(host, committed)?);
+            if *budget == 0 {
+                break;
+            }
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.advance(host, &mut self.core)?;
+        }
+        let group = self.core.group;
+        self.core.raft.flush(host.clock(), &Log { store: &host.disk.store, group })?;
+        while let Some(effect) = self.core.raft.poll_effect() {
+            match effect {
+                Effect::Send { to, message } => {
+                    host.outbox.send(to, Message::Consensus { group, message })
+                }
+                Effect::Persist(write) => {
+                    let sequence = write.sequence;
+                    log::stage(&mut host.disk.store, group, write, &mut self.scratch);
+                    self.writing.push_back((host.disk.store.staged(), sequence));
+                }
+                Effect::RoleChanged { role, term, leader } => {
+                    tracing::debug!(shard = group.shard, ?role, term, ?leader, "role changed");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A leader's pending work belongs to its term, so none of it can be answered in a later one.
+    fn follow_role(&mut self, host: &mut Host) {
+        let raft = &self.core.raft;
+        let term = matches!(raft.role(), Role::Leader | Role::Provisional).then(|| raft.term());
+        if self.leader.as_ref().map(|leader| leader.term) != term {
+            self.resign(host);
+            self.leader = term.map(|term| Box::new(Leader::new(host, &self.core, term)));
+        }
+    }
+
+    pub fn resign(&mut self, host: &mut Host) {
+        if let Some(leader) = self.leader.take() {
+            leader.resign(host, &self.core);
+        }
+    }
+
+    /// Returns the bytes applied.
+    fn apply(&mut self, host: &mut Host, committed: Committed) -> Result<usize, Stop> {
+        match committed {
+            Committed::Base(base) => {
+                let (summary, book) = format::decode::<Summary>(&base.data)?;
+                self.core.book.restore(book).map_err(Stop::damaged_log)?;
+                self.core.applied = summary.index;
+                Ok(book.len())
+            }
+            Committed::Entries(entries) => entries.iter().try_fold(0, |bytes, entry| {
+                self.apply_entry(host, entry).map(|()| bytes + entry.size())
+            }),
+        }
+    }
+
+    fn apply_entry(&mut self, host: &mut Host, entry: &Entry) -> Result<(), Stop> {
+        let core = &mut self.core;
+        assert_eq!(entry.index, core.applied + 1, "entries apply in order");
+        core.applied = entry.index;
+        match &entry.payload {
+            Payload::Data(data) => {
+                let batch: Batch = format::decode(data)?.0;
+                let checkpoint = batch.checkpoint;
+                core.book.apply(entry.index, batch);
+                core.checkpointed.logged_since += entry.size() as u64;
+                if checkpoint {
+                    self.checkpoint(host)?;
+                }
+            }
+            Payload::Elected { unanimous: true, .. } => core.book.ledger_mut().require_sweep(),
+            Payload::Membership(membership) => {
+                core.book.ledger_mut().place(placement_of(core.group, membership))
+            }
+            Payload::Elected { .. } | Payload::Marker => {}
+        }
+        Ok(())
+    }
+
+    fn checkpoint(&mut self, host: &mut Host) -> Result<(), Stop> {
+        let Core { group, raft, book, applied: index, checkpointed } = &mut self.core;
+        let (group, index) = (*group, *index);
+        let (mut bytes, mut run) =
+            (Vec::with_capacity(checkpointed.bytes as usize * 9 / 8), Run::new());
+        format::encode(&raft.summary(index), &mut bytes);
+        let taken = book.checkpoint(&mut bytes, |slot, id, record| {
+            run.push(&past::archive_key(slot, id), record)
+        });
+        *checkpointed =
+            Checkpointed { bytes: bytes.len() as u64, at: host.clock(), logged_since: 0 };
+        let hash = xxh3_64(&bytes);
+        let oldest_needed = taken.oldest_needed.unwrap_or(index + 1);
+        host.disk.store.checkpoint(
+            group.id(),
+            index,
+            taken.time_ms,
+            oldest_needed,
+            Bytes::from(bytes),
+            run,
+        );
+        let own = host.id();
+        for node in
+            raft.membership().into_iter().flat_map(Membership::members).filter(|node| *node != own)
+        {
+            host.outbox.send(node, Message::StateHash { group, index, hash });
+        }
+        self.handle_state_hash(host, own, index, hash)
+    }
+
+    /// The work that is done a few times a second. `moves` counts this node's shards that are moving.
+    pub fn keep_house(&mut self, host: &mut Host, moves: &mut usize) -> Result<(), Stop> {
+        self.follow_role(host);
+        if let Some(leader) = &mut self.leader {
+            self.addressed_at = host.clock();
+            leader.keep_house(host, &mut self.core, moves);
+        }
+        if let Some(retention_ms) = host.settings.retention_ms {
+            let before = self.core.time(host).saturating_sub(retention_ms);
+            host.disk.store.trim(self.core.group.id(), before)?;
+        }
+        Ok(())
+    }
+
+    /// Whether the shard has left this node, so that its data may go.
+    ///
+    /// The local copy of the placement may lag, so a replica whose own log has made it a voter since
+    /// then stays: dropping it would be one more lost disk.
+    pub fn is_retired(&self, host: &Host) -> bool {
+        if host.clock() < self.addressed_at + RETIRE_AFTER_MS {
+            return false;
+        }
+        let placement = host.witness.placement(self.core.group.shard);
+        let votes =
+            self.core.raft.membership().is_some_and(|membership| membership.is_voter(host.id()));
+        !votes && !placement.nodes().any(|node| node == host.id())
+    }
+
+    pub fn next_deadline(&self) -> u64 {
+        let leader = self.leader.as_ref().map_or(u64::MAX, |leader| leader.next_deadline());
+        leader.min(self.core.raft.next_deadline())
+    }
+
+    pub fn leads(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    /// Answers that wait at the gate.
+    pub fn held(&self) -> usize {
+        self.leader.as_ref().map_or(0, |leader| leader.held())
+    }
+
+    pub fn report(&self, host: &Host) -> ReplicaReport {
+        let (Core { group, raft, book, applied, .. }, now) = (&self.core, host.clock());
+        let status = raft.status();
+        let silent =
+            status.followers.iter().filter(|it| it.heard_at.is_none_or(|at| now > at + 1000));
+        ReplicaReport {
+            shard: group.shard,
+            sure: status.sure,
+            leads: self.leads(),
+            serving: self.leader.as_ref().is_some_and(|leader| leader.serves()),
+            term: status.term,
+            applied: *applied,
+            waiting_for: silent.map(|follower| follower.id).chain(status.waiting_for).collect(),
+            roster_version: book
+                .ledger()
+                .roster_version()
+                .min(host.witness.witnessed(group.shard).witnesses()),
+            moving: self.leads() && mover::is_away(host, &self.core),
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The node's disk, as a book reads it.
+
+use super::Group;
+use super::log::Log;
+use crate::host::Host;
+use crate::{Stop, format};
+use quorate_consensus::Payload;
+use quorate_crypto::Hash;
+use quorate_rules::book::{Batch, LogIndex, Past, Slot};
+use quorate_rules::ledger::Head;
+use quorate_rules::proof::Receipt;
+use quorate_rules::{EpochNumber, Failure, Id, Link, Name, Refusal, Unknown};
+use quorate_store::Key;
+use std::{cell::OnceCell, sync::Arc};
+
+pub(super) fn archive_key(slot: Slot, id: &Id) -> Key {
+    quorate_store::key(slot, id.stamp(), &id.hash().0)
+}
+
+pub(super) struct Stored<'a> {
+    host: &'a Host,
+    group: Group,
+    witnessed: Head,
+    fault: OnceCell<Stop>,
+}
+
+impl<'a> Stored<'a> {
+    pub fn new(host: &'a Host, group: Group, witnessed: Head) -> Self {
+        Self { host, group, witnessed, fault: OnceCell::new() }
+    }
+
+    /// A disk error is no answer. The caller is told to retry, and this stops the replica.
+    pub fn finish(self) -> Result<(), Stop> {
+        self.fault.into_inner().map_or(Ok(()), Err)
+    }
+
+    fn check<T>(&self, result: Result<T, impl Into<Stop>>) -> Result<T, Failure> {
+        result.map_err(|error| {
+            self.fault.get_or_init(|| error.into());
+            Unknown::Busy.into()
+        })
+    }
+}
+
+impl Past for Stored<'_> {
+    fn archived(&self, slot: Slot, id: &Id) -> Result<Option<Vec<u8>>, Failure> {
+        self.check(self.host.disk.store.get(self.group.id(), &archive_key(slot, id)))
+    }
+
+    fn archived_after(
+        &self,
+        slot: Slot,
+        after: Option<&Id>,
+        limit: usize,
+    ) -> Result<Vec<Vec<u8>>, Failure> {
+        let after = archive_key(slot, after.unwrap_or(&Id::ZERO));
+        let end = archive_key(slot, &Id::from_parts(Hash([u8::MAX; 32]), u64::MAX));
+        let records =
+            self.check(self.host.disk.store.scan(self.group.id(), &after, &end, limit))?;
+        Ok(records.into_iter().map(|(_, record)| record).collect())
+    }
+
+    fn link(&self, committee: Name, number: EpochNumber) -> Result<Option<Arc<Link>>, Failure> {
+        let view = self.check(self.host.witness.view(self.group.shard, self.witnessed))?;
+        self.check(
+            view.ok_or(Unknown::WaitingForWitnesses { shard: self.group.shard })?
+                .link(&committee, number),
+        )
+    }
+
+    fn batch(&self, index: LogIndex) -> Result<Batch, Failure> {
+        let store = &self.host.disk.store;
+        if index < store.first_index(self.group.id()) {
+            return Err(Refusal::PastRetention.into());
+        }
+        self.check(Log { store, group: self.group }.read(index, 0).and_then(|entries| {
+            match entries.first().map(|entry| &entry.payload) {
+                Some(Payload::Data(data)) => Ok(format::decode(data)?.0),
+                _ => Err(Stop::damaged_log(format!("entry {index} holds no batch"))),
+            }
+        }))
+    }
+
+    fn receipt(&self, message: &[u8]) -> Receipt {
+        self.host.receipt(message)
+    }
+}
