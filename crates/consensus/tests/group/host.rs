@@ -12,7 +12,7 @@ use quorate_consensus::{
 
 #[derive(Clone, Default)]
 pub struct Disk {
-    hard_state: HardState,
+    pub hard_state: HardState,
     base: Option<Base>,
     checkpoint: Option<Base>,
     /// Everything after the base.

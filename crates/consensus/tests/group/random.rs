@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 
 use bytes::Bytes;
-use quorate_consensus::{Membership, Message, NodeId, Payload};
+use quorate_consensus::{Membership, Message, NodeId, Payload, Role};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -47,29 +47,52 @@ impl Storm {
     /// Plays the faults. Each seed draws its own mix, so that some runs are calm and some are not.
     fn rage(&mut self, mut after_step: impl FnMut(&mut Self)) {
         let actions: [(Action, u32); 12] = [
-            (Self::propose, 30),
-            (Self::read, 10),
-            (Self::reconfigure, 20),
-            (Self::witness, 10),
+            (Self::propose, 20),
+            (Self::read, 6),
+            (Self::reconfigure, 10),
+            (Self::witness, 4),
             (Self::checkpoint, 6),
             (Self::copy_disk, 6),
-            (Self::change_weather, 4),
+            (Self::change_weather, 10),
             (Self::crash, 2),
             (Self::restart, 4),
-            (Self::lose_disk, 6),
-            (Self::disturb, 6),
+            (Self::lose_disk, 10),
+            (Self::disturb, 10),
             (Self::cut_power, 1),
         ];
-        let weights = actions.map(|(_, weight)| weight * self.rng.random_range(0..4) + 1);
+        let mut weights =
+            actions.map(|(_, weight)| weight * [0, 1, 1, 4][self.rng.random_range(0..4)]);
+        weights[0] += 1;
         let mix = rand::distr::weighted::WeightedIndex::new(weights).unwrap();
+        let mut id = 0;
+        self.group.run(1000);
         for _ in 0..STEPS {
-            let id = self.rng.random_range(self.group.ids());
             actions[self.rng.sample(&mix)].0(self, id);
-            let longest = [3, 30, 300, 600][self.rng.random_range(0..4)];
-            self.group.run(self.rng.random_range(0..longest));
+            id = self.pass_time();
             self.damaged.retain(|&id| !self.group.running(id).is_some_and(|it| it.raft.is_sure()));
             after_step(self);
         }
+    }
+
+    /// Runs on, and picks the next victim. Half the time it stops at a replica that has just voted,
+    /// won or become sure, because that is when a fault does most harm.
+    fn pass_time(&mut self) -> NodeId {
+        let anyone = self.rng.random_range(self.group.ids());
+        if self.rng.random() {
+            let longest = [3, 30, 300][self.rng.random_range(0..3)];
+            self.group.run(self.rng.random_range(0..longest));
+            return anyone;
+        }
+        let phase = |group: &Group, id| {
+            let raft = &group.running(id)?.raft;
+            let has_voted = group.nodes[id as usize].disk.hard_state.term == raft.term();
+            Some((raft.term(), has_voted, raft.role() == Role::Leader, raft.is_sure()))
+        };
+        let before: Vec<_> = self.group.ids().map(|id| phase(&self.group, id)).collect();
+        let changed =
+            |group: &Group| group.ids().find(|&id| phase(group, id) != before[id as usize]);
+        self.group.run_until(self.rng.random_range(0..700), |group| changed(group).is_some());
+        changed(&self.group).unwrap_or(anyone)
     }
 
     /// Usually the leader, and sometimes a node that may only think that it leads.
@@ -135,16 +158,18 @@ impl Storm {
         self.copies.push((id, self.group.node(id).disk.clone()));
     }
 
-    fn change_weather(&mut self, _: NodeId) {
+    fn change_weather(&mut self, id: NodeId) {
+        let loner = self.target(id);
         let mut rng = SmallRng::from_rng(&mut self.rng);
         let loss = [0.0, 0.0, 0.02, 0.25][rng.random_range(0..4)];
         let delay = [2, 2, 50, 200][rng.random_range(0..4)];
         let (side, cuts): (u8, u64) = (rng.random(), rng.random::<u64>() & rng.random::<u64>());
-        let shape = rng.random_range(0..4);
+        let shape = rng.random_range(0..6);
         self.group.rule = Box::new(move |packet| {
             let is_cut = match shape {
                 0 => (side >> packet.from ^ side >> packet.to) & 1 == 1,
                 1 => cuts >> (packet.from * 8 + packet.to) & 1 == 1,
+                2 | 3 => loner == Some(packet.from) || (shape == 2 && loner == Some(packet.to)),
                 _ => false,
             };
             let (soon, late) = (rng.random_range(1..delay), rng.random_range(1..5000));
