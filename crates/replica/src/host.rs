@@ -111,6 +111,10 @@ impl Host {
         }
     }
 
+    pub fn witness_is_sure(&self) -> bool {
+        (0..self.settings.charter.shards).all(|shard| self.witness.is_sure(shard))
+    }
+
     pub fn vitals(&self) -> Vitals {
         Vitals {
             wall_ms: self.now.wall_ms,

@@ -9,6 +9,8 @@ use crate::shard::Shard;
 pub struct Metrics {
     /// Every replica that votes here is sure, and knows its leader.
     pub ready: bool,
+    /// Its copy of every shard's ledger has caught up since it started.
+    pub witness_sure: bool,
     pub shards: usize,
     pub leading: usize,
     pub unsure: usize,
@@ -40,6 +42,7 @@ impl Metrics {
         let leaderless = voting().filter(|raft| raft.leader().is_none()).count();
         Self {
             ready: unsure + leaderless == 0 && !host.handing_over,
+            witness_sure: host.witness_is_sure(),
             shards: shards.len(),
             leading: sum(|shard| shard.leads().into()),
             unsure,

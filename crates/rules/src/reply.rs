@@ -203,6 +203,8 @@ pub struct FleetView {
 pub struct NodeReport {
     pub node: NodeId,
     pub disk_low: bool,
+    /// Whether its copy of every shard's ledger has caught up since it started.
+    pub witness_sure: bool,
     pub replicas: Vec<ReplicaReport>,
 }
 

@@ -133,7 +133,12 @@ pub(crate) fn publish_status(host: &mut Host, shards: &Shards) -> Result<(), Sto
     // A report is under 64 bytes, so this leaves out nothing below a thousand shards on a node.
     let replicas =
         shards.values().take(MAX_STATUS_BYTES / 64 - 1).map(|shard| shard.report(host)).collect();
-    let report = NodeReport { node: host.id(), disk_low: host.disk.is_low, replicas };
+    let report = NodeReport {
+        node: host.id(),
+        disk_low: host.disk.is_low,
+        witness_sure: host.witness_is_sure(),
+        replicas,
+    };
     let mut bytes = Vec::new();
     format::encode(&Status { fleet_epoch: fleet_epoch.unwrap_or(1), report }, &mut bytes);
     host.witness.set_status(bytes.into());
