@@ -62,22 +62,6 @@ fn main() {
             row(name("keys never seen"), |size| sample(scattered, size, bulk(&new(usize::MAX)))),
         ]);
     }
-    #[cfg(target_feature = "avx512ifma")]
-    rows.push(row("ed25519-simd", |size| {
-        let verifier = std::cell::RefCell::new(ed25519_simd::DalekVerifier::new());
-        sample(scattered, size, |claims| {
-            let inputs: Vec<_> = (claims.iter())
-                .map(|claim| ed25519_simd::VerifyInput {
-                    public_key: claim.key.as_bytes().try_into().unwrap(),
-                    signature: claim.signature.0,
-                    message: claim.message,
-                })
-                .collect();
-            let mut verdicts = vec![false; inputs.len()];
-            verifier.borrow_mut().verify_batch(&inputs, &mut verdicts);
-            assert!(!verdicts.contains(&false));
-        })
-    }));
     rows.push(row("P-256", |size| sample(p256, size, reference)));
     rows.push(row("load signer", |size| {
         sample(&jobs, size, |jobs| drop(black_box(sign_many(jobs))))

@@ -27,6 +27,9 @@ const _: () = assert!(TEETH * COLUMNS == 252 && KEY_COMBS * KEY_TEETH == TEETH);
 /// How many columns ahead rows are fetched from memory.
 const PREFETCH_COLUMNS: usize = 2;
 
+/// A key's table takes one inversion, and the base point's needs no more scratch memory than that.
+const ROWS_PER_INVERSION: usize = table_rows(KEY_TEETH);
+
 /// The rows of each comb in turn, and last the point itself.
 pub type KeyTable = [Row; table_rows(KEY_TEETH)];
 type BaseTable = [Row; table_rows(TEETH)];
@@ -68,30 +71,43 @@ fn tabulate<const ROWS: usize>(
         }
     }
 
-    let mut points = Vec::with_capacity(ROWS);
-    for comb in teeth.chunks(teeth_per_comb) {
-        let (top, lower) = comb.split_last().expect("a comb has teeth");
-        let first = points.len();
-        points.push(lower.iter().fold(*top, |sum, tooth| sum.plus(&tooth.negate().addend())));
-        // Each tooth doubles the rows: turning its minus into a plus adds it twice.
-        for &(mut twice) in lower {
-            twice.double();
-            let twice = twice.addend();
-            for row in first..points.len() {
-                points.push(points[row].plus(&twice));
+    let blank = || vec![Row::default(); ROWS].try_into().ok().expect("ROWS rows");
+    let mut tables: Vec<Box<[Row; ROWS]>> = encodings.iter().map(|_| blank()).collect();
+    let (mut places, mut points) = (Vec::new(), Vec::with_capacity(ROWS_PER_INVERSION));
+    let mut write = |place: usize, point: Point| {
+        places.push(place);
+        points.push(point);
+        if points.len() == ROWS_PER_INVERSION || place == ROWS - 1 {
+            for (place, rows) in places.drain(..).zip(Point::to_rows(&points)) {
+                tables.iter_mut().zip(rows).for_each(|(table, row)| table[place] = row);
             }
+            points.clear();
         }
-    }
-    points.push(point);
-
-    let mut tables: Vec<_> = encodings.iter().map(|_| Vec::with_capacity(ROWS)).collect();
-    Point::for_each_row(&points, |rows| {
-        tables.iter_mut().zip(rows).for_each(|(table, row)| table.push(row));
-    });
-    let finish = |(lane, rows): (usize, Vec<Row>)| {
-        (on_curve >> lane & 1 == 1).then(|| rows.try_into().ok().expect("a row for each point"))
     };
-    tables.into_iter().enumerate().map(finish).collect()
+    for (comb, teeth) in teeth.chunks(teeth_per_comb).enumerate() {
+        for_each_sum(teeth, |row, sum| write(comb << (teeth_per_comb - 1) | row, sum));
+    }
+    write(ROWS - 1, point);
+    (0..).zip(tables).map(|(lane, table)| (on_curve >> lane & 1 == 1).then_some(table)).collect()
+}
+
+/// Visits the rows of one comb in Gray-code order, where each differs from the last in one sign.
+#[target_feature(enable = "avx512bw,avx512dq,avx512ifma")]
+fn for_each_sum(teeth: &[Point], mut visit: impl FnMut(usize, Point)) {
+    let (top, lower) = teeth.split_last().expect("a comb has teeth");
+    let mut sum = lower.iter().fold(*top, |sum, tooth| sum.plus(&tooth.negate().addend()));
+    // Turning a tooth's plus into a minus takes it off twice, and the reverse adds it twice.
+    let flip = |&(mut tooth): &Point| {
+        tooth.double();
+        [tooth.negate().addend(), tooth.addend()]
+    };
+    let flips: Vec<_> = lower.iter().map(flip).collect();
+    visit(0, sum);
+    for step in 1..1usize << lower.len() {
+        let (row, tooth) = (step ^ step >> 1, step.trailing_zeros() as usize);
+        sum = sum.plus(&flips[tooth][row >> tooth & 1]);
+        visit(row, sum);
+    }
 }
 
 #[target_feature(enable = "avx512bw,avx512dq,avx512ifma")]

@@ -6,8 +6,8 @@
 //! From the bottom up: `lanes` moves bytes in and out of registers, `field` and `point` are the
 //! arithmetic, `comb` is the table of a key and the multiplication by it, and `sha512` the hash.
 //!
-//! All the `unsafe` is here and in `lanes`. Here it says that the CPU has the instructions, which
-//! the compiler then checks for every function below. There it is a plain load and two casts.
+//! The only `unsafe` is here and in `lanes`. Here it says that the CPU has the instructions, and
+//! the compiler checks that no other way leads in. There it is one load and two casts.
 
 mod comb;
 mod field;

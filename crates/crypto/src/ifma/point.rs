@@ -19,7 +19,7 @@ pub struct Point {
 }
 
 /// x = X/Z, y = Y/Z and xy = T/Z, in the form that the left side of an addition wants.
-pub struct Extended {
+struct Extended {
     y_plus_x: Tight,
     y_minus_x: Tight,
     t: Tight,
@@ -27,7 +27,7 @@ pub struct Extended {
 }
 
 /// One point as a table holds it: (y + x)/2, (y - x)/2 and dxy. The halves spare a doubling of Z.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 #[repr(align(32))]
 pub struct Row(pub [Bytes; 3]);
 
@@ -62,17 +62,18 @@ impl Point {
         encodings
     }
 
-    /// Hands `each` the rows of one point after another.
     #[target_feature(enable = "avx512bw,avx512dq,avx512ifma")]
-    pub fn for_each_row(points: &[Self], mut each: impl FnMut([Row; LANES])) {
+    pub fn to_rows(points: &[Self]) -> Vec<[Row; LANES]> {
+        let mut rows = Vec::with_capacity(points.len());
         let two_d = Tight::D.loose().plus(&Tight::D.loose()).loose();
         let four_d = two_d.plus(&two_d);
         Self::for_each_affine(points, &Tight::HALF, |x, y| {
             let plus = lanes::store(y.plus(&x).to_words());
             let minus = lanes::store(y.minus(&x).to_words());
             let dxy = lanes::store(x.tight().times(&y.tight()).times(&four_d).to_words());
-            each(std::array::from_fn(|lane| Row([plus[lane], minus[lane], dxy[lane]])));
+            rows.push(std::array::from_fn(|lane| Row([plus[lane], minus[lane], dxy[lane]])));
         });
+        rows
     }
 
     /// Hands `each` the x and y of one point after another, both times `scale`.
@@ -117,7 +118,7 @@ impl Point {
 
     #[inline]
     #[target_feature(enable = "avx512bw,avx512dq,avx512ifma")]
-    pub fn extend(&self) -> Extended {
+    fn extend(&self) -> Extended {
         let (x, y) = (self.e.mul(&self.f), self.g.mul(&self.h));
         let (t, z) = (self.e.times(&self.h), self.f.mul(&self.g));
         Extended { y_plus_x: y.plus(&x), y_minus_x: y.minus(&x), t, z }
