@@ -45,7 +45,8 @@ pub(super) fn is_away(host: &Host, core: &Core) -> bool {
                 .planned(core.group.shard)
                 .iter()
                 .any(|node| is_wanted(node) && !it.voters.contains(node))
-            || host.witness.placement(core.group.shard).voters.iter().ne(&it.voters)
+            || host.witness.placement(core.group.shard).nodes().collect::<BTreeSet<_>>()
+                != it.voters
     })
 }
 
