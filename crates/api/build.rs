@@ -1,0 +1,35 @@
+//! Compiles the protocol with `protox`, so that building needs no `protoc`.
+
+use prost::Message;
+use std::{env, error::Error, fs, path::Path};
+
+/// Rare and large cases, kept out of line so that a vote and its reply stay small.
+const BOXED: [&str; 11] = [
+    "Request.kind.open",
+    "Request.kind.propose",
+    "Request.kind.found",
+    "Request.kind.order",
+    "Reply.kind.committee",
+    "Reply.kind.decision",
+    "Reply.kind.proposal",
+    "Reply.kind.chain",
+    "Reply.kind.certificate",
+    "Reply.kind.network",
+    "Reply.kind.fleet",
+];
+
+fn main() -> Result<(), Box<dyn Error>> {
+    println!("cargo::rerun-if-changed=proto");
+    let files = protox::compile(["quorate/v1/quorate.proto"], ["proto"])?;
+    fs::write(Path::new(&env::var("OUT_DIR")?).join("descriptors.bin"), files.encode_to_vec())?;
+    let builder = tonic_prost_build::configure()
+        .build_transport(false)
+        .bytes(".")
+        .extern_path(".quorate.v1.TaggedRequest", "crate::pb::TaggedRequest")
+        .extern_path(".quorate.v1.Vote", "crate::pb::Vote");
+    BOXED
+        .iter()
+        .fold(builder, |builder, field| builder.boxed(format!(".quorate.v1.{field}")))
+        .compile_fds(files)?;
+    Ok(())
+}

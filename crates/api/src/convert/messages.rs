@@ -1,0 +1,278 @@
+//! Every message of the protocol, by its fields.
+
+use super::{Malformed, Wire};
+use crate::pb;
+use quorate_crypto::Hash;
+use quorate_rules::fleet::{Node, Order, SignedOrder};
+use quorate_rules::proof::{Certificate, Chain};
+use quorate_rules::reply::*;
+use quorate_rules::*;
+
+/// Converts one field, naming it if it is malformed.
+macro_rules! field {
+    ($name:ident) => {
+        Wire::from_wire($name).map_err(|why| why.within(stringify!($name)))?
+    };
+}
+
+/// Lets a message be a required field, or a boxed case, of another.
+macro_rules! nested {
+    ($type:ty, $wire:ident) => {
+        impl Wire<Option<pb::$wire>> for $type {
+            #[inline]
+            fn to_wire(&self) -> Option<pb::$wire> {
+                Some(self.to_wire())
+            }
+            #[inline]
+            fn from_wire(wire: Option<pb::$wire>) -> Result<Self, Malformed> {
+                Self::from_wire(wire.ok_or_else(|| Malformed::new("it is missing"))?)
+            }
+        }
+        impl Wire<Box<pb::$wire>> for $type {
+            fn to_wire(&self) -> Box<pb::$wire> {
+                Box::new(self.to_wire())
+            }
+            fn from_wire(wire: Box<pb::$wire>) -> Result<Self, Malformed> {
+                Self::from_wire(*wire)
+            }
+        }
+    };
+}
+
+macro_rules! structs {
+    ($($type:ident { $($field:ident),* })*) => {$(
+        impl Wire<pb::$type> for $type {
+            #[inline]
+            fn to_wire(&self) -> pb::$type {
+                pb::$type { $($field: self.$field.to_wire()),* }
+            }
+            #[inline]
+            fn from_wire(pb::$type { $($field),* }: pb::$type) -> Result<Self, Malformed> {
+                Ok(Self { $($field: field!($field)),* })
+            }
+        }
+        nested!($type, $type);
+    )*};
+}
+
+/// An enum as a message with one `oneof kind`. Cases before the `;` wrap a value; each after it
+/// has a nested message of its own name.
+macro_rules! oneofs {
+    ($($type:ident in $module:ident {
+        $($wrapper:ident),*; $($case:ident { $($field:ident),* })*
+    })*) => {$(
+        impl Wire<pb::$type> for $type {
+            #[inline]
+            fn to_wire(&self) -> pb::$type {
+                use pb::$module::Kind;
+                let kind = match self {
+                    $(Self::$wrapper(value) => Kind::$wrapper(value.to_wire()),)*
+                    $(Self::$case { $($field),* } => {
+                        Kind::$case(pb::$module::$case { $($field: $field.to_wire()),* })
+                    })*
+                };
+                pb::$type { kind: Some(kind) }
+            }
+            #[inline]
+            fn from_wire(wire: pb::$type) -> Result<Self, Malformed> {
+                use pb::$module::Kind;
+                let unknown = concat!("the ", stringify!($module), " is of no known kind");
+                Ok(match wire.kind.ok_or_else(|| Malformed::new(unknown))? {
+                    $(Kind::$wrapper(value) => Self::$wrapper(Wire::from_wire(value)?),)*
+                    $(Kind::$case(pb::$module::$case { $($field),* }) => {
+                        Self::$case { $($field: field!($field)),* }
+                    })*
+                })
+            }
+        }
+        nested!($type, $type);
+    )*};
+}
+
+macro_rules! enumerations {
+    ($($type:ident { $($case:ident),* })*) => {$(
+        impl Wire<i32> for $type {
+            #[inline]
+            fn to_wire(&self) -> i32 {
+                match self {
+                    $(Self::$case => pb::$type::$case.into()),*
+                }
+            }
+            #[inline]
+            fn from_wire(wire: i32) -> Result<Self, Malformed> {
+                match pb::$type::try_from(wire) {
+                    $(Ok(pb::$type::$case) => Ok(Self::$case),)*
+                    Ok(pb::$type::Unspecified) => Err(Malformed::new("it is missing")),
+                    Err(why) => Err(Malformed::new(why)),
+                }
+            }
+        }
+    )*};
+}
+
+type SignedOpen = Signed<Open>;
+type SignedProposal = Signed<Proposal>;
+
+enumerations! {
+    Subject { Decision, Proposal }
+    Choice { Approve, Reject, Withdraw }
+    Outcome { Open, Approved, Rejected, Withdrawn, Expired, Executed, Stale }
+}
+
+structs! {
+    Cursor { generation, sequence }
+    Vote { committee, subject, id, epoch_hash, choice, voter, signature }
+    Terms { generation, nonce, submit_by_ms, deadline_ms }
+    Open { committee, genesis, opener, terms, payload }
+    SignedOpen { body, signature }
+    Proposal { next, proposer, terms }
+    SignedProposal { body, signature }
+    Endorsement { key, signature }
+    Member { name, key, weight, may_open }
+    Config { members, threshold, rotation_threshold, max_life_ms, frozen }
+    Node { id, key, peer_address, client_address, zone }
+    SignedOrder { order, epoch_hash, deadline_ms, approvals }
+    Tally { epoch, outcome, approvals, rejections, threshold }
+    JointTally { old_weight, old_needed, new_weight, new_needed, consents_missing }
+    Opened { epoch_hash, tally }
+    CommitteeView { epoch, generation }
+    Cast { voter, key, choice }
+    DecisionView { committee, id, epoch_hash, tally, opener, opened_ms, deadline_ms, votes }
+    ProposalView { id, proposal, outcome, tally, votes }
+    Chain { links, receipt, live }
+    Certificate { open, epoch, opened_ms, outcome, approvals, rejections, withdrawal, receipt }
+    Items { decisions, proposals, next, cursor }
+    Event { cursor, committee, epoch, epoch_hash, change }
+    Events { events, cursor }
+    Committees { epochs, next, unreachable }
+    Limits {
+        max_life_ms, open_per_member, proposals_per_member, decisions_per_shard, foundings_per_min,
+        rotations_per_min
+    }
+    ShardView { lineage, replicas }
+    NetworkView { network, limits, roster_version, next_node, nodes, written_off, shards }
+    ReplicaReport {
+        shard, sure, leads, serving, term, applied, waiting_for, roster_version, moving
+    }
+    NodeReport { node, disk_low, replicas }
+    FleetView { network, reports, down }
+}
+
+oneofs! {
+    Request in request {
+        Vote, Open, Propose, Found, Order;
+        Committee { committee }
+        Chain { committee, from, limit }
+        Item { committee, subject, id, wait_ms }
+        Certificate { committee, id }
+        Pending { topic, after, limit }
+        History { committee, after, limit }
+        Events { topic, after, wait_ms }
+        Committees { key, after, limit }
+        Network {}
+        Fleet {}
+    }
+    Topic in topic {
+        Committee;
+        Inbox { key, shard }
+    }
+    Link in link {;
+        Genesis { epoch, founders }
+        Rotation { proposal, approvals }
+    }
+    Order in order {;
+        ChangeRoster { from_version, put, remove }
+        WriteOff { nodes }
+        Rebuild { shard, lineage, replicas }
+    }
+    Reply in reply {
+        Voted, Opened, Committee, Decision, Proposal, Chain, Certificate, Items, Events, Committees,
+        Network, Fleet;
+        Ordered { roster_version }
+    }
+    Change in change {;
+        EpochActivated {}
+        Item { subject, id, outcome }
+    }
+    Refusal in refusal {;
+        Invalid { reason }
+        BadSignature {}
+        NoSuchCommittee {}
+        NoSuchItem {}
+        NameTaken { genesis }
+        Stale { named, live }
+        WrongParent { live }
+        WrongEpoch { epoch }
+        WrongGeneration { current }
+        NotAnOpener { epoch }
+        NotAVoter { epoch }
+        NotTheAuthor {}
+        AlreadyVoted { choice }
+        DecisionEnded { tally }
+        ProposalEnded { outcome }
+        Interrupted {}
+        Frozen { epoch }
+        TooLate { now_ms }
+        TooFarAhead { field, latest_ms }
+        LimitReached { name, limit }
+        CursorExpired {}
+        PastRetention {}
+        OrderRefused { reason }
+    }
+    Unknown in unknown {;
+        Busy {}
+        DiskFull { node }
+        NoLeader { shard }
+        WaitingForReplicas { shard, nodes }
+        WaitingForWitnesses { shard }
+        TimedOut {}
+        Disconnected { reason }
+    }
+}
+
+impl Wire<pb::Epoch> for Epoch {
+    fn to_wire(&self) -> pb::Epoch {
+        let genesis = if self.number() == 1 { Hash::ZERO } else { self.genesis() };
+        pb::Epoch {
+            network: self.network().to_wire(),
+            committee: self.committee().to_wire(),
+            genesis: genesis.to_wire(),
+            number: self.number(),
+            parent: self.parent().to_wire(),
+            config: self.config().to_wire(),
+        }
+    }
+
+    fn from_wire(wire: pb::Epoch) -> Result<Self, Malformed> {
+        let pb::Epoch { network, committee, genesis, number, parent, config } = wire;
+        let (network, genesis, parent) = (field!(network), field!(genesis), field!(parent));
+        Self::new(network, field!(committee), genesis, number, parent, field!(config))
+            .map_err(Malformed::new)
+    }
+}
+nested!(Epoch, Epoch);
+
+/// The tag is left at zero.
+impl Wire<pb::Response> for Response {
+    #[inline]
+    fn to_wire(&self) -> pb::Response {
+        use pb::response::Answer;
+        let answer = match &self.answer {
+            Ok(reply) => Answer::Reply(reply.to_wire()),
+            Err(Failure::Refused(refusal)) => Answer::Refused(refusal.to_wire()),
+            Err(Failure::Unknown(unknown)) => Answer::Unknown(unknown.to_wire()),
+        };
+        pb::Response { tag: 0, served_by: self.served_by, answer: Some(answer) }
+    }
+
+    #[inline]
+    fn from_wire(wire: pb::Response) -> Result<Self, Malformed> {
+        use pb::response::Answer;
+        let answer = match wire.answer.ok_or_else(|| Malformed::new("it holds no answer"))? {
+            Answer::Reply(reply) => Ok(field!(reply)),
+            Answer::Refused(refused) => Err(Failure::Refused(field!(refused))),
+            Answer::Unknown(unknown) => Err(Failure::Unknown(field!(unknown))),
+        };
+        Ok(Self { answer, served_by: wire.served_by })
+    }
+}

@@ -1,0 +1,139 @@
+//! The JSON shapes of the HTTP API that are not simply the rules' own types.
+
+use crate::ErrorBody;
+use quorate_crypto::Hash;
+use quorate_rules::fleet::SignedOrder;
+use quorate_rules::proof::{Certificate, Chain};
+use quorate_rules::reply::*;
+use quorate_rules::*;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// A committee's live epoch.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct LiveEpoch {
+    pub committee: Name,
+    /// The epoch's number. The genesis is 1.
+    pub epoch: EpochNumber,
+    pub hash: Hash,
+    /// The hash of epoch 1, which is the committee's identity. In epoch 1 it equals `hash`.
+    pub genesis: Hash,
+    /// All zeroes in epoch 1.
+    pub parent: Hash,
+    pub network: Hash,
+    /// What new opens and proposals must name.
+    pub generation: Generation,
+    pub members: Vec<Member>,
+    pub threshold: Weight,
+    pub rotation_threshold: Weight,
+    pub max_life_ms: Millis,
+    pub frozen: bool,
+}
+
+impl From<&CommitteeView> for LiveEpoch {
+    fn from(CommitteeView { epoch, generation }: &CommitteeView) -> Self {
+        let Config { members, threshold, rotation_threshold, max_life_ms, frozen } =
+            epoch.config().clone();
+        Self {
+            committee: epoch.committee(),
+            epoch: epoch.number(),
+            hash: epoch.hash(),
+            genesis: epoch.genesis(),
+            parent: epoch.parent(),
+            network: epoch.network(),
+            generation: *generation,
+            members,
+            threshold,
+            rotation_threshold,
+            max_life_ms,
+            frozen,
+        }
+    }
+}
+
+/// The reply to an order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Ordered {
+    pub roster_version: u64,
+}
+
+/// A reply with no wrapper, since its route says what it is.
+#[derive(Debug, Serialize, JsonSchema)]
+#[serde(untagged)]
+#[schemars(rename = "Reply")]
+pub enum ReplyBody {
+    Voted(Tally),
+    Opened(Opened),
+    Committee(Box<LiveEpoch>),
+    Decision(Box<DecisionView>),
+    Proposal(Box<ProposalView>),
+    Chain(Box<Chain>),
+    Certificate(Box<Certificate>),
+    Items(Box<Items>),
+    Events(Box<Events>),
+    Committees(Box<Committees>),
+    Network(Box<NetworkView>),
+    Fleet(Box<FleetView>),
+    Ordered(Ordered),
+}
+
+impl From<Reply> for ReplyBody {
+    fn from(reply: Reply) -> Self {
+        match reply {
+            Reply::Voted(tally) => Self::Voted(tally),
+            Reply::Opened(opened) => Self::Opened(opened),
+            Reply::Committee(view) => Self::Committee(Box::new((&view).into())),
+            Reply::Decision(view) => Self::Decision(view),
+            Reply::Proposal(view) => Self::Proposal(view),
+            Reply::Chain(chain) => Self::Chain(chain),
+            Reply::Certificate(certificate) => Self::Certificate(certificate),
+            Reply::Items(items) => Self::Items(items),
+            Reply::Events(events) => Self::Events(events),
+            Reply::Committees(page) => Self::Committees(page),
+            Reply::Network(view) => Self::Network(view),
+            Reply::Fleet(view) => Self::Fleet(view),
+            Reply::Ordered { roster_version } => Self::Ordered(Ordered { roster_version }),
+        }
+    }
+}
+
+/// One signed request of a batch. Each holds the body of its own route.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum BatchRequest {
+    Vote(Box<Vote>),
+    Open(Box<Signed<Open>>),
+    Propose(Box<Signed<Proposal>>),
+    Found(Arc<Link>),
+    Order(Arc<SignedOrder>),
+}
+
+impl From<BatchRequest> for Request {
+    fn from(request: BatchRequest) -> Self {
+        match request {
+            BatchRequest::Vote(vote) => Self::Vote(*vote),
+            BatchRequest::Open(open) => Self::Open(open),
+            BatchRequest::Propose(proposal) => Self::Propose(proposal),
+            BatchRequest::Found(link) => Self::Found(link),
+            BatchRequest::Order(order) => Self::Order(order),
+        }
+    }
+}
+
+/// The answer at the same place as its request.
+#[derive(Debug, Serialize, JsonSchema)]
+#[serde(untagged)]
+pub enum BatchAnswer {
+    Done { reply: ReplyBody },
+    Failed(ErrorBody),
+}
+
+impl From<Answer> for BatchAnswer {
+    fn from(answer: Answer) -> Self {
+        match answer {
+            Ok(reply) => Self::Done { reply: reply.into() },
+            Err(failure) => Self::Failed((&failure).into()),
+        }
+    }
+}

@@ -1,0 +1,23 @@
+//! How requests and replies travel between a client and a node.
+//!
+//! The types of `quorate-rules` are the API. This crate gives them a protobuf form ([`pb`], reached
+//! through [`Wire`]), adds the few JSON shapes that they lack ([`json`]), and says once how each
+//! failure shows on every surface ([`code`], [`http_status`], [`grpc_code`], [`exit_code`]).
+
+mod convert;
+mod failure;
+pub mod json;
+pub mod pb;
+
+pub use convert::{Malformed, Wire, decode_request, encode_request};
+pub use failure::{ErrorBody, Verdict, code, exit_code, grpc_code, http_status};
+
+/// The largest request, in protobuf. A roster order that names 10,000 nodes fits.
+pub const MAX_REQUEST_BYTES: usize = 2 << 20;
+/// The largest gRPC message or HTTP body that a node takes.
+pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+/// Requests in one batch.
+pub const MAX_BATCH_REQUESTS: usize = 8192;
+
+/// Names the network that a client means. A node of another network turns the client away.
+pub const NETWORK_HEADER: &str = "quorate-network";

@@ -1,0 +1,40 @@
+//! The messages and the service of `proto/quorate/v1/quorate.proto`.
+//!
+//! Two messages are declared by hand, with the same encoding as in that file but other Rust types.
+
+#![allow(clippy::large_enum_variant, reason = "the cases that matter are boxed in build.rs")]
+
+use bytes::Bytes;
+
+tonic::include_proto!("quorate.v1");
+
+/// The protocol's description, for gRPC reflection.
+pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
+
+/// Leaves the request encoded, so that one that cannot be decoded fails without its batch.
+#[derive(Clone, PartialEq, Eq, Hash, prost::Message)]
+pub struct TaggedRequest {
+    #[prost(uint32, tag = "1")]
+    pub tag: u32,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub request: Bytes,
+}
+
+/// Holds the committee's name as bytes, so that decoding a vote allocates nothing.
+#[derive(Clone, PartialEq, Eq, Hash, prost::Message)]
+pub struct Vote {
+    #[prost(bytes = "bytes", tag = "1")]
+    pub committee: Bytes,
+    #[prost(enumeration = "Subject", tag = "2")]
+    pub subject: i32,
+    #[prost(bytes = "bytes", tag = "3")]
+    pub id: Bytes,
+    #[prost(bytes = "bytes", tag = "4")]
+    pub epoch_hash: Bytes,
+    #[prost(enumeration = "Choice", tag = "5")]
+    pub choice: i32,
+    #[prost(bytes = "bytes", tag = "6")]
+    pub voter: Bytes,
+    #[prost(bytes = "bytes", tag = "7")]
+    pub signature: Bytes,
+}
