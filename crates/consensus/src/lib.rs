@@ -26,6 +26,40 @@
 //!   [`Raft::confirm`] or [`Raft::set_known_membership`].
 //! - Call [`Raft::leave_joint`] only once the joint membership is recorded outside the group.
 //!
+//! A group of one, with a disk that syncs at once and never has to be read:
+//!
+//! ```
+//! # use quorate_consensus::*;
+//! # struct Unread;
+//! # impl History for Unread {
+//! #     fn base(&self) -> Index { 0 }
+//! #     fn entries(&self, _: Index, _: usize) -> std::io::Result<Vec<Entry>> { unreachable!() }
+//! #     fn base_chunk(&self, _: u64, _: usize) -> std::io::Result<Chunk> { unreachable!() }
+//! # }
+//! # let (id, start, seed, history) = (0, 1, 2, Unread);
+//! let mut raft = Raft::new(Config::new(id, start, seed), Restored::default(), 0);
+//! raft.set_known_membership(Membership::founding([id]));
+//! let mut applied = Vec::new();
+//! while applied.len() < 2 {
+//!     let now = raft.next_deadline();
+//!     raft.tick(now);
+//!     raft.flush(now, &history)?;
+//!     while let Some(effect) = raft.poll_effect() {
+//!         match effect {
+//!             Effect::Persist(write) => raft.handle_durable(write.sequence),
+//!             Effect::RoleChanged { role: Role::Provisional, term, .. } => raft.confirm(term)?,
+//!             Effect::RoleChanged { role: Role::Leader, .. } => _ = raft.propose("x".into())?,
+//!             Effect::RoleChanged { .. } | Effect::Send { .. } => {}
+//!         }
+//!     }
+//!     if let Some(Committed::Entries(entries)) = raft.take_committed(&history)? {
+//!         applied.extend(entries);
+//!     }
+//! }
+//! assert_eq!(applied[1].payload, Payload::Data("x".into()));
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+//!
 //! # Restarts
 //!
 //! Raft assumes that no replica forgets a vote or an entry. A replica cannot tell that its disk was

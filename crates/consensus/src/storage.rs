@@ -104,7 +104,7 @@ pub enum Committed {
 /// The durable log, which the host reads for entries that have left memory.
 pub trait History {
     /// The index of the base checkpoint; entries up to it are gone. 0 if the log is whole.
-    /// The host trims only entries that it has applied.
+    /// The host trims only entries that it has applied. Each trim restarts any transfer of the base.
     fn base(&self) -> Index;
 
     /// Consecutive entries that start at `from`: at least one, and up to about `max_bytes`.
