@@ -61,11 +61,6 @@ impl Checker {
         }
     }
 
-    /// Decisions and proposals in memory.
-    pub fn items_held(&self) -> usize {
-        self.committees.values().map(|each| each.decisions.len() + each.proposals.len()).sum()
-    }
-
     pub fn finish(self) -> Findings {
         let chains = self.committees.into_iter().map(|(number, each)| (number, each.chain));
         Findings { header: self.header, chains: chains.collect(), verdict: self.verdict }
