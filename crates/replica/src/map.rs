@@ -21,6 +21,7 @@ pub(crate) fn network(host: &Host, shards: &Shards) -> NetworkView {
     NetworkView {
         network: host.network,
         limits: charter.limits,
+        replicas: charter.replicas,
         roster_version: roster.version(),
         next_node: roster.next_id(),
         nodes: roster.nodes().to_vec(),

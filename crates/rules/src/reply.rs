@@ -170,6 +170,8 @@ pub struct Committees {
 pub struct NetworkView {
     pub network: Hash,
     pub limits: Limits,
+    /// How many replicas a shard should have.
+    pub replicas: u32,
     pub roster_version: u64,
     /// The lowest number that a joining node may take.
     pub next_node: NodeId,
@@ -194,9 +196,9 @@ pub struct FleetView {
     pub reports: Vec<NodeReport>,
     /// Nodes of the roster that did not report.
     pub down: Vec<NodeId>,
-    /// The epoch hash that a write-off or rebuild must name. It is given even while the fleet
-    /// committee cannot be read, provided that most nodes reported.
-    pub order_epoch_hash: Option<Hash>,
+    /// The epoch that a write-off or rebuild must name, provided that most nodes reported. It is
+    /// given even while the fleet committee cannot be read, and is not a read of that committee.
+    pub order_epoch: Option<Arc<Epoch>>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

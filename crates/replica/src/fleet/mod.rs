@@ -115,9 +115,8 @@ impl Fleet {
                     .filter(|id| !statuses.contains_key(id))
                     .collect();
                 let reports = statuses.values().map(|status| status.report.clone()).collect();
-                let order_epoch_hash =
-                    orders::authority(host, &statuses)?.map(|fleet| fleet.hash());
-                Ok(Reply::Fleet(Box::new(FleetView { network, reports, down, order_epoch_hash })))
+                let order_epoch = orders::authority(host, &statuses)?;
+                Ok(Reply::Fleet(Box::new(FleetView { network, reports, down, order_epoch })))
             };
             host.reply(caller, answer);
         }
