@@ -1,5 +1,29 @@
-//! The gRPC and HTTP front of a node.
+//! The front of a node: gRPC and HTTP on one port, over one path to the [`Backend`].
+//!
+//! ```text
+//! listener -> access -> grpc | http -> intake -> Backend
+//!                          ^                        |
+//!                          +------- Responder <-----+
+//! ```
+//!
+//! Each gRPC stream or HTTP request is a *session* with a mailbox. `intake` sheds what the node has
+//! no room for, checks the signatures of the rest in slices, and hands them on with tickets that
+//! name their mailboxes. Nothing is allocated, spawned or timed per request, and no mailbox can make
+//! the backend wait.
 
+mod access;
 mod backend;
+mod grpc;
+mod http;
+mod intake;
+mod limits;
+mod listener;
+mod metrics;
+mod responder;
+mod ticket;
 
+pub use access::{Security, Tls};
 pub use backend::{Backend, Metric, Ticket};
+pub use limits::ServerLimits;
+pub use listener::{Options, Server, SetupError};
+pub use responder::Responder;

@@ -154,8 +154,8 @@ structs! {
     ReplicaReport {
         shard, sure, leads, serving, term, applied, waiting_for, roster_version, moving
     }
-    NodeReport { node, disk_low, replicas }
-    FleetView { network, reports, down }
+    NodeReport { node, disk_low, witness_sure, replicas }
+    FleetView { network, reports, down, order_epoch_hash }
 }
 
 oneofs! {

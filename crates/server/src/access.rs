@@ -1,0 +1,139 @@
+//! Who may talk to this listener.
+//!
+//! Signatures already guard every change. The token guards reading, and the node's capacity.
+//! Without a token, being on this machine is the credential, so a web page that the machine's
+//! browser happens to show must not borrow it: see [`Access::check`].
+
+use crate::SetupError;
+use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
+use axum::http::{HeaderMap, Uri, uri::Authority};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use quorate_api::NETWORK_HEADER;
+use quorate_crypto::Hash;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use subtle::ConstantTimeEq;
+use tokio_rustls::TlsAcceptor;
+
+pub(crate) const MIN_TOKEN_CHARS: usize = 16;
+
+/// A listener off loopback needs both parts.
+#[derive(Clone, Default)]
+pub struct Security {
+    pub tls: Option<Tls>,
+    /// What clients must present, as a bearer token or as the password of Basic authentication.
+    pub token: Option<String>,
+}
+
+#[derive(Clone)]
+pub struct Tls {
+    /// The node's certificate, then any intermediates.
+    pub certificate_pem: String,
+    pub key_pem: String,
+}
+
+impl Tls {
+    pub(crate) fn acceptor(&self) -> Result<TlsAcceptor, SetupError> {
+        let chain = CertificateDer::pem_slice_iter(self.certificate_pem.as_bytes())
+            .collect::<Result<_, _>>()
+            .map_err(SetupError::Certificate)?;
+        let key =
+            PrivateKeyDer::from_pem_slice(self.key_pem.as_bytes()).map_err(SetupError::Key)?;
+        #[allow(deprecated, reason = "ring is the provider that builds with only a C compiler")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let mut config = rustls::ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(chain, key)?;
+        config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        Ok(Arc::new(config).into())
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Denial {
+    #[error(
+        "this node needs its token, as a bearer token or as the password of Basic authentication"
+    )]
+    Token,
+    #[error("a node with no token answers only to `localhost` or a loopback address")]
+    Host,
+    #[error("requests from another web origin are not allowed")]
+    Origin,
+    #[error("this node belongs to another network")]
+    Network,
+}
+
+pub(crate) struct Access {
+    /// Comparing digests keeps even the token's length out of the timing.
+    token_digest: Option<Hash>,
+    network: Hash,
+}
+
+impl Access {
+    pub fn new(
+        security: &Security,
+        address: SocketAddr,
+        network: Hash,
+    ) -> Result<Self, SetupError> {
+        let Security { tls, token } = security;
+        if !address.ip().to_canonical().is_loopback() && (tls.is_none() || token.is_none()) {
+            return Err(SetupError::Exposed(address));
+        }
+        let token = token.as_deref().map(str::trim);
+        let sound = |token: &str| {
+            token.len() >= MIN_TOKEN_CHARS && token.bytes().all(|byte| byte.is_ascii_graphic())
+        };
+        if !token.is_none_or(sound) {
+            return Err(SetupError::WeakToken);
+        }
+        Ok(Self { token_digest: token.map(|token| Hash::of(token.as_bytes())), network })
+    }
+
+    /// A hostile page can post to this port, which `Origin` gives away, or rebind its own name to
+    /// 127.0.0.1 and then read as well, which `Host` gives away.
+    pub fn check(&self, uri: &Uri, headers: &HeaderMap) -> Result<(), Denial> {
+        let text = |name: &str| headers.get(name).map(|value| value.to_str().unwrap_or_default());
+        let host = uri.authority().map(Authority::as_str).or_else(|| text(HOST.as_str()));
+        match self.token_digest {
+            Some(expected) => {
+                let given = text(AUTHORIZATION.as_str()).and_then(presented_token_digest);
+                if !given.is_some_and(|given| given.0.ct_eq(&expected.0).into()) {
+                    return Err(Denial::Token);
+                }
+            }
+            None if !host.is_some_and(is_loopback) => return Err(Denial::Host),
+            None => {}
+        }
+        let is_own =
+            |origin: &str| origin.split_once("://").is_some_and(|(_, at)| Some(at) == host);
+        if !text(ORIGIN.as_str()).is_none_or(is_own) {
+            return Err(Denial::Origin);
+        }
+        if text(NETWORK_HEADER).is_some_and(|named| named.parse() != Ok(self.network)) {
+            return Err(Denial::Network);
+        }
+        Ok(())
+    }
+}
+
+fn presented_token_digest(authorization: &str) -> Option<Hash> {
+    let (scheme, credential) = authorization.split_once(' ')?;
+    if scheme.eq_ignore_ascii_case("bearer") {
+        Some(Hash::of(credential.trim().as_bytes()))
+    } else if scheme.eq_ignore_ascii_case("basic") {
+        let pair = BASE64_STANDARD.decode(credential.trim()).ok()?;
+        pair.splitn(2, |byte| *byte == b':').nth(1).map(Hash::of)
+    } else {
+        None
+    }
+}
+
+fn is_loopback(authority: &str) -> bool {
+    authority.parse::<Authority>().is_ok_and(|authority| {
+        let host = authority.host().trim_matches(['[', ']']);
+        host.eq_ignore_ascii_case("localhost")
+            || host.parse::<IpAddr>().is_ok_and(|ip| ip.to_canonical().is_loopback())
+    })
+}

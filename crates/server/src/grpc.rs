@@ -1,0 +1,197 @@
+//! The gRPC services: Quorate, health and reflection.
+
+use crate::intake::Intake;
+use crate::responder::{Ended, Session};
+use futures_util::{Stream, StreamExt, stream};
+use prost::Message;
+use quorate_api::pb::quorate_server::{Quorate, QuorateServer, SERVICE_NAME};
+use quorate_api::{
+    MAX_BATCH_REQUESTS, MAX_MESSAGE_BYTES, Wire, code, decode_request, grpc_code, pb,
+};
+use quorate_rules::{Request, Response};
+use std::task::{Context, Poll};
+use std::{pin::Pin, sync::Arc, time::Duration, vec};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tonic::metadata::MetadataValue;
+use tonic::{Status, Streaming, service::Routes};
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_server::{self, HealthServer};
+use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
+
+/// A batch of responses ends with the one that takes it past this size.
+const RESPONSE_BATCH_BYTES: usize = 256 << 10;
+/// How often a health watch looks for a change.
+const HEALTH_POLL: Duration = Duration::from_secs(1);
+
+type Rpc<T> = Result<tonic::Response<T>, Status>;
+
+pub(crate) fn routes(intake: &Arc<Intake>, streams: Arc<Semaphore>) -> Routes {
+    let reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(pb::DESCRIPTORS)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    let service = QuorateServer::new(Service { intake: intake.clone(), streams });
+    Routes::new(service.max_decoding_message_size(MAX_MESSAGE_BYTES))
+        .add_service(HealthServer::new(Health(intake.clone())))
+        .add_service(reflection().build_v1().expect("the descriptors were compiled in"))
+        .add_service(reflection().build_v1alpha().expect("the descriptors were compiled in"))
+        .prepare()
+}
+
+struct Service {
+    intake: Arc<Intake>,
+    streams: Arc<Semaphore>,
+}
+
+#[tonic::async_trait]
+impl Quorate for Service {
+    async fn call(&self, request: tonic::Request<pb::Request>) -> Rpc<pb::Response> {
+        let decoded = Request::from_wire(request.into_inner()).map_err(Into::into);
+        let response = self.intake.call(decoded).await;
+        let wire: pb::Response = response.to_wire();
+        let Err(failure) = response.answer else { return Ok(wire.into()) };
+        let mut status = Status::new(grpc_code(&failure), failure.to_string());
+        let trailers = status.metadata_mut();
+        trailers.insert("quorate-code", MetadataValue::from_static(code(&failure)));
+        trailers
+            .insert_bin("quorate-response-bin", MetadataValue::from_bytes(&wire.encode_to_vec()));
+        Err(status)
+    }
+
+    type ExchangeStream = Exchange;
+
+    async fn exchange(
+        &self,
+        request: tonic::Request<Streaming<pb::RequestBatch>>,
+    ) -> Rpc<Exchange> {
+        let place = self.streams.clone().try_acquire_owned().ok();
+        let (place, session) = place
+            .zip(self.intake.responder.open_session())
+            .ok_or_else(|| Status::unavailable("this node has too many streams"))?;
+        Ok(tonic::Response::new(Exchange {
+            intake: self.intake.clone(),
+            session,
+            requests: Some(request.into_inner()),
+            unsent: Vec::new().into_iter(),
+            unanswered: 0,
+            _place: place,
+        }))
+    }
+}
+
+/// One stream of batches. It has no task of its own: polling it for responses reads its requests.
+///
+/// So a client that stops reading is no longer read from, and what it is owed stays bounded.
+pub(crate) struct Exchange {
+    intake: Arc<Intake>,
+    session: Session,
+    /// `None` once the client has finished sending.
+    requests: Option<Streaming<pb::RequestBatch>>,
+    unsent: vec::IntoIter<(u32, Response)>,
+    unanswered: usize,
+    _place: OwnedSemaphorePermit,
+}
+
+impl Exchange {
+    /// Enters at most one batch, and returns its length.
+    fn read(&mut self, cx: &mut Context<'_>) -> Result<Option<usize>, Status> {
+        let Some(requests) = &mut self.requests else { return Ok(None) };
+        let Poll::Ready(next) = requests.poll_next_unpin(cx) else { return Ok(None) };
+        let Some(pb::RequestBatch { requests }) = next.transpose()? else {
+            self.requests = None;
+            return Ok(None);
+        };
+        let length = requests.len();
+        if length > MAX_BATCH_REQUESTS {
+            return Err(Status::invalid_argument(format!(
+                "the batch has {length} requests, and the limit is {MAX_BATCH_REQUESTS}"
+            )));
+        }
+        let decoded = requests.into_iter().map(|each| (each.tag, decode_request(each.request)));
+        self.intake.enter(&self.session, decoded.collect());
+        self.unanswered += length;
+        Ok(Some(length))
+    }
+
+    fn next_batch(&mut self) -> pb::ResponseBatch {
+        let mut responses = Vec::with_capacity(self.unsent.len());
+        let mut bytes = 0;
+        while bytes < RESPONSE_BATCH_BYTES
+            && let Some((tag, response)) = self.unsent.next()
+        {
+            let wire = pb::Response { tag, ..response.to_wire() };
+            bytes += wire.encoded_len();
+            responses.push(wire);
+        }
+        self.unanswered -= responses.len();
+        pb::ResponseBatch { responses }
+    }
+}
+
+impl Stream for Exchange {
+    type Item = Result<pb::ResponseBatch, Status>;
+
+    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        while self.unsent.len() == 0 {
+            let read = self.read(cx)?;
+            match self.session.poll_responses(cx) {
+                Poll::Ready(Ok(responses)) => self.unsent = responses.into_iter(),
+                Poll::Ready(Err(Ended)) => Err(Status::unavailable(Ended::REASON))?,
+                Poll::Pending => match read {
+                    Some(0) => break,
+                    Some(_) => {}
+                    None if self.requests.is_none() && self.unanswered == 0 => {
+                        return Poll::Ready(None);
+                    }
+                    None => return Poll::Pending,
+                },
+            }
+        }
+        Poll::Ready(Some(Ok(self.next_batch())))
+    }
+}
+
+/// Reports what `/readyz` does.
+#[derive(Clone)]
+struct Health(Arc<Intake>);
+
+impl Health {
+    fn status(&self, service: &str) -> ServingStatus {
+        match service {
+            "" | SERVICE_NAME if self.0.is_ready() => ServingStatus::Serving,
+            "" | SERVICE_NAME => ServingStatus::NotServing,
+            _ => ServingStatus::ServiceUnknown,
+        }
+    }
+}
+
+#[tonic::async_trait]
+impl health_server::Health for Health {
+    async fn check(&self, request: tonic::Request<HealthCheckRequest>) -> Rpc<HealthCheckResponse> {
+        match self.status(&request.get_ref().service) {
+            ServingStatus::ServiceUnknown => Err(Status::not_found("no such service")),
+            status => Ok(HealthCheckResponse { status: status.into() }.into()),
+        }
+    }
+
+    type WatchStream = stream::BoxStream<'static, Result<HealthCheckResponse, Status>>;
+
+    async fn watch(&self, request: tonic::Request<HealthCheckRequest>) -> Rpc<Self::WatchStream> {
+        let start = (self.clone(), request.into_inner().service, None);
+        let changes = stream::unfold(start, async |(health, service, last)| {
+            loop {
+                let status = health.status(&service);
+                if Some(status) != last {
+                    let response = HealthCheckResponse { status: status.into() };
+                    return Some((Ok(response), (health, service, Some(status))));
+                }
+                if health.0.responder.is_stopping() {
+                    return None;
+                }
+                tokio::time::sleep(HEALTH_POLL).await;
+            }
+        });
+        Ok(changes.boxed().into())
+    }
+}

@@ -1,0 +1,73 @@
+//! Reading bodies and parameters, within bounds and with errors that name the field.
+
+use super::problem::Problem;
+use axum::body::HttpBody;
+use axum::extract::Request;
+use axum::http::{StatusCode, header::CONTENT_TYPE};
+use bytes::Bytes;
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use quorate_api::MAX_MESSAGE_BYTES;
+use quorate_rules::{Refusal, Unknown};
+use serde::{Deserialize, de::DeserializeOwned};
+use std::{fmt::Display, time::Duration};
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(20);
+/// An error may quote its input, which may be huge.
+const MAX_REASON_CHARS: usize = 400;
+
+/// The body, and its share of `budget`.
+pub(super) async fn read(
+    call: Request,
+    budget: &Semaphore,
+) -> Result<(Bytes, SemaphorePermit<'_>), Problem> {
+    // A browser sends this type to another origin only if that origin agrees, and none here does.
+    let content_type = call.headers().get(CONTENT_TYPE).and_then(|it| it.to_str().ok());
+    let essence = content_type.and_then(|it| it.split(';').next()).unwrap_or_default();
+    if !essence.trim().eq_ignore_ascii_case("application/json") {
+        let advice = "send the header `Content-Type: application/json`";
+        return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "not_json", advice));
+    }
+    let too_large = || {
+        let limit = format!("a body holds at most {MAX_MESSAGE_BYTES} bytes");
+        Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", limit)
+    };
+    let most = call.body().size_hint().upper().unwrap_or(MAX_MESSAGE_BYTES as u64);
+    if most > MAX_MESSAGE_BYTES as u64 {
+        return Err(too_large());
+    }
+    let share = budget.try_acquire_many(most as u32).map_err(|_| Problem::of(Unknown::Busy))?;
+    let body = Limited::new(call.into_body(), MAX_MESSAGE_BYTES).collect();
+    match tokio::time::timeout(BODY_TIMEOUT, body).await {
+        Ok(Ok(body)) => Ok((body.to_bytes(), share)),
+        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(too_large()),
+        Ok(Err(error)) => Err(Problem::of(Refusal::invalid(error))),
+        Err(_) => Err(Problem::new(StatusCode::REQUEST_TIMEOUT, "too_slow", "the body is overdue")),
+    }
+}
+
+pub(super) fn parse_json<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<T, Refusal> {
+    let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
+    // Tracking the path costs an allocation for each field, so only a failure pays for it.
+    serde_json::from_slice(text).map_err(|plain| {
+        let mut again = serde_json::Deserializer::from_slice(text);
+        match serde_path_to_error::deserialize::<_, T>(&mut again) {
+            Err(located) => invalid(located),
+            Ok(_) => invalid(plain),
+        }
+    })
+}
+
+/// Reads the path's parameters and the query as one structure.
+pub(super) fn parse_parameters<'a, T: DeserializeOwned>(
+    path: impl IntoIterator<Item = (&'a str, &'a str)>,
+    query: &str,
+) -> Result<T, Refusal> {
+    let all = form_urlencoded::Serializer::new(query.to_owned()).extend_pairs(path).finish();
+    let pairs = serde_urlencoded::Deserializer::new(form_urlencoded::parse(all.as_bytes()));
+    serde_path_to_error::deserialize(pairs).map_err(invalid)
+}
+
+fn invalid(why: impl Display) -> Refusal {
+    Refusal::invalid(format!("{:.MAX_REASON_CHARS$}", why.to_string()))
+}

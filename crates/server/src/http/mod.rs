@@ -1,0 +1,70 @@
+//! The HTTP side: JSON routes under `/v1`, their description, probes and metrics.
+
+mod body;
+mod problem;
+mod routes;
+mod table;
+
+use crate::intake::Intake;
+use crate::metrics::{self, Gauges};
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::{Router, extract::State, routing::get};
+use problem::Problem;
+use serde::Serialize;
+use std::sync::Arc;
+use tokio::sync::Semaphore;
+
+pub(crate) use problem::denial;
+
+struct Shared {
+    intake: Arc<Intake>,
+    gauges: Arc<Gauges>,
+    /// One permit for each byte of a body.
+    body_bytes: Semaphore,
+}
+
+type App = State<Arc<Shared>>;
+
+pub(crate) fn router(intake: Arc<Intake>, gauges: Arc<Gauges>) -> Router {
+    let body_bytes = Semaphore::new(intake.limits.body_bytes as usize);
+    routes::table()
+        .into_router()
+        .route("/openapi.json", get(async || json(StatusCode::OK, &routes::table().describe())))
+        .route("/healthz", get(async || "up\n"))
+        .route("/readyz", get(readiness))
+        .route("/metrics", get(metrics_page))
+        .fallback(async || Problem::new(StatusCode::NOT_FOUND, "no_such_route", ROUTES_HINT))
+        .method_not_allowed_fallback(async || {
+            Problem::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", ROUTES_HINT)
+        })
+        .with_state(Arc::new(Shared { intake, gauges, body_bytes }))
+}
+
+const ROUTES_HINT: &str = "no route has this method and path; /openapi.json lists them";
+
+async fn readiness(State(app): App) -> (StatusCode, &'static str) {
+    if app.intake.is_ready() {
+        (StatusCode::OK, "ready\n")
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
+    }
+}
+
+async fn metrics_page(State(app): App) -> impl IntoResponse {
+    let text_format = [(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")];
+    (text_format, metrics::page(&app.intake, &app.gauges))
+}
+
+/// No cache may keep an answer, or it could show an epoch older than one already reported.
+fn json(status: StatusCode, body: &impl Serialize) -> Response {
+    let mut bytes = serde_json::to_vec(body).expect("replies have string keys only");
+    bytes.push(b'\n');
+    let headers = [
+        (CONTENT_TYPE, HeaderValue::from_static("application/json")),
+        (CACHE_CONTROL, HeaderValue::from_static("no-store")),
+        (X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff")),
+    ];
+    (status, headers, bytes).into_response()
+}

@@ -1,0 +1,214 @@
+//! Every route under `/v1`.
+
+use super::table::{Route, Table};
+use quorate_api::json::{LiveEpoch, Ordered};
+use quorate_crypto::PublicKey;
+use quorate_rules::proof::{Certificate, Chain};
+use quorate_rules::reply::*;
+use quorate_rules::*;
+use schemars::JsonSchema;
+use serde::Deserialize;
+
+pub(super) fn table() -> Table {
+    [committees, decisions, proposals, lists, fleet]
+        .iter()
+        .fold(Table::default(), |all, add| add(all))
+}
+
+fn committees(table: Table) -> Table {
+    let found = Route("found", "/v1/committees", "Found a committee from its signed genesis");
+    let list = Route("listCommittees", "/v1/committees", "List live epochs by name");
+    let read = Route("getCommittee", "/v1/committees/{committee}", "Read the live epoch");
+    let chain = Route("getChain", "/v1/committees/{committee}/chain", "Read a page of the chain");
+    table
+        .post::<_, LiveEpoch>(found, Request::Found)
+        .get::<_, Committees>(list, |CommitteesPage { key, after, limit }| Request::Committees {
+            key,
+            after,
+            limit: limit.0,
+        })
+        .get::<_, LiveEpoch>(read, |Named { committee }| Request::Committee { committee })
+        .get::<_, Chain>(chain, |ChainPage { committee, from, limit }| Request::Chain {
+            committee,
+            from,
+            limit: limit.0,
+        })
+}
+
+fn decisions(table: Table) -> Table {
+    let open = Route("open", "/v1/decisions", "Open a decision");
+    let vote = Route("vote", "/v1/votes", "Vote on, consent to or withdraw a decision or proposal");
+    let batch = Route("batch", "/v1/batch", "Send many signed requests, each judged alone");
+    let read = Route(
+        "getDecision",
+        "/v1/committees/{committee}/decisions/{id}",
+        "Read a decision, or wait for its end",
+    );
+    let certificate = Route(
+        "getCertificate",
+        "/v1/committees/{committee}/decisions/{id}/certificate",
+        "Read a decision's request and signed votes, with a receipt",
+    );
+    table
+        .post::<_, Opened>(open, Request::Open)
+        .post::<_, Voted>(vote, Request::Vote)
+        .batch(batch)
+        .get::<_, DecisionView>(read, |item: Item| item.request(Subject::Decision))
+        .get::<_, Certificate>(certificate, |Decision { committee, id }| Request::Certificate {
+            committee,
+            id,
+        })
+}
+
+fn proposals(table: Table) -> Table {
+    let propose = Route("propose", "/v1/proposals", "Propose the next epoch");
+    let read = Route(
+        "getProposal",
+        "/v1/committees/{committee}/proposals/{id}",
+        "Read a proposal, or wait for its end",
+    );
+    table
+        .post::<_, ProposalView>(propose, Request::Propose)
+        .get::<_, ProposalView>(read, |item: Item| item.request(Subject::Proposal))
+}
+
+fn lists(table: Table) -> Table {
+    let pending = Route(
+        "listPending",
+        "/v1/committees/{committee}/pending",
+        "List open decisions and pending proposals",
+    );
+    let history = Route(
+        "listHistory",
+        "/v1/committees/{committee}/history",
+        "List every decision and proposal that is still kept",
+    );
+    let events = Route("watch", "/v1/committees/{committee}/events", "Wait for events");
+    let inbox =
+        Route("listInbox", "/v1/inbox/{key}/{shard}", "List what a key can vote on in one shard");
+    let inbox_events = Route(
+        "watchInbox",
+        "/v1/inbox/{key}/{shard}/events",
+        "Wait for a key's events in one shard",
+    );
+    table
+        .get::<_, Items>(pending, |ItemsPage { committee, after, limit }| Request::Pending {
+            topic: Topic::Committee(committee),
+            after,
+            limit: limit.0,
+        })
+        .get::<_, Items>(history, |ItemsPage { committee, after, limit }| Request::History {
+            committee,
+            after,
+            limit: limit.0,
+        })
+        .get::<_, Events>(events, |Watch { committee, generation, sequence, wait_ms }| {
+            watch(Topic::Committee(committee), generation, sequence, wait_ms)
+        })
+        .get::<_, Items>(inbox, |InboxPage { key, shard, after, limit }| Request::Pending {
+            topic: Topic::Inbox { key, shard },
+            after,
+            limit: limit.0,
+        })
+        .get::<_, Events>(
+            inbox_events,
+            |InboxWatch { key, shard, generation, sequence, wait_ms }| {
+                watch(Topic::Inbox { key, shard }, generation, sequence, wait_ms)
+            },
+        )
+}
+
+fn fleet(table: Table) -> Table {
+    let order = Route("order", "/v1/orders", "Submit an order of the fleet committee");
+    let network = Route("getNetwork", "/v1/network", "Read the limits, roster and map of shards");
+    let fleet = Route("getFleet", "/v1/fleet", "Read the health of every node");
+    table
+        .post::<_, Ordered>(order, Request::Order)
+        .get::<_, NetworkView>(network, |Nothing {}| Request::Network)
+        .get::<_, FleetView>(fleet, |Nothing {}| Request::Fleet)
+}
+
+fn watch(topic: Topic, generation: Generation, sequence: Option<u64>, wait: WaitMs) -> Request {
+    let after = sequence.map(|sequence| Cursor { generation, sequence });
+    Request::Events { topic, after, wait_ms: wait.0 }
+}
+
+/// The tally of a decision, or the whole of a proposal.
+struct Voted;
+
+impl JsonSchema for Voted {
+    fn schema_name() -> std::borrow::Cow<'static, str> {
+        "Voted".into()
+    }
+    fn json_schema(generator: &mut schemars::SchemaGenerator) -> schemars::Schema {
+        let cases = [generator.subschema_for::<Tally>(), generator.subschema_for::<ProposalView>()];
+        schemars::json_schema!({"oneOf": cases})
+    }
+}
+
+/// The most items in the page. The default is 100.
+#[derive(Deserialize, JsonSchema)]
+struct Limit(#[schemars(range(min = 1, max = MAX_PAGE))] u32);
+
+impl Default for Limit {
+    fn default() -> Self {
+        Self(100)
+    }
+}
+
+/// How long to wait for a change. The default is not to wait.
+#[derive(Default, Deserialize, JsonSchema)]
+struct WaitMs(#[schemars(range(max = MAX_WAIT_MS))] u32);
+
+fn first_epoch() -> EpochNumber {
+    1
+}
+
+macro_rules! parameters {
+    ($($name:ident $fields:tt)*) => {$(
+        #[derive(Deserialize, JsonSchema)]
+        #[serde(deny_unknown_fields)]
+        struct $name $fields
+    )*};
+}
+
+parameters! {
+    Nothing {}
+    Named { committee: Name }
+    Decision { committee: Name, id: Id }
+    Item { committee: Name, id: Id, #[serde(default)] wait_ms: WaitMs }
+    CommitteesPage {
+        /// Only committees whose live epoch holds this key.
+        key: Option<PublicKey>,
+        after: Option<Name>,
+        #[serde(default)] limit: Limit,
+    }
+    ChainPage {
+        committee: Name,
+        #[serde(default = "first_epoch")] #[schemars(range(min = 1))] from: EpochNumber,
+        #[serde(default)] limit: Limit,
+    }
+    ItemsPage { committee: Name, after: Option<Id>, #[serde(default)] limit: Limit }
+    InboxPage { key: PublicKey, shard: ShardId, after: Option<Id>, #[serde(default)] limit: Limit }
+    Watch {
+        committee: Name,
+        #[serde(default)] generation: Generation,
+        /// With `generation`, the cursor. If absent: no events, and the present cursor.
+        sequence: Option<u64>,
+        #[serde(default)] wait_ms: WaitMs,
+    }
+    InboxWatch {
+        key: PublicKey,
+        shard: ShardId,
+        #[serde(default)] generation: Generation,
+        /// With `generation`, the cursor. If absent: no events, and the present cursor.
+        sequence: Option<u64>,
+        #[serde(default)] wait_ms: WaitMs,
+    }
+}
+
+impl Item {
+    fn request(self, subject: Subject) -> Request {
+        Request::Item { committee: self.committee, subject, id: self.id, wait_ms: self.wait_ms.0 }
+    }
+}

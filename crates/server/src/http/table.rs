@@ -1,0 +1,175 @@
+//! A route is declared once, and gives both its handler and its part of the OpenAPI description.
+
+use super::body::{parse_json, parse_parameters, read};
+use super::problem::Problem;
+use super::{App, Shared, json};
+use crate::intake::Decoded;
+use axum::extract::rejection::RawPathParamsRejection;
+use axum::extract::{self, RawPathParams, RawQuery, State};
+use axum::http::{HeaderName, StatusCode};
+use axum::response::{IntoResponse, Response};
+use axum::{Router, routing};
+use quorate_api::json::{BatchAnswer, BatchRequest, ReplyBody};
+use quorate_api::{ErrorBody, MAX_BATCH_REQUESTS};
+use quorate_rules::{Refusal, Request};
+use schemars::{JsonSchema, Schema, SchemaGenerator, generate::SchemaSettings};
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json, value::RawValue};
+use std::sync::Arc;
+
+const SERVED_BY: HeaderName = HeaderName::from_static("quorate-served-by");
+
+/// A route's name for generated clients, its path, and what it does.
+#[derive(Clone, Copy)]
+pub(super) struct Route(pub &'static str, pub &'static str, pub &'static str);
+
+type Describe = fn(&mut SchemaGenerator) -> Schema;
+
+enum Input {
+    Parameters(Describe),
+    Body(Describe),
+}
+
+#[derive(Default)]
+pub(super) struct Table {
+    router: Router<Arc<Shared>>,
+    operations: Vec<(Route, Input, Describe)>,
+}
+
+impl Table {
+    /// A `GET` whose path and query make a `P`, and whose reply is an `R`.
+    pub fn get<P, R>(self, route: Route, request: fn(P) -> Request) -> Self
+    where
+        P: DeserializeOwned + JsonSchema + 'static,
+        R: JsonSchema,
+    {
+        type Path = Result<RawPathParams, RawPathParamsRejection>;
+        let handler = move |State(app): App, path: Path, RawQuery(query): RawQuery| {
+            let parameters = path
+                .map_err(Refusal::invalid)
+                .and_then(|path| parse_parameters(&path, query.as_deref().unwrap_or_default()));
+            let decoded = parameters.map(request);
+            async move { answer(&app, decoded).await }
+        };
+        self.add::<R>(route, Input::Parameters(P::json_schema), routing::get(handler))
+    }
+
+    /// A `POST` whose body is a `B`, and whose reply is an `R`.
+    pub fn post<B, R>(self, route: Route, request: fn(B) -> Request) -> Self
+    where
+        B: DeserializeOwned + JsonSchema + 'static,
+        R: JsonSchema,
+    {
+        let handler = move |State(app): App, call: extract::Request| async move {
+            let (body, _share) = read(call, &app.body_bytes).await?;
+            let decoded = parse_json(&body).map(request);
+            Ok::<_, Problem>(answer(&app, decoded).await)
+        };
+        self.add::<R>(
+            route,
+            Input::Body(SchemaGenerator::subschema_for::<B>),
+            routing::post(handler),
+        )
+    }
+
+    pub fn batch(self, route: Route) -> Self {
+        let body = Input::Body(|generator| {
+            let mut list = generator.subschema_for::<Vec<BatchRequest>>();
+            list.insert("maxItems".into(), MAX_BATCH_REQUESTS.into());
+            list
+        });
+        self.add::<Vec<BatchAnswer>>(route, body, routing::post(answer_batch))
+    }
+
+    fn add<R: JsonSchema>(
+        mut self,
+        route: Route,
+        input: Input,
+        handler: routing::MethodRouter<Arc<Shared>>,
+    ) -> Self {
+        self.router = self.router.route(route.1, handler);
+        self.operations.push((route, input, SchemaGenerator::subschema_for::<R>));
+        self
+    }
+
+    pub fn into_router(self) -> Router<Arc<Shared>> {
+        self.router
+    }
+
+    /// The OpenAPI description.
+    pub fn describe(self) -> Value {
+        let mut generator = SchemaSettings::draft2020_12()
+            .with(|settings| settings.definitions_path = "/components/schemas".into())
+            .into_generator();
+        let content = |schema: Schema| json!({"application/json": {"schema": schema}});
+        let error = content(generator.subschema_for::<ErrorBody>());
+        let mut paths = json!({});
+        for (Route(name, path, summary), input, reply) in self.operations {
+            let mut operation = json!({
+                "operationId": name,
+                "summary": summary,
+                "responses": {
+                    "200": {"description": "Done.", "content": content(reply(&mut generator))},
+                    "4XX": {"description": "Refused, with no effect.", "content": error},
+                    "503": {"description": "Unknown: send it again.", "content": error},
+                },
+            });
+            let method = match input {
+                Input::Parameters(describe) => {
+                    operation["parameters"] = parameters(path, &describe(&mut generator));
+                    "get"
+                }
+                Input::Body(describe) => {
+                    let content = content(describe(&mut generator));
+                    operation["requestBody"] = json!({"required": true, "content": content});
+                    "post"
+                }
+            };
+            paths[path][method] = operation;
+        }
+        json!({
+            "openapi": "3.1.0",
+            "info": {"title": "Quorate", "version": "1"},
+            "paths": paths,
+            "security": [{}, {"token": []}],
+            "components": {
+                "schemas": generator.take_definitions(true),
+                "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
+            },
+        })
+    }
+}
+
+fn parameters(path: &str, structure: &Schema) -> Value {
+    let fields = structure.get("properties").and_then(Value::as_object).into_iter().flatten();
+    let parameter = |(name, schema): (&String, &Value)| {
+        let in_path = path.contains(&format!("{{{name}}}"));
+        let place = if in_path { "path" } else { "query" };
+        json!({"name": name, "in": place, "required": in_path, "schema": schema})
+    };
+    fields.map(parameter).collect()
+}
+
+async fn answer(app: &Shared, request: Decoded) -> Response {
+    let quorate_rules::Response { answer, served_by } = app.intake.call(request).await;
+    let mut response = match answer {
+        Ok(reply) => json(StatusCode::OK, &ReplyBody::from(reply)),
+        Err(failure) => Problem::of(failure).into_response(),
+    };
+    response.headers_mut().insert(SERVED_BY, served_by.into());
+    response
+}
+
+async fn answer_batch(State(app): App, call: extract::Request) -> Result<Response, Problem> {
+    let (body, _share) = read(call, &app.body_bytes).await?;
+    let items: Vec<&RawValue> = parse_json(&body).map_err(Problem::of)?;
+    if items.len() > MAX_BATCH_REQUESTS {
+        let reason = format!("a batch holds at most {MAX_BATCH_REQUESTS} requests");
+        return Err(Problem::of(Refusal::invalid(reason)));
+    }
+    let decode =
+        |item: &RawValue| parse_json::<BatchRequest>(item.get().as_bytes()).map(Into::into);
+    let responses = app.intake.call_many(items.into_iter().map(decode).collect()).await;
+    let answers: Vec<BatchAnswer> = responses.into_iter().map(|each| each.answer.into()).collect();
+    Ok(json(StatusCode::OK, &answers))
+}

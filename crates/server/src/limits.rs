@@ -1,0 +1,141 @@
+//! What a server holds at most, and whom it turns away first.
+
+use quorate_crypto::{Algorithm, PublicKey};
+use quorate_rules::Request;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// The ceilings that an operator may change.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ServerLimits {
+    /// Client connections. Further ones wait in the kernel's queue.
+    pub connections: u32,
+    /// Open `Exchange` streams.
+    pub streams: u32,
+    /// Unanswered requests. A large one counts once for each 2 KiB.
+    pub in_flight: u32,
+    /// Reads that wait for a change, and items asked for in pages. They are counted apart, so that
+    /// no number of watchers or auditors makes a node refuse an open.
+    pub waiting: u32,
+    /// Bytes of HTTP bodies being read or answered.
+    pub body_bytes: u32,
+}
+
+impl Default for ServerLimits {
+    fn default() -> Self {
+        Self {
+            connections: 4096,
+            streams: 4096,
+            in_flight: 128 * 1024,
+            waiting: 256 * 1024,
+            body_bytes: 128 << 20,
+        }
+    }
+}
+
+/// The order in which an overloaded node sheds requests.
+///
+/// Refusing an open saves all its votes too, and wastes nothing. Refusing a vote wastes the work
+/// already done on its decision. A rotation may be what ends the overload.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Class {
+    NewWork,
+    Ordinary,
+    Governance,
+    Waiting,
+}
+
+/// How busy the node is, as one session sees it.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Load {
+    pub in_flight: u32,
+    pub in_session: u32,
+    pub waiting: u32,
+    /// How long the oldest request has waited to have its signature checked.
+    pub delay: Duration,
+}
+
+const NEW_WORK_DELAY: Duration = Duration::from_millis(50);
+const ORDINARY_DELAY: Duration = Duration::from_millis(400);
+
+impl Class {
+    pub const ALL: [Self; 4] = [Self::NewWork, Self::Ordinary, Self::Governance, Self::Waiting];
+
+    pub fn of(request: &Request) -> Self {
+        match request {
+            Request::Open(_) | Request::Found(_) => Self::NewWork,
+            Request::Chain { .. }
+            | Request::Pending { .. }
+            | Request::History { .. }
+            | Request::Committees { .. } => Self::Waiting,
+            _ if request.is_governance() => Self::Governance,
+            _ if request.wait_ms() > 0 => Self::Waiting,
+            _ => Self::Ordinary,
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::NewWork => "new_work",
+            Self::Ordinary => "ordinary",
+            Self::Governance => "governance",
+            Self::Waiting => "waiting",
+        }
+    }
+
+    /// The counts show a slow backend, and the delay shows that signatures are the bottleneck.
+    pub fn fits(self, load: Load, limits: &ServerLimits) -> bool {
+        let quarter = limits.in_flight.div_ceil(4);
+        match self {
+            Self::NewWork => load.in_flight < quarter && load.delay < NEW_WORK_DELAY,
+            Self::Ordinary => {
+                load.in_flight / 3 < quarter
+                    && load.in_session / 2 < quarter
+                    && load.delay < ORDINARY_DELAY
+            }
+            Self::Governance => load.in_flight < limits.in_flight,
+            Self::Waiting => load.waiting < limits.waiting && load.delay < ORDINARY_DELAY,
+        }
+    }
+}
+
+/// Roughly the memory that a request and its reply take, in units of 2 KiB.
+pub(crate) fn weight(request: &Request) -> u32 {
+    const UNIT_BYTES: usize = 2048;
+    const MEMBERS_PER_UNIT: usize = 8;
+    /// For a reply whose size its request does not tell.
+    const LARGE_REPLY: usize = 32;
+    let extra = match request {
+        Request::Vote(_) | Request::Committee { .. } | Request::Item { .. } => 0,
+        Request::Open(open) => open.body.payload.0.len() / UNIT_BYTES,
+        Request::Propose(proposal) => proposal.body.next.members().len() / MEMBERS_PER_UNIT,
+        Request::Found(link) => link.epoch().members().len() / MEMBERS_PER_UNIT,
+        Request::Chain { limit, .. }
+        | Request::Pending { limit, .. }
+        | Request::History { limit, .. }
+        | Request::Committees { limit, .. } => *limit as usize,
+        Request::Events { .. } => 1,
+        Request::Certificate { .. } | Request::Network | Request::Fleet => LARGE_REPLY,
+        Request::Order(_) => quorate_api::MAX_REQUEST_BYTES / UNIT_BYTES,
+    };
+    extra.saturating_add(1).min(crate::ticket::MAX_WEIGHT as usize) as u32
+}
+
+/// Roughly the time that admitting a request takes, in Ed25519 signatures checked in bulk.
+pub(crate) fn effort(request: &Request) -> usize {
+    /// Checking a key, or a signature that cannot be checked in bulk.
+    const SLOW: usize = 32;
+    let signature = |key: &PublicKey| match key.algorithm() {
+        Algorithm::Ed25519 => 1,
+        Algorithm::P256 => SLOW,
+    };
+    match request {
+        Request::Vote(vote) => signature(&vote.voter),
+        Request::Open(open) => signature(&open.body.opener) + open.body.payload.0.len() / 4096,
+        Request::Propose(proposal) => proposal.body.next.members().len() * SLOW,
+        Request::Found(link) => link.epoch().members().len() * SLOW,
+        Request::Order(order) => 1 + order.approvals.len() * SLOW,
+        _ => 1,
+    }
+}

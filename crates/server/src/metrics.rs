@@ -1,0 +1,70 @@
+//! The page at `/metrics`, in Prometheus's text format.
+
+use crate::Metric;
+use crate::intake::Intake;
+use crate::limits::Class;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use tokio::sync::Semaphore;
+
+/// What the listener's resources have left, and what it has turned away.
+pub(crate) struct Gauges {
+    pub connections: Arc<Semaphore>,
+    pub streams: Arc<Semaphore>,
+    pub denied: AtomicU64,
+}
+
+pub(crate) fn page(intake: &Intake, gauges: &Gauges) -> String {
+    let mut metrics = intake.backend.metrics();
+    metrics.extend(own_metrics(intake, gauges));
+    let mut page = String::new();
+    let mut family = "";
+    for Metric { name, help, label, value } in metrics {
+        if name != family {
+            let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+            page += &format!("# HELP {name} {help}\n# TYPE {name} {kind}\n");
+            family = name;
+        }
+        let label = label.map(|(label, text)| format!("{{{label}=\"{}\"}}", escape(&text)));
+        page += &format!("{name}{} {value}\n", label.unwrap_or_default());
+    }
+    page
+}
+
+fn escape(label: &str) -> String {
+    label.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
+}
+
+fn own_metrics(intake: &Intake, gauges: &Gauges) -> impl Iterator<Item = Metric> {
+    let count = |counter: &AtomicU64| counter.load(Relaxed) as f64;
+    let taken = |limit: u32, free: &Semaphore| f64::from(limit) - free.available_permits() as f64;
+    let (counters, limits, owed) = (&intake.counters, intake.limits, intake.responder.owed());
+    let plain = [
+        ("quorate_api_requests_total", "Requests received.", count(&counters.received)),
+        (
+            "quorate_api_invalid_total",
+            "Requests refused as malformed or badly signed.",
+            count(&counters.invalid),
+        ),
+        ("quorate_api_denied_total", "Calls denied access.", count(&gauges.denied)),
+        ("quorate_api_in_flight", "Weight of unanswered requests.", owed.in_flight.into()),
+        ("quorate_api_waiting", "Weight of unanswered waits and pages.", owed.waiting.into()),
+        (
+            "quorate_api_verify_delay_seconds",
+            "How long the oldest unverified request has waited.",
+            intake.delay().as_secs_f64(),
+        ),
+        (
+            "quorate_api_connections",
+            "Open client connections.",
+            taken(limits.connections, &gauges.connections),
+        ),
+        ("quorate_api_streams", "Open Exchange streams.", taken(limits.streams, &gauges.streams)),
+    ];
+    let shed = Class::ALL.map(|class| {
+        let shed = count(&counters.shed[class as usize]);
+        Metric::new("quorate_api_shed_total", "Requests answered with busy.", shed)
+            .labelled("class", class.name())
+    });
+    plain.into_iter().map(|(name, help, value)| Metric::new(name, help, value)).chain(shed)
+}
