@@ -4,6 +4,7 @@ use anyhow::{Context, Result};
 use quorate_keys::read_text;
 use quorate_rules::NodeId;
 use quorate_rules::fleet::Charter;
+use quorate_server::ServerLimits;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -33,12 +34,22 @@ pub struct Config {
     pub threads: Option<NonZeroUsize>,
     /// Memory for the tables that speed up the signatures of busy keys.
     pub verifier_cache_mib: Option<u32>,
+    /// Under load, the time between a node's syncs and between its packets to each peer.
+    #[serde(default, with = "humantime_serde")]
+    pub pace: Option<Duration>,
+    /// How long a replica may be silent before its shard replaces it.
+    #[serde(default, with = "humantime_serde")]
+    pub heal_after: Option<Duration>,
+    /// With less free space than this, the node refuses new decisions.
+    pub disk_reserve_mib: Option<u32>,
     pub log_level: Option<LogLevel>,
     pub log_format: Option<LogFormat>,
     /// A file with the bearer token that clients must present. Needed off loopback.
     pub token_file: Option<PathBuf>,
     /// Needed off loopback.
     pub tls: Option<Tls>,
+    /// Ceilings on what clients may hold open.
+    pub limits: Option<ServerLimits>,
     /// Peers to reach at another address than the roster's.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub dial: BTreeMap<NodeId, String>,

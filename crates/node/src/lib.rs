@@ -1,4 +1,22 @@
-//! The Quorate node.
+//! The Quorate node: threads, sockets and a disk around a [`quorate_replica::Replica`].
+//!
+//! | Threads | Work |
+//! |---|---|
+//! | main | The replica: takes its inputs from the inbox, steps, and hands out what comes back |
+//! | one for each disk lane | Writes and syncs |
+//! | up to four workers | Sockets, TLS, encoding and signature checks, for clients and for peers |
+//!
+//! A wake-up or a packet costs more than the requests in it, so everything crosses between threads
+//! a step's worth at a time.
 
+mod backend;
+mod command;
 pub mod config;
-pub mod transport;
+mod core_loop;
+mod data_dir;
+mod inbox;
+mod lanes;
+mod metrics;
+mod transport;
+
+pub use command::{Args, run};

@@ -78,6 +78,12 @@ pub struct Counters {
     pub frames_dropped: AtomicU64,
 }
 
+impl Counters {
+    pub fn connections(&self) -> u64 {
+        self.connections_opened.load(Relaxed).saturating_sub(self.connections_closed.load(Relaxed))
+    }
+}
+
 /// Closes every connection when it is dropped.
 pub struct Transport<H: Host> {
     steps: mpsc::Sender<Vec<(NodeId, H::Frame)>>,
@@ -95,10 +101,14 @@ struct Shared<H> {
 
 impl<H: Host> Transport<H> {
     /// Spawns the transport on the current runtime. It answers nobody before [`Self::set_peers`].
-    pub fn start(settings: Settings, listener: TcpListener, host: Arc<H>) -> anyhow::Result<Self> {
+    pub fn start(
+        settings: Settings,
+        listener: TcpListener,
+        host: Arc<H>,
+        counters: Arc<Counters>,
+    ) -> anyhow::Result<Self> {
         let Settings { id, key, network, contacts, dial } = settings;
         let identity = Identity::new(id, &key, network)?;
-        let counters = Arc::<Counters>::default();
         let switchboard = Switchboard {
             shared: Arc::new(Shared { host, identity, counters: counters.clone() }),
             peers: Peers::new(id, key.public_key(), contacts, dial),
@@ -122,10 +132,6 @@ impl<H: Host> Transport<H> {
         if count > 0 && self.steps.try_send(frames).is_err() {
             self.counters.frames_dropped.fetch_add(count, Relaxed);
         }
-    }
-
-    pub fn counters(&self) -> &Arc<Counters> {
-        &self.counters
     }
 }
 

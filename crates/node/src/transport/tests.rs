@@ -55,7 +55,9 @@ impl End {
             zone: String::new(),
         };
         let (record, events) = mpsc::unbounded_channel();
-        let transport = Transport::start(settings, listener, Arc::new(Recorder(record))).unwrap();
+        let transport =
+            Transport::start(settings, listener, Arc::new(Recorder(record)), Arc::default())
+                .unwrap();
         Self { node, transport, events }
     }
 
@@ -73,8 +75,7 @@ impl End {
     }
 
     fn connections(&self) -> u64 {
-        let counters = self.transport.counters();
-        counters.connections_opened.load(Relaxed) - counters.connections_closed.load(Relaxed)
+        self.transport.counters.connections()
     }
 }
 
@@ -138,8 +139,8 @@ async fn frames_of_every_size_arrive_in_order_and_replies_share_the_connection()
     }
     b.say(0, "thanks");
     assert_eq!(a.next().await, Event::Frame(1, "thanks".into()));
-    assert_eq!(a.transport.counters().connections_opened.load(Relaxed), 1);
-    assert_eq!(a.transport.counters().frames_dropped.load(Relaxed), 1);
+    assert_eq!(a.transport.counters.connections_opened.load(Relaxed), 1);
+    assert_eq!(a.transport.counters.frames_dropped.load(Relaxed), 1);
 }
 
 #[tokio::test]
@@ -168,7 +169,7 @@ async fn a_caller_with_another_key_number_or_network_is_refused() {
         stranger.say(1, "let me in");
         assert_eq!(stranger.next().await, Event::Down(1));
     }
-    assert_eq!(b.transport.counters().callers_refused.load(Relaxed), 3);
+    assert_eq!(b.transport.counters.callers_refused.load(Relaxed), 3);
     a.say(1, "first");
     assert_eq!(b.next().await, Event::Frame(0, "first".into()));
 }
@@ -222,7 +223,7 @@ async fn frames_for_a_peer_that_stops_reading_are_dropped() {
     let (a, _b, silence) = proxied().await;
     silence.send_replace(());
     a.transport.send(vec![(1, Bytes::from(vec![0; 1 << 20])); 20]);
-    until(|| a.transport.counters().frames_dropped.load(Relaxed) == 4).await;
+    until(|| a.transport.counters.frames_dropped.load(Relaxed) == 4).await;
 }
 
 #[tokio::test]

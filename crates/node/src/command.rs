@@ -1,0 +1,198 @@
+//! `quorate node`: from a configuration file to a running node, and back to an orderly exit.
+
+use crate::backend::Node;
+use crate::config::{Config, LogFormat, LogLevel, read_charter, read_json};
+use crate::core_loop::{Clock, Core};
+use crate::data_dir;
+use crate::inbox::Input;
+use crate::transport::{self, Transport};
+use anyhow::{Context, Result, ensure};
+use quorate_crypto::{BulkVerifier, PublicKey};
+use quorate_keys::{no_passphrase, read_secret_key, read_text};
+use quorate_replica::{Settings, Tuning};
+use quorate_rules::fleet::{self, Charter};
+use quorate_server::{Responder, Security, Server};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tracing::{Level, info, warn};
+
+/// With the core thread and three disk lanes, this makes eight threads.
+const MAX_DEFAULT_WORKERS: usize = 4;
+const MAX_PACE_MS: u64 = 50;
+/// How long a stopping node tries to give away what it leads.
+const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
+const HAND_OVER_POLL: Duration = Duration::from_millis(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Overrides the file's `pace`, in milliseconds
+    #[arg(long, env = "QUORATE_PACE_MS", value_name = "MS")]
+    pace_ms: Option<u64>,
+}
+
+/// Runs a node on the calling thread until it is told to stop, or cannot go on.
+pub fn run(args: Args) -> Result<()> {
+    let mut config = Config::load(&args.config)?;
+    config.pace = args.pace_ms.map(Duration::from_millis).or(config.pace);
+    start_logging(&config);
+    let runtime = runtime(&config)?;
+    let core = runtime.block_on(start(config))?;
+    let ended = core.run();
+    runtime.shutdown_background();
+    ended.inspect(|()| info!("stopped"))
+}
+
+fn start_logging(config: &Config) {
+    let level = match config.log_level.unwrap_or_default() {
+        LogLevel::Error => Level::ERROR,
+        LogLevel::Warn => Level::WARN,
+        LogLevel::Info => Level::INFO,
+        LogLevel::Debug => Level::DEBUG,
+    };
+    let logs = tracing_subscriber::fmt().with_max_level(level).with_writer(std::io::stderr);
+    // Reporting a failed write would panic, and a full disk must not stop the node.
+    let logs = logs.with_target(false).with_ansi(false).log_internal_errors(false);
+    match config.log_format.unwrap_or_default() {
+        LogFormat::Text => logs.init(),
+        LogFormat::Json => logs.json().flatten_event(true).init(),
+    }
+}
+
+fn runtime(config: &Config) -> std::io::Result<Runtime> {
+    let spare_cores = std::thread::available_parallelism()?.get() - 1;
+    let workers = config.threads.map_or(spare_cores.clamp(1, MAX_DEFAULT_WORKERS), usize::from);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    // Blocking threads only look up host names.
+    builder
+        .worker_threads(workers)
+        .max_blocking_threads(2)
+        .thread_name("worker")
+        .enable_all()
+        .build()
+}
+
+async fn start(config: Config) -> Result<Core> {
+    let stop = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
+    let Config { id, .. } = config;
+    let key = read_secret_key(&config.key, no_passphrase)?;
+    let charter = read_charter(&config.charter)?;
+    let contacts: Vec<_> = config.contacts.as_deref().map_or(Ok(Vec::new()), read_json)?;
+    let [peer_address, client_address] = addresses(&config, key.public_key(), &charter, &contacts)?;
+    let network = charter.network();
+    let disk = Arc::new(data_dir::open(&config.data_dir, network, id)?);
+
+    let cache = config.verifier_cache_mib.map(|mib| (mib as usize) << 20);
+    let cache = cache.unwrap_or(BulkVerifier::DEFAULT_CACHE_BYTES);
+    let node = Arc::new(Node::new(BulkVerifier::new(cache)));
+    let responder = Responder::default();
+    let options = quorate_server::Options {
+        node: id,
+        network,
+        security: security(&config)?,
+        limits: config.limits.unwrap_or_default(),
+        verifier: node.verifier.clone(),
+        responder: responder.clone(),
+    };
+    let server = Server::new(listen(&client_address).await?, options, node.clone())?;
+    let settings = Settings {
+        id,
+        key: key.clone(),
+        charter: Arc::new(charter),
+        contacts: contacts.iter().map(|contact| contact.id).filter(|other| *other != id).collect(),
+        seed: rand::random(),
+        retention_ms: config.retention.map(millis),
+        tuning: tuning(&config)?,
+    };
+    let peers = transport::Settings { id, key, network, contacts, dial: config.dial };
+    let listener = listen(&peer_address).await?;
+    let transport = Transport::start(peers, listener, node.clone(), node.traffic.clone())?;
+    tokio::spawn(serve_clients(server, node.clone(), stop));
+    let (version, verifier) = (env!("CARGO_PKG_VERSION"), node.verifier.engine());
+    info!(node = id, %network, peer_address, client_address, version, %verifier, "listening");
+
+    Ok(Core { node, settings, disk, transport, responder, clock: Clock::start() })
+}
+
+/// Where to listen for peers, and for clients.
+fn addresses(
+    config: &Config,
+    key: PublicKey,
+    charter: &Charter,
+    contacts: &[fleet::Node],
+) -> Result<[String; 2]> {
+    let id = config.id;
+    let listed = contacts.iter().chain(&charter.nodes).find(|node| node.id == id);
+    let listed = listed.with_context(|| format!("neither charter nor contacts list node {id}"))?;
+    let path = config.key.display();
+    ensure!(listed.key == key, "{path} holds {key}, but node {id} is listed with {}", listed.key);
+    Ok([
+        config.peer_listen.as_ref().unwrap_or(&listed.peer_address).clone(),
+        config.client_listen.as_ref().unwrap_or(&listed.client_address).clone(),
+    ])
+}
+
+fn tuning(config: &Config) -> Result<Tuning> {
+    let default = Tuning::default();
+    let pace_ms = config.pace.map_or(default.pace_ms, millis);
+    ensure!(pace_ms <= MAX_PACE_MS, "a pace above {MAX_PACE_MS} ms would delay heartbeats");
+    let reserve = config.disk_reserve_mib.map(|mib| u64::from(mib) << 20);
+    Ok(Tuning {
+        pace_ms,
+        heal_after_ms: config.heal_after.map_or(default.heal_after_ms, millis),
+        disk_reserve_bytes: reserve.unwrap_or(default.disk_reserve_bytes),
+        ..default
+    })
+}
+
+/// Capped at some 9,000 years, so that sums with a clock cannot overflow.
+fn millis(span: Duration) -> u64 {
+    span.as_millis().min(1 << 48) as u64
+}
+
+fn security(config: &Config) -> Result<Security> {
+    let token = config.token_file.as_ref().map(read_text).transpose()?;
+    let tls = config.tls.as_ref().map(|tls| {
+        let (certificate_pem, key_pem) = (read_text(&tls.certificate)?, read_text(&tls.key)?);
+        anyhow::Ok(quorate_server::Tls { certificate_pem, key_pem })
+    });
+    Ok(Security { tls: tls.transpose()?, token: token.map(|token| token.trim().into()) })
+}
+
+async fn listen(address: &str) -> Result<TcpListener> {
+    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
+}
+
+/// A planned stop hands over first and drains second, so that no request meets an election.
+async fn serve_clients(
+    server: Server,
+    node: Arc<Node>,
+    [mut terminate, mut interrupt]: [Signal; 2],
+) {
+    let handed_over = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        info!("stopping");
+        node.report().stopping = true;
+        node.inbox.push(Input::HandOver);
+        let leads = || node.report().replica.as_ref().is_some_and(|replica| replica.leading > 0);
+        let until_none = async {
+            while leads() {
+                tokio::time::sleep(HAND_OVER_POLL).await;
+            }
+        };
+        if tokio::time::timeout(HAND_OVER_PATIENCE, until_none).await.is_err() {
+            warn!("no other node took over some of the shards that this one leads");
+        }
+    };
+    server.run(handed_over).await;
+    node.inbox.push(Input::Exit);
+}

@@ -1,0 +1,124 @@
+//! The thread that owns the replica.
+
+use crate::backend::Node;
+use crate::inbox::Input;
+use crate::lanes::Lanes;
+use crate::transport::Transport;
+use anyhow::{Result, bail};
+use quorate_replica::{Now, Output, Replica, Settings, Stop};
+use quorate_server::Responder;
+use quorate_store::Disk;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+use tracing::{error, info};
+
+/// `/readyz` and `/metrics` are refreshed on this beat.
+const REPORT_EVERY_MS: u64 = 100;
+/// Damage that comes back this often, each time within [`REPAIR_HOLDS`], means a failing disk.
+const MAX_REPAIRS: u32 = 5;
+const REPAIR_HOLDS: Duration = Duration::from_secs(600);
+
+pub struct Core {
+    pub node: Arc<Node>,
+    pub settings: Settings,
+    pub disk: Arc<dyn Disk>,
+    pub transport: Transport<Node>,
+    pub responder: Responder,
+    pub clock: Clock,
+}
+
+pub struct Clock(Instant);
+
+impl Clock {
+    pub fn start() -> Self {
+        Self(Instant::now())
+    }
+
+    fn now(&self) -> Now {
+        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Now { monotonic_ms: self.0.elapsed().as_millis() as u64, wall_ms: wall.as_millis() as u64 }
+    }
+
+    fn until(&self, monotonic_ms: u64) -> Duration {
+        Duration::from_millis(monotonic_ms).saturating_sub(self.0.elapsed())
+    }
+}
+
+impl Core {
+    /// Returns after [`Input::Exit`], or with the reason why the node cannot go on.
+    pub fn run(&self) -> Result<()> {
+        let mut repairs = 0;
+        loop {
+            let began = Instant::now();
+            let lanes = Lanes::start(&self.node.inbox)?;
+            let ended = self.serve(&lanes);
+            // No job of the old replica may touch the disk once the next one opens it.
+            drop(lanes);
+            self.node.inbox.drop_finished_jobs();
+            self.node.report().replica = None;
+            self.responder.abandon();
+            let Err(damage @ Stop::Damaged { .. }) = ended else { return Ok(ended?) };
+            repairs = if began.elapsed() < REPAIR_HOLDS { repairs + 1 } else { 1 };
+            if repairs > MAX_REPAIRS {
+                bail!("{damage}, after {MAX_REPAIRS} repairs in a row; replace the disk");
+            }
+            error!("{damage}; it is set aside, and will be refilled from other nodes");
+            self.node.report().repairs += 1;
+        }
+    }
+
+    fn serve(&self, lanes: &Lanes) -> Result<(), Stop> {
+        let Self { node, clock, .. } = self;
+        let (settings, began) =
+            (Settings { seed: rand::random(), ..self.settings.clone() }, Instant::now());
+        let mut replica =
+            Replica::open(settings, self.disk.clone(), node.verifier.clone(), clock.now())?;
+        info!(took = ?began.elapsed(), "opened the data directory");
+        let (mut inputs, mut next_report_ms) = (Vec::new(), 0);
+        loop {
+            let (now, woke) = (clock.now(), Instant::now());
+            for input in inputs.drain(..) {
+                match input {
+                    Input::Requests(batch) => {
+                        for (ticket, request) in batch {
+                            replica.handle_request(now, ticket, request);
+                        }
+                    }
+                    Input::Frames { from, frames, .. } => {
+                        frames.into_iter().for_each(|frame| replica.handle_frame(now, from, frame));
+                    }
+                    Input::PeerDown(peer) => replica.handle_peer_down(now, peer),
+                    Input::Done(done) => replica.handle_done(now, done),
+                    Input::HandOver => replica.hand_over(),
+                    Input::Exit => return Ok(()),
+                }
+            }
+            self.hand_out(replica.step(now)?, lanes);
+
+            let mut report = node.report();
+            report.steps += 1;
+            report.busy_seconds += woke.elapsed().as_secs_f64();
+            if now.monotonic_ms >= next_report_ms || report.stopping {
+                report.replica = Some(replica.metrics());
+                next_report_ms = (now.monotonic_ms + 1).next_multiple_of(REPORT_EVERY_MS);
+            }
+            drop(report);
+
+            // Inputs pile up during a rest without waking this thread.
+            std::thread::sleep(clock.until(replica.rests_until()));
+            node.inbox.take(&mut inputs, clock.until(replica.next_deadline()));
+        }
+    }
+
+    fn hand_out(&self, output: Output, lanes: &Lanes) {
+        let Output { responses, frames, jobs, peers } = output;
+        jobs.into_iter().for_each(|job| lanes.run(job));
+        if let Some(peers) = peers {
+            self.transport.set_peers(peers);
+        }
+        self.transport.send(frames);
+        if !responses.is_empty() {
+            self.responder.respond(responses);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! The threads that wait for the disk, so that the core thread does not.
+
+use crate::inbox::{Inbox, Input};
+use quorate_replica::{Job, Lane};
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::thread::{Builder, JoinHandle};
+
+const LANES: [(Lane, &str); 3] = [
+    (Lane::Log, "disk-log"),
+    (Lane::Witness, "disk-witness"),
+    (Lane::Background, "disk-background"),
+];
+
+/// Dropping this waits until every job has run.
+pub struct Lanes {
+    queues: Vec<(Lane, mpsc::Sender<Job>)>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Lanes {
+    pub fn start(inbox: &Arc<Inbox>) -> io::Result<Self> {
+        let mut lanes = Self { queues: Vec::new(), threads: Vec::new() };
+        for (lane, name) in LANES {
+            let (queue, jobs) = mpsc::channel::<Job>();
+            let inbox = inbox.clone();
+            let work = move || jobs.iter().for_each(|job| inbox.push(Input::Done(job.run())));
+            lanes.threads.push(Builder::new().name(name.into()).spawn(work)?);
+            lanes.queues.push((lane, queue));
+        }
+        Ok(lanes)
+    }
+
+    pub fn run(&self, job: Job) {
+        let queue = self.queues.iter().find(|(lane, _)| *lane == job.lane());
+        queue.expect("every lane has a thread").1.send(job).expect("the lane is running");
+    }
+}
+
+impl Drop for Lanes {
+    fn drop(&mut self) {
+        self.queues.clear();
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}

@@ -1,0 +1,63 @@
+//! The node's figures for `/metrics`. The server adds those of requests.
+
+use crate::backend::Report;
+use crate::transport::Counters;
+use quorate_crypto::BulkVerifier;
+use quorate_replica::Metrics;
+use quorate_server::Metric;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// One line for each sample: its name, value and help.
+macro_rules! samples {
+    ($($name:ident = $value:expr, $help:literal;)*) => {
+        vec![$(Metric::new(concat!("quorate_", stringify!($name)), $help, $value as f64)),*]
+    };
+}
+
+pub fn collect(report: &Report, traffic: &Counters, verifier: &BulkVerifier) -> Vec<Metric> {
+    let mut samples = samples! {
+        core_steps_total = report.steps, "Turns of the core thread.";
+        core_busy_seconds_total = report.busy_seconds, "Time that the core thread spent working.";
+        repairs_total = report.repairs, "Times that damage was found while running.";
+        verifier_cached_keys = verifier.cached_keys(), "Keys with tables in the verifier's cache.";
+    };
+    samples.extend(of_traffic(traffic));
+    samples.extend(report.replica.iter().flat_map(of_replica));
+    samples
+}
+
+#[rustfmt::skip]
+fn of_replica(it: &Metrics) -> Vec<Metric> {
+    samples! {
+        ready = u8::from(it.ready), "1 if every voting replica here is sure and knows its leader.";
+        witness_sure = u8::from(it.witness_sure), "1 if the witness has caught up since it started.";
+        disk_low = u8::from(it.disk_low), "1 if the disk is so full that decisions are refused.";
+        roster_version = it.roster_version, "The newest roster that this node knows.";
+        replicas = it.shards, "Shards with a replica here.";
+        replicas_leading = it.leading, "Shards that this node leads.";
+        replicas_unsure = it.unsure, "Voting replicas that have not caught up since the start.";
+        replicas_leaderless = it.leaderless, "Voting replicas that know of no leader.";
+        terms = it.terms, "The sum of the replicas' terms, which rises with every election.";
+        open_items = it.open_items, "Decisions and proposals that are open.";
+        resident_items = it.resident_items, "Decisions and proposals in memory, open or not.";
+        resident_epochs = it.resident_epochs, "Epochs that the replicas hold in memory.";
+        held_at_gate = it.held_at_gate, "Answers that wait for the fleet to witness an epoch.";
+        forwarded_requests = it.forwarded, "Requests that wait for another node.";
+        unwritten_bytes = it.unwritten_bytes, "Bytes of the log that wait for the disk.";
+    }
+}
+
+#[rustfmt::skip]
+fn of_traffic(it: &Counters) -> Vec<Metric> {
+    let read = |counter: &AtomicU64| counter.load(Relaxed);
+    samples! {
+        peer_connections = it.connections(), "Open connections to other nodes.";
+        peer_connections_total = read(&it.connections_opened), "Connections made or accepted.";
+        peer_failures_total = read(&it.failures), "Connections that broke or could not be made.";
+        peer_refusals_total = read(&it.callers_refused), "Callers that were not of this roster.";
+        peer_writes_total = read(&it.writes), "Batches of frames written to other nodes.";
+        peer_sent_bytes_total = read(&it.bytes_sent), "Bytes written to other nodes.";
+        peer_received_bytes_total = read(&it.bytes_received), "Bytes read from other nodes.";
+        peer_dropped_frames_total = read(&it.frames_dropped), "Frames for a full queue or an unknown node.";
+    }
+}
