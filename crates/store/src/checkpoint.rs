@@ -6,7 +6,7 @@ use crate::Error;
 use crate::files::{Dir, FRAME_HEADER_BYTES, Name, PREAMBLE_BYTES, preamble};
 use std::{io, ops::Range};
 
-const CHUNK_BYTES: u64 = 256 << 10;
+const CHUNK_BYTES: u64 = 1 << 20;
 
 fn chunk_offset(chunk: u64) -> u64 {
     chunk.saturating_mul(FRAME_HEADER_BYTES + CHUNK_BYTES).saturating_add(PREAMBLE_BYTES)
@@ -16,12 +16,14 @@ fn chunk_offset(chunk: u64) -> u64 {
 pub fn write(dir: &Dir, number: u64, state: &[u8]) -> io::Result<()> {
     let name = Name::Checkpoint(number);
     let file = dir.create(name)?;
-    let mut buffer = preamble();
-    file.write_at(0, &buffer)?;
-    for (chunk, bytes) in (0..).zip(state.chunks(CHUNK_BYTES as usize)) {
+    let (mut offset, mut buffer) = (0, preamble());
+    let mut chunks = state.chunks(CHUNK_BYTES as usize);
+    let first = chunks.next().unwrap_or_default();
+    for chunk in [first].into_iter().chain(chunks) {
+        name.put_frame(&mut buffer, offset, chunk);
+        file.append(offset, &buffer)?;
+        offset += buffer.len() as u64;
         buffer.clear();
-        name.put_frame(&mut buffer, chunk_offset(chunk), bytes);
-        file.write_at(chunk_offset(chunk), &buffer)?;
     }
     file.sync()
 }

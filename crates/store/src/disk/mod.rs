@@ -1,6 +1,7 @@
 //! All that Quorate asks of a file system, so that a simulator can stand in for it.
 
 mod real;
+mod real_file;
 mod sim;
 
 pub use real::RealDisk;
@@ -38,6 +39,9 @@ pub trait File: Send + Sync {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Writes all of `bytes`, growing the file as needed. A failure may leave a part written.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Like [`File::write_at`], for bytes that end the file and will not be read soon. It may bypass
+    /// the page cache, and may pad the file with zeros up to a block boundary.
+    fn append(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Cuts the file to `size` bytes.
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// Makes earlier writes durable. After a failure they may be readable yet never reach the disk.

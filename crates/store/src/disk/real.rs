@@ -1,9 +1,8 @@
 //! The operating system's file system.
 
-use super::{Disk, File};
-use std::fs::{self, OpenOptions, TryLockError};
+use super::{Disk, File, real_file::RealFile};
+use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -46,12 +45,11 @@ impl Disk for RealDisk {
             fs::create_dir_all(dir)?;
             self.locked_root.sync_all()?;
         }
-        let mut options = OpenOptions::new();
-        Ok(Arc::new(options.read(true).write(true).create(true).truncate(true).open(path)?))
+        Ok(Arc::new(RealFile::create(&path)?))
     }
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(OpenOptions::new().read(true).write(true).open(self.root.join(path))?))
+        Ok(Arc::new(RealFile::open(&self.root.join(path))?))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -81,27 +79,5 @@ impl Disk for RealDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         let space = rustix::fs::fstatvfs(&self.locked_root)?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
-    }
-}
-
-impl File for fs::File {
-    fn size(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
-    }
-
-    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
-    }
-
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
-    }
-
-    fn truncate(&self, size: u64) -> io::Result<()> {
-        self.set_len(size)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.sync_data()
     }
 }

@@ -411,6 +411,13 @@ impl File for SimFile {
         if fitting < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
+    fn append(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let end = (offset as usize + bytes.len()).next_multiple_of(SECTOR);
+        let mut padded = bytes.to_vec();
+        padded.resize(end - offset as usize, 0);
+        self.write_at(offset, &padded)
+    }
+
     fn truncate(&self, size: u64) -> io::Result<()> {
         let mut sim = self.disk.sim();
         sim.begin_write()?;

@@ -75,7 +75,8 @@ impl Tail {
     pub fn settle(&self) -> Result<u64, Error> {
         let OpenFile { dir, file, .. } = &self.file;
         let Range { start, end } = self.last_batch;
-        let excess = file.size()? - end;
+        let rest = self.file.read(end, file.size()? - end)?;
+        let torn = rest.iter().rposition(|byte| *byte != 0).map_or(0, |last| last as u64 + 1);
         // After a failed fsync, Linux keeps the pages readable but marks them clean, so syncing
         // again would not save them. Writing them again does.
         file.write_at(start, &self.file.read(start, end - start)?)?;
@@ -85,6 +86,6 @@ impl Tail {
             dir.remove(successor)?;
         }
         dir.sync()?;
-        Ok(if self.abandoned.is_some() { 0 } else { excess })
+        Ok(if self.abandoned.is_some() { 0 } else { torn })
     }
 }

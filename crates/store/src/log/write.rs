@@ -42,14 +42,16 @@ impl Write {
             checkpoint::write(dir, *number, state)?;
             dir.sync()?;
         }
-        tail.write_at(offset, bytes)?;
+        tail.append(offset, bytes)?;
         tail.sync()?;
 
         let Some(rollover) = &self.rollover else { return Ok(tail) };
         // The successor comes first, so a sealed segment with none proves that one was lost.
         let next = create_segment(dir, segment + 1, &rollover.next_head)?;
         let end = self.batch.end();
-        tail.write_at(end, &encode_seal(segment, end, &rollover.extents))?;
+        let seal = encode_seal(segment, end, &rollover.extents);
+        tail.append(end, &seal)?;
+        tail.truncate(end + seal.len() as u64)?;
         tail.sync()?;
         Ok(next)
     }
@@ -59,7 +61,7 @@ impl Write {
 fn create_segment(dir: &Dir, segment: u64, head: &[u8]) -> io::Result<Arc<dyn File>> {
     let (draft, name) = (Name::Draft(segment), Name::Segment(segment));
     let file = dir.create(draft)?;
-    file.write_at(0, head)?;
+    file.append(0, head)?;
     file.sync()?;
     dir.disk.rename(&dir.path_of(draft), &dir.path_of(name))?;
     dir.sync()?;

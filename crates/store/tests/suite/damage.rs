@@ -69,17 +69,21 @@ fn a_lost_cut_or_zeroed_file_is_harmless_or_reported() {
 fn a_bad_last_batch_is_torn_but_a_bad_earlier_one_is_damage() {
     let disk = SimDisk::new(1);
     let mut store = open(&disk);
-    fill(&mut store, 1, 3);
-    let third_end = disk.used_bytes();
     fill(&mut store, 1, 4);
     let (image, tail) = (disk.snapshot(), &files_ending(&disk, ".log")[0]);
+    let mut bytes = vec![0; disk.used_bytes() as usize];
+    disk.open(tail).unwrap().read_at(0, &mut bytes).unwrap();
+    let spoil = |index| {
+        let at = bytes.windows(entry(index).len()).position(|found| found == entry(index));
+        disk.restore(&image);
+        disk.flip_bit(tail, at.unwrap() as u64 * 8).unwrap();
+    };
 
-    disk.flip_bit(tail, (third_end + 20) * 8).unwrap();
+    spoil(4);
     let (_, recovered) = try_open(&disk).unwrap();
     assert!(recovered.groups[&1].last_index == 3 && recovered.torn_bytes > 0);
 
-    disk.restore(&image);
-    disk.flip_bit(tail, (third_end - 40) * 8).unwrap();
+    spoil(3);
     assert!(matches!(try_open(&disk), Err(Error::Damaged { .. })));
 }
 

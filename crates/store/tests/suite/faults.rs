@@ -201,7 +201,7 @@ fn a_full_disk_refuses_clearly_restarts_and_resumes() {
 
     store.checkpoint(1, 3, 0, 1, entry(3), run_of([3]));
     assert!(matches!(store.flush(), Err(Error::Full)));
-    store.append(1, 4, &entry(4));
+    store.append(1, 4, &[4; 1000]);
     let needed = store.staged();
     assert!(matches!(store.flush(), Err(Error::Full)));
     assert!(store.durable() < needed && store.unwritten_bytes() > 0);

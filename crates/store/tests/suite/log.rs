@@ -1,7 +1,9 @@
 //! Entries, and the real file system.
 
 use crate::{DIR, entry, files_ending, fill, open, run_of, stamped, tiny};
-use quorate_store::{Done, Error, Job, MAX_ENTRY_BYTES, RealDisk, SimDisk, Store, quarantine};
+use quorate_store::{
+    Disk, Done, Error, Job, MAX_ENTRY_BYTES, RealDisk, SimDisk, Store, quarantine,
+};
 use std::sync::Arc;
 
 const _: fn() = || {
@@ -41,12 +43,30 @@ fn a_long_history_does_not_lengthen_what_a_restart_reads() {
     let mut store = open(&disk);
     fill(&mut store, 1, 4000);
     assert_eq!(files_ending(&disk, ".log").len(), 501);
-    let (_, head_size) = disk.files().pop().unwrap();
-    assert!(head_size < 64, "the newest segment describes 500 others in {head_size} bytes");
+    fill(&mut store, 1, 4001);
     let store = open(&disk);
+    let (_, tail_size) = disk.files().pop().unwrap();
+    assert!(tail_size < 200, "the tail describes 500 other segments, and holds an entry");
     (1..=4000)
         .step_by(37)
         .for_each(|index| assert_eq!(store.entry(1, index).unwrap(), entry(index)));
+}
+
+#[test]
+fn a_real_file_shows_each_append_to_a_reader_that_cached_its_end() {
+    let root = tempfile::tempdir().unwrap();
+    let disk = RealDisk::open(root.path()).unwrap();
+    let (mut file, mut expected) = (disk.create("d/f").unwrap(), Vec::new());
+    for (round, len) in (1..).zip([1, 4095, 4096, 100, 9000, 0, 3, 70_000, 5]) {
+        if round % 4 == 0 {
+            file = disk.open("d/f").unwrap();
+        }
+        file.append(expected.len() as u64, &vec![round; len]).unwrap();
+        expected.extend(vec![round; len]);
+        let mut found = vec![0; expected.len()];
+        file.read_at(0, &mut found).unwrap();
+        assert!(found == expected, "round {round}");
+    }
 }
 
 #[test]
@@ -69,7 +89,7 @@ fn a_real_directory_keeps_everything_and_admits_one_owner() {
     assert_eq!(store.entry(1, 3).unwrap(), entry(3));
     assert!(store.entry(1, 21).unwrap() == large);
     assert_eq!(store.get(1, &stamped(42)).unwrap(), Some(entry(42)));
-    assert!(store.read_base(2, 9, 100_000, 600_000).unwrap() == large[100_000..700_000]);
+    assert!(store.read_base(2, 9, 100_000, 2_600_000).unwrap() == large[100_000..2_700_000]);
 
     quarantine(&*disk, DIR).unwrap();
     assert!(Store::open(disk, DIR, tiny()).unwrap().1.groups.is_empty());

@@ -1,0 +1,99 @@
+//! A file whose appends bypass the page cache.
+//!
+//! The log is written once and seldom read, so caching it means finding a fresh page for every 4 KiB,
+//! which can cost as much CPU as the rest of the write. Direct writes must be whole blocks, so each
+//! one repeats the partial block before it and ends in zeros. Reads still go through the cache, for
+//! its read-ahead; the kernel drops the cached pages that a direct write covers.
+
+use super::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::{Mutex, MutexGuard};
+use std::{fs, io};
+
+const BLOCK: usize = 4096;
+
+pub struct RealFile {
+    cached: fs::File,
+    /// The same file, if its file system offers direct writes.
+    direct: Option<fs::File>,
+    /// Where the last append ended, and the bytes of its last, partial block.
+    last_append: Mutex<Option<(u64, Vec<u8>)>>,
+}
+
+impl RealFile {
+    pub fn create(path: &Path) -> io::Result<Self> {
+        fs::File::create(path)?;
+        Self::open(path)
+    }
+
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let cached = fs::File::options().read(true).write(true).open(path)?;
+        Ok(Self { cached, direct: open_direct(path)?, last_append: Mutex::default() })
+    }
+
+    fn last_append(&self) -> MutexGuard<'_, Option<(u64, Vec<u8>)>> {
+        self.last_append.lock().expect("an append does not panic")
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn open_direct(path: &Path) -> io::Result<Option<fs::File>> {
+    use rustix::fs::{Mode, OFlags};
+    match rustix::fs::open(path, OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty()) {
+        Err(rustix::io::Errno::INVAL) => Ok(None),
+        opened => Ok(Some(opened?.into())),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn open_direct(_: &Path) -> io::Result<Option<fs::File>> {
+    Ok(None)
+}
+
+impl File for RealFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.cached.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.cached.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.last_append().take();
+        self.cached.write_all_at(bytes, offset)
+    }
+
+    fn append(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let Some(direct) = &self.direct else { return self.write_at(offset, bytes) };
+        let repeated = offset as usize % BLOCK;
+        let start = offset - repeated as u64;
+        let mut last_append = self.last_append();
+
+        let mut buffer = Vec::<u8>::with_capacity(bytes.len() + 3 * BLOCK);
+        let aligned = buffer.as_ptr().addr().wrapping_neg() % BLOCK;
+        buffer.resize(aligned + repeated, 0);
+        match last_append.take() {
+            Some((end, partial)) if end == offset => buffer[aligned..].copy_from_slice(&partial),
+            _ => self.read_at(start, &mut buffer[aligned..])?,
+        }
+        buffer.extend_from_slice(bytes);
+        let len = repeated + bytes.len();
+        let partial = buffer[aligned + len - len % BLOCK..].to_vec();
+        buffer.resize(aligned + len.next_multiple_of(BLOCK), 0);
+
+        direct.write_all_at(&buffer[aligned..], start)?;
+        *last_append = Some((start + len as u64, partial));
+        Ok(())
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.last_append().take();
+        self.cached.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.cached.sync_data()
+    }
+}
