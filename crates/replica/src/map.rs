@@ -38,8 +38,8 @@ pub(crate) struct Acquaintance {
 }
 
 impl Acquaintance {
-    /// The nodes that may connect, if they have changed.
-    pub fn update(&mut self, host: &Host) -> Option<Vec<Node>> {
+    /// Tells the caller who may connect, if that has changed.
+    pub fn update(&mut self, host: &mut Host) {
         let (witness, shards) = (&host.witness, 0..host.settings.charter.shards);
         let roster = witness.roster();
         let oldest =
@@ -48,7 +48,7 @@ impl Acquaintance {
         let lingering: BTreeSet<_> = placed.filter(|id| roster.node(*id).is_none()).collect();
         let basis = Some((roster.version(), oldest, lingering.clone()));
         if std::mem::replace(&mut self.basis, basis) == self.basis {
-            return None;
+            return;
         }
         let mut nodes = BTreeMap::new();
         for version in (0..=roster.version()).rev() {
@@ -66,6 +66,6 @@ impl Acquaintance {
                 nodes.entry(node.id).or_insert_with(|| node.clone());
             }
         }
-        Some(nodes.into_values().collect())
+        host.outbox.output.peers = Some(nodes.into_values().collect());
     }
 }

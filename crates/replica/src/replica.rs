@@ -350,7 +350,7 @@ impl Replica {
             }
             Event::OrdersChanged => self.obey_orders(),
             Event::RosterChanged => {
-                self.host.outbox.output.peers = self.acquaintance.update(&self.host);
+                self.acquaintance.update(&mut self.host);
                 Ok(())
             }
         }
@@ -376,10 +376,8 @@ impl Replica {
             .stranded
             .drain(..)
             .for_each(|(shard, pending)| fleet.accept(host, shards, Some(shard), pending));
-        if std::mem::take(&mut self.map_changed)
-            && let Some(peers) = self.acquaintance.update(host)
-        {
-            host.outbox.output.peers = Some(peers);
+        if std::mem::take(&mut self.map_changed) {
+            self.acquaintance.update(host);
         }
         fleet::publish_status(host, shards)
     }

@@ -4,10 +4,11 @@ use crate::oracle::{Before, Oracle};
 use crate::scenario::OPERATORS;
 use crate::{World, operator};
 use quorate_crypto::{PublicKey, SecretKey};
+use quorate_rules::fleet::Order;
 use quorate_rules::reply::{Change, Events, Outcome};
 use quorate_rules::{
-    Answer, Choice, Config, Epoch, EpochNumber, Failure, Generation, Id, Link, Name, Nonce, Open,
-    Payload, Proposal, Refusal, Reply, Request, Subject, Terms, Topic, Vote,
+    Answer, Choice, Config, Epoch, EpochNumber, Failure, Generation, Id, Link, Name, NodeId, Nonce,
+    Open, Payload, Proposal, Refusal, Reply, Request, Subject, Terms, Topic, Vote,
 };
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -28,6 +29,8 @@ pub(crate) struct Load {
     watched: BTreeMap<Name, EpochNumber>,
     /// In the end, everyone approves at once and nobody watches.
     pub is_calm: bool,
+    /// Nodes that the fleet committee has removed, and that clients have therefore stopped using.
+    pub removed: BTreeSet<NodeId>,
     pub last_failure: Option<Failure>,
 }
 
@@ -61,6 +64,7 @@ impl Load {
             outcomes: BTreeMap::new(),
             watched: BTreeMap::new(),
             is_calm: false,
+            removed: BTreeSet::new(),
             last_failure: None,
         };
         for name in load.committees.clone() {
@@ -78,6 +82,11 @@ impl Load {
         self.due.insert((world.now() + world.rng.random_range(0..=within_ms), self.count), request);
     }
 
+    pub fn any_node(&self, world: &mut World) -> NodeId {
+        let in_use = world.ids().filter(|id| !self.removed.contains(id));
+        in_use.choose(&mut world.rng).expect("a roster is never empty")
+    }
+
     /// Any request that is not yet done or refused.
     pub fn unanswered(&self) -> Option<&Request> {
         self.due.values().chain(self.sent.values().map(|(request, _)| request)).next()
@@ -89,8 +98,7 @@ impl Load {
             while let Some(next) = self.due.first_entry().filter(|next| next.key().0 <= world.now())
             {
                 let ((_, ticket), request) = next.remove_entry();
-                let (node, before) =
-                    (world.rng.random_range(world.ids()), self.oracle.sending(&request));
+                let (node, before) = (self.any_node(world), self.oracle.sending(&request));
                 world.submit(node, ticket, request.clone());
                 self.sent.insert(ticket, (request, before));
             }
@@ -172,6 +180,12 @@ impl Load {
                 self.last_failure = Some(failure);
                 self.send_after(world, 400, request);
             }
+            (Request::Order(signed), answer) => match (&signed.order, answer) {
+                (Order::ChangeRoster { remove, .. }, Ok(_)) => self.removed.extend(remove),
+                // It overtook the change before it.
+                (Order::ChangeRoster { .. }, Err(_)) => self.send_after(world, 400, request),
+                _ => {}
+            },
             (Request::Open(open), Ok(Reply::Opened(opened))) => {
                 let captured = self.oracle.epoch(&opened.epoch_hash).clone();
                 self.cast_votes(world, Subject::Decision, open.body.id(), &captured, &captured);

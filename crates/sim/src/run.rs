@@ -45,10 +45,15 @@ pub fn simulate(seed: u64) -> Summary {
     run.load.is_calm = true;
     let rebuilds = run.recover();
     run.drain("answer what was sent");
+    let replicas = run.world.scenario.replicas as usize;
     let fleet = run.await_fleet("finish its moves", |fleet| {
+        // A shard cannot leave a removed node while too few others live.
+        let has_room = fleet.reports.len() >= replicas;
         let mut leaders = fleet.reports.iter().flat_map(|it| &it.replicas).filter(|it| it.serving);
         leaders.clone().count() == fleet.network.shards.len()
-            && leaders.all(|it| !it.moving && it.roster_version == fleet.network.roster_version)
+            && leaders.all(|it| {
+                !(it.moving && has_room) && it.roster_version == fleet.network.roster_version
+            })
     });
     run.prove_life();
     run.prove_memory();
@@ -155,13 +160,7 @@ impl Run {
 
     fn fleet(&mut self) -> Option<FleetView> {
         (0..10).for_each(|_| self.tick());
-        let node = self
-            .world
-            .ids()
-            .filter(|id| self.world.is_up(*id))
-            .collect::<Vec<_>>()
-            .into_iter()
-            .choose(&mut self.world.rng)?;
+        let node = self.load.any_node(&mut self.world);
         let Ok(Reply::Fleet(fleet)) = self.world.call(node, Request::Fleet) else { return None };
         Some(*fleet)
     }
