@@ -36,7 +36,7 @@ impl Leader {
     pub fn sweep(&mut self, cx: &mut Context, shard: ShardId, placement: Placement) {
         self.stop(cx, shard);
         let above = self.rivals.remove(&shard).unwrap_or_default();
-        self.tasks.insert(shard, Task::Sweeping(Sweep::new(cx, shard, placement, above)));
+        self.tasks.insert(shard, Task::Sweeping(Sweep::new(shard, placement, above)));
     }
 
     pub fn publish(
@@ -81,6 +81,14 @@ impl Leader {
             Task::Publishing(publication) => Some(publication.offer.accepted),
             Task::Sweeping(_) => None,
         }
+    }
+
+    pub fn next_deadline(&self) -> Option<u64> {
+        let due = |task: &Task| match task {
+            Task::Sweeping(sweep) => sweep.next_deadline(),
+            Task::Publishing(_) => None,
+        };
+        self.tasks.values().filter_map(due).min()
     }
 
     pub fn advance(&mut self, cx: &mut Context) -> Result<(), Error> {

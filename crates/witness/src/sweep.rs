@@ -14,20 +14,22 @@ use crate::message::Ask;
 use crate::quorum::{Count, Poll};
 use crate::{Error, Event};
 
+enum Bid {
+    Due { at: u64, above: Ballot },
+    Made { ballot: Ballot, poll: Poll },
+}
+
 pub(crate) struct Sweep {
     shard: ShardId,
     placement: Placement,
-    ballot: Ballot,
-    poll: Poll,
+    bid: Bid,
+    defeats: u32,
 }
 
 impl Sweep {
-    /// Starts a sweep whose ballot is later in its lineage than `above` and all those seen here.
-    pub fn new(cx: &mut Context, shard: ShardId, placement: Placement, above: Ballot) -> Self {
-        let round = cx.ledgers.get(shard).promised().round.max(above.round) + 1;
-        let ballot = Ballot { lineage: placement.lineage, round, tiebreak: cx.rng.random() };
-        let poll = Poll::new(Ask::Promise { shard, ballot, placement: placement.clone() });
-        Self { shard, placement, ballot, poll }
+    /// Its ballot will be later in its lineage than `above`, and than all those seen here.
+    pub fn new(shard: ShardId, placement: Placement, above: Ballot) -> Self {
+        Self { shard, placement, bid: Bid::Due { at: 0, above }, defeats: 0 }
     }
 
     /// Once this returns an event, the sweep is over.
@@ -40,34 +42,60 @@ impl Sweep {
     }
 
     pub fn abandon(&mut self, cx: &mut Context) {
-        self.poll.release(cx);
+        if let Bid::Made { poll, .. } = &mut self.bid {
+            poll.release(cx);
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<u64> {
+        match self.bid {
+            Bid::Due { at, .. } => Some(at),
+            Bid::Made { .. } => None,
+        }
     }
 
     fn outcome(&mut self, cx: &mut Context) -> Result<Option<Event>, Error> {
-        let (shard, ballot) = (self.shard, self.ballot);
-        let holds_best = self.poll.adopt_best(cx, shard)?.is_some();
+        let shard = self.shard;
+        self.bid_if_due(cx);
+        let Bid::Made { ballot, ref mut poll } = self.bid else { return Ok(None) };
+        let holds_best = poll.adopt_best(cx, shard)?.is_some();
         let ledger = cx.ledgers.get(shard);
         if let Some(placement) = cx.fleet.placement_after(shard, ledger, &self.placement) {
             return Ok(Some(Event::Superseded { shard, placement }));
         }
-        let (best, witnessed) = (ledger.accepted, ledger.witnessed.head);
-        let refusals = self.poll.tallies(cx).filter_map(|tally| tally.outbid);
+        let (best, witnessed) = (ledger.accepted.head, ledger.witnessed.head);
+        let refusals = poll.tallies(cx).filter_map(|tally| tally.outbid);
         let rival = refusals.fold(ledger.promised(), Ballot::max);
         if rival.lineage > ballot.lineage {
             // The rebuild that supersedes this sweep is on its way here by gossip.
             return Ok(None);
         }
         if rival > ballot {
-            self.abandon(cx);
-            *self = Self::new(cx, shard, self.placement.clone(), rival);
+            self.yield_to(cx, rival);
             return self.outcome(cx);
         }
-        let enough = self.poll.has_quorum(cx, shard, best.head.length, Count::is_enough_to_sweep);
-        Ok((enough && holds_best).then_some(Event::Swept {
-            shard,
-            ballot,
-            witnessed,
-            best: best.head,
-        }))
+        let enough = poll.has_quorum(cx, shard, best.length, Count::is_enough_to_sweep);
+        Ok((enough && holds_best).then_some(Event::Swept { shard, ballot, witnessed, best }))
+    }
+
+    fn bid_if_due(&mut self, cx: &mut Context) {
+        if let Bid::Due { at, above } = self.bid
+            && cx.now >= at
+        {
+            let (shard, placement) = (self.shard, self.placement.clone());
+            let round = cx.ledgers.get(shard).promised().round.max(above.round) + 1;
+            let ballot = Ballot { lineage: placement.lineage, round, tiebreak: cx.rng.random() };
+            let poll = Poll::new(Ask::Promise { shard, ballot, placement });
+            self.bid = Bid::Made { ballot, poll };
+        }
+    }
+
+    /// The first defeat usually means only that this node had missed a ballot. More mean a rival,
+    /// and without a random wait the two would outbid each other as fast as the network allows.
+    fn yield_to(&mut self, cx: &mut Context, rival: Ballot) {
+        self.abandon(cx);
+        let longest = self.defeats.checked_sub(1).map_or(0, |retries| cx.peers.backoff(retries));
+        self.bid = Bid::Due { at: cx.now + cx.rng.random_range(0..=longest), above: rival };
+        self.defeats += 1;
     }
 }

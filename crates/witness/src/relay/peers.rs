@@ -17,7 +17,7 @@ const QUIET_MS: u64 = 100;
 /// answer its own slowness with more traffic.
 const MIN_PATIENCE_MS: u64 = 300;
 /// One pong from a process that was paused says little about the network.
-const MAX_ROUND_TRIP_SAMPLE_MS: u64 = 3_000;
+const MAX_ROUND_TRIP_SAMPLE_MS: u64 = 1_000;
 /// Retries back off to `1 << MAX_DOUBLINGS` times their first interval.
 const MAX_DOUBLINGS: u32 = 2;
 /// The most stand-ins that are pinged ahead of need in one block.
@@ -176,7 +176,7 @@ impl Peers {
 
     /// Forgets old slowness a little, and lets stalled routes probe their suspects again.
     pub fn age(&mut self) {
-        self.round_trip = self.round_trip * 7 / 8;
+        self.round_trip = self.round_trip * 3 / 4;
         self.changes.look_again = true;
     }
 

@@ -154,7 +154,9 @@ impl Questions {
             let wait = match topic {
                 // Asking the host costs no packet.
                 Topic::Leader(_) => peers.patience(),
-                Topic::Head(_) | Topic::Read(_) => peers.backoff(open.retries),
+                // A client is waiting, and will soon give up.
+                Topic::Read(_) => peers.backoff(0),
+                Topic::Head(_) => peers.backoff(open.retries),
             };
             let is_last_hop = sent_as != Some(topic);
             open.round =

@@ -241,6 +241,7 @@ impl Witness {
             cx.peers.next_deadline(),
             cx.waves.next_deadline(),
             cx.fetches.next_deadline(),
+            self.leader.next_deadline(),
             self.questions.next_deadline(),
             self.refreshes.next_deadline(),
             self.reader.next_deadline(),

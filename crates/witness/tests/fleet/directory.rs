@@ -1,0 +1,101 @@
+//! The directory, raced against a plain scan of the records.
+
+use std::collections::BTreeMap;
+
+use quorate_rules::ledger::{Head, Record};
+use quorate_rules::{Link, Name, NodeId};
+use rand::Rng;
+
+use crate::world::{World, fixtures};
+
+const KEYS: u64 = 12;
+
+fn grow(world: &mut World, records: usize) {
+    for _ in 0..records {
+        let committee = fixtures::name(["a", "a", "a", "b", "c"][world.rng.random_range(0..5)]);
+        match world.rng.random_range(0..=KEYS) {
+            KEYS => world.append(0, Record::Generation(world.shards[0].head().length as u16)),
+            member => world.rotate_to(0, committee, member),
+        };
+        world.run(5);
+    }
+}
+
+/// Compares the view at several lengths of the shard's ledger with what a scan finds.
+fn check(world: &World, node: NodeId) {
+    let (mut head, mut generation) = (Head::EMPTY, 0);
+    let mut chains: BTreeMap<Name, Vec<std::sync::Arc<Link>>> = BTreeMap::new();
+    for record in world.shards[0].records() {
+        head = head.after(record);
+        match record {
+            Record::Link(link) => {
+                chains.entry(link.epoch().committee()).or_default().push(link.clone())
+            }
+            Record::Generation(next) => generation = *next,
+            _ => {}
+        }
+        if head.length % 17 != 1 && head != world.shards[0].head() {
+            continue;
+        }
+        let view = world.witness(node).view(0, head).unwrap().expect("the prefix is held");
+        assert_eq!(view.generation(), generation);
+        assert!(view.committees().eq(chains.keys().copied()));
+        for (name, chain) in &chains {
+            assert_eq!(view.epoch(name).unwrap().as_ref(), chain.last().map(|link| link.epoch()));
+            assert_eq!(view.epoch_number(name).unwrap(), Some(chain.len() as u64));
+            assert_eq!(view.links(name, 0, u64::MAX).unwrap(), *chain);
+            for number in 0..chain.len() + 2 {
+                let expected = number.checked_sub(1).and_then(|at| chain.get(at));
+                assert_eq!(view.link(name, number as u64).unwrap().as_ref(), expected);
+            }
+        }
+        for key in (0..KEYS).map(fixtures::key) {
+            let first_holding = |(name, chain): (&Name, &Vec<std::sync::Arc<Link>>)| {
+                let link = chain.iter().find(|link| link.epoch().member(&key).is_some())?;
+                Some((*name, link.epoch().number()))
+            };
+            let expected: Vec<_> = chains.iter().filter_map(first_holding).collect();
+            assert_eq!(view.committees_with(&key).unwrap(), expected);
+        }
+    }
+}
+
+#[test]
+fn views_agree_with_a_scan_through_checkpoints_restarts_and_orphans() {
+    let mut world = World::founded(1, 5, 1);
+    world.elect(0, 0);
+    grow(&mut world, 150);
+    world.expect_within(10_000, "gossip", World::has_converged);
+    let witnessed = world.shards[0].head();
+
+    world.isolate([0, 1]);
+    grow(&mut world, 30);
+    let orphan = world.rotate_to(0, fixtures::name("orphan"), 0);
+    world.lose_records(0, witnessed.length);
+    world.elect_unanimously(0, 2);
+    world.expect_within(5_000, "the sweep", |world| world.shards[0].is_serving());
+    grow(&mut world, 100);
+    world.heal();
+    world.expect_within(10_000, "gossip", World::has_converged);
+    assert!(world.witness(0).view(0, orphan).unwrap().is_none());
+    check(&world, 0);
+
+    world.run(100);
+    [0, 3].into_iter().for_each(|node| world.restart(node));
+    check(&world, 0);
+    check(&world, 3);
+}
+
+#[test]
+fn a_wiped_witness_copies_a_ledger_of_many_pieces() {
+    let mut world = World::founded(1, 5, 1);
+    world.elect(0, 0);
+    for member in 0..2_000 {
+        world.rotate_to(0, fixtures::name("a"), member % KEYS);
+        world.run(4);
+    }
+    world.restart_wiped(4);
+    world.expect_within(1_000, "catch-up", World::is_settled);
+    let view = world.witness(4).view(0, world.shards[0].head()).unwrap().unwrap();
+    assert!(view.records(0, usize::MAX).unwrap().iter().eq(world.shards[0].records()));
+}

@@ -1,0 +1,7 @@
+//! Whole fleets of witnesses, in memory and in simulated time.
+
+mod directory;
+mod outages;
+mod random;
+mod schedules;
+mod world;

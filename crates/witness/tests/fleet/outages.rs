@@ -1,0 +1,125 @@
+//! Liveness and cost: founding, dead nodes and idle traffic. Times are simulated.
+
+use quorate_rules::NodeId;
+use quorate_witness::Event;
+
+use crate::world::World;
+
+#[test]
+fn five_nodes_found_twenty_shards_in_a_few_round_trips() {
+    assert!(World::founded(1, 5, 20).now < 50);
+}
+
+#[test]
+fn one_node_is_a_fleet() {
+    let mut world = World::founded(1, 1, 2);
+    let head = world.rotate_and_wait(1);
+    assert_eq!(world.refresh(0, 1), Some(head));
+}
+
+#[test]
+fn founding_waits_for_nodes_that_start_late() {
+    let mut world = World::new(1, 30, 6);
+    for node in world.nodes() {
+        world.start(node);
+        for shard in 0..6 {
+            if world.founding.planned(shard)[0] == node {
+                world.elect_unanimously(shard, node);
+            }
+        }
+        world.run(300);
+    }
+    world.expect_within(1_000, "founding", World::is_settled);
+}
+
+#[test]
+fn every_survivor_of_a_bare_majority_reads_every_shard() {
+    for (nodes, is_silent) in [(15, false), (15, true), (301, false), (301, true)] {
+        let mut world = World::founded(1, nodes, 4);
+        (0..4).for_each(|shard| _ = world.rotate_and_wait(shard));
+        let survivors = nodes / 2..nodes;
+        (0..survivors.start).for_each(|node| world.stop(node));
+        if is_silent {
+            world.isolate(survivors.clone());
+        }
+        survivors.clone().for_each(|node| _ = world.start_refresh(node, &[0, 1, 2, 3]));
+        world.expect_within(5_000, "the reads", |world| !world.is_refreshing());
+        let is_whole = |(_, event): &&(NodeId, Event)| matches!(event, Event::Refreshed { heads, .. } if heads.iter().all(|(_, head)| head.is_some()));
+        assert_eq!(world.events.iter().filter(is_whole).count(), survivors.len(), "{nodes} nodes");
+    }
+}
+
+#[test]
+fn a_minority_reads_nothing_and_reports_nothing() {
+    let mut world = World::founded(1, 15, 1);
+    let voters = world.shards[0].placement.voters.clone();
+    world.isolate(voters.clone());
+    let head = world.rotate(0);
+    assert_eq!(world.refresh(voters[1], 0), None);
+    assert_ne!(world.shards[0].reported, head);
+    world.heal();
+    world.expect_within(3_000, "the rotation", |world| world.shards[0].reported == head);
+}
+
+#[test]
+fn a_paused_relay_delays_no_rotation() {
+    let mut world = World::founded(1, 64, 1);
+    let leader = world.shards[0].leader.unwrap();
+    for node in world.nodes().filter(|&node| node != leader) {
+        world.hosts[node as usize].paused_until = world.now + 50;
+        world.rotate(0);
+        world.expect_within(20, "a rotation", |world| world.shards[0].is_at_rest());
+        world.run(60);
+    }
+}
+
+#[test]
+fn a_rotation_costs_two_packets_a_node_and_idling_one_a_second() {
+    let mut world = World::founded(1, 301, 20);
+    world.expect_within(20_000, "gossip", World::has_converged);
+    world.run(10_000);
+    let before = world.traffic.packets;
+    world.run(10_000);
+    let idle = world.traffic.packets;
+    assert!(idle - before < 301 * 11, "{} packets", idle - before);
+
+    world.rotate_and_wait(0);
+    assert!(world.traffic.packets - idle < 301 * 2 + 20);
+    assert!(world.hosts.iter().all(|host| host.peers.len() < 40));
+}
+
+#[test]
+fn a_survey_lists_those_who_can_be_reached() {
+    let mut world = World::founded(1, 100, 1);
+    world.nodes().for_each(|node| world.call(node).set_status(vec![node as u8].into()));
+    world.isolate(0..10);
+    let now = world.now;
+    world.call(50).survey(now);
+    world.expect_within(2_500, "the survey", |world| !world.events.is_empty());
+    let Event::Surveyed { statuses, .. } = &world.events[0].1 else { panic!("{:?}", world.events) };
+    assert_eq!(*statuses, Vec::from_iter((10..100).map(|node| (node, vec![node as u8].into()))));
+}
+
+#[test]
+fn next_hop_reaches_anyone_in_three_hops_around_dead_nodes() {
+    let mut world = World::founded(1, 100, 1);
+    let (now, dead) = (world.now, 0..20);
+    for node in 20..100 {
+        dead.clone().for_each(|peer| world.call(node).peer_down(peer));
+    }
+    for to in 20..100 {
+        let end = (0..3).fold(99, |at, _| world.call(at).next_hop(now, to));
+        assert_eq!(end, to);
+    }
+}
+
+#[test]
+fn a_full_disk_delays_acknowledgements_until_there_is_room() {
+    let mut world = World::founded(1, 5, 1);
+    world.hosts.iter().for_each(|host| host.disk.set_capacity(0));
+    let head = world.rotate(0);
+    world.run(2_000);
+    assert_ne!(world.shards[0].reported, head);
+    world.hosts.iter().for_each(|host| host.disk.set_capacity(u64::MAX));
+    world.expect_within(1_000, "the rotation", |world| world.shards[0].reported == head);
+}

@@ -1,0 +1,228 @@
+//! One seed picks a fleet and its faults. Safety is checked throughout, and then it must recover.
+//!
+//! `WITNESS_SEEDS=1000..2000` runs other seeds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quorate_rules::ledger::{Placement, Record};
+use quorate_rules::{NodeId, ShardId};
+use quorate_store::SimImage;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::world::{Link, World};
+
+const STEPS: usize = 150;
+
+#[test]
+fn fleets_stay_safe_and_recover() {
+    let seeds = std::env::var("WITNESS_SEEDS").unwrap_or("0..150".into());
+    let (first, end) = seeds.split_once("..").expect("WITNESS_SEEDS is FIRST..END");
+    for seed in first.parse::<u64>().unwrap()..end.parse().unwrap() {
+        let outcome = std::panic::catch_unwind(|| Run::new(seed).play());
+        assert!(outcome.is_ok(), "seed {seed} failed");
+    }
+}
+
+struct Run {
+    world: World,
+    backups: BTreeMap<NodeId, SimImage>,
+    /// Nodes that lost data and have not caught up since.
+    damaged: BTreeSet<NodeId>,
+    /// The members of every roster that was ever ordered.
+    rosters: Vec<BTreeSet<NodeId>>,
+}
+
+impl Run {
+    fn new(seed: u64) -> Self {
+        let nodes = [5, 5, 6, 7, 9, 15, 20][seed as usize % 7];
+        let mut world = World::founded(seed, nodes, 1 + (seed % 3) as u32);
+        world.noise = *[0.0, 0.01, 0.1].choose(&mut world.rng).unwrap();
+        let rosters = vec![world.nodes().collect()];
+        Self { world, backups: BTreeMap::new(), damaged: BTreeSet::new(), rosters }
+    }
+
+    fn play(mut self) {
+        for _ in 0..STEPS {
+            self.step();
+            let pause = *[0, 1, 3, 10, 30, 100, 1_000].choose(&mut self.world.rng).unwrap();
+            self.world.run(pause);
+        }
+        self.recover();
+    }
+
+    fn step(&mut self) {
+        let world = &mut self.world;
+        let node = world.rng.random_range(world.nodes());
+        let shard = world.rng.random_range(0..world.shards.len() as ShardId);
+        let is_serving = world.shards[shard as usize].is_serving();
+        match world.rng.random_range(0..100) {
+            0..25 if is_serving => _ = world.rotate(shard),
+            0..25 if world.shards[shard as usize].leader.is_none() => self.elect(shard),
+            25..35 if world.is_up(node) => _ = world.start_refresh(node, &[shard]),
+            35..39 => self.elect(shard),
+            39..44 => {
+                let length = world.shards[shard as usize].head().length;
+                let kept = length.saturating_sub(world.rng.random_range(0..4));
+                world.lose_records(shard, kept);
+                self.elect(shard);
+            }
+            // A provisional leader that has not heard that it was deposed.
+            44 if world.is_up(node) && world.shards[shard as usize].leader != Some(node) => {
+                let (now, placement) = (world.now, world.shards[shard as usize].placement.clone());
+                world.call(node).sweep(now, shard, placement);
+            }
+            45..50 => drop(self.backups.insert(node, world.hosts[node as usize].disk.snapshot())),
+            50..60 => self.crash(node),
+            60..72 => self.start_stopped(2),
+            72..77 => {
+                let side: Vec<_> = world.nodes().filter(|_| world.rng.random_bool(0.4)).collect();
+                world.isolate(side);
+            }
+            77..80 => {
+                let salt: u32 = world.rng.random();
+                let links = [Link::Open, Link::Open, Link::Open, Link::Held, Link::Cut];
+                world.set_links(move |a, b| {
+                    links[((a * 31 + b * 17) ^ salt) as usize % links.len()]
+                });
+            }
+            80..89 => world.heal(),
+            89..92 => {
+                world.hosts[node as usize].paused_until =
+                    world.now + world.rng.random_range(0..3_000)
+            }
+            92 => self.cut_power(),
+            93..95 => self.change_roster(),
+            95.. if is_serving => self.adopt_roster(shard),
+            _ => {}
+        }
+    }
+
+    fn elect(&mut self, shard: ShardId) {
+        let voters = self.world.shards[shard as usize].placement.voters.iter().copied();
+        let running: Vec<_> = voters.filter(|&node| self.world.is_up(node)).collect();
+        if let Some(&leader) = running.choose(&mut self.world.rng) {
+            self.world.elect(shard, leader);
+        }
+    }
+
+    fn crash(&mut self, node: NodeId) {
+        let loses_data = self.world.rng.random_bool(0.7);
+        if !self.is_within_bounds(&[node], loses_data) {
+            return;
+        }
+        self.world.stop(node);
+        if loses_data {
+            self.damaged.insert(node);
+            let disk = &self.world.hosts[node as usize].disk;
+            match self.backups.get(&node) {
+                Some(backup) => disk.restore(backup),
+                None => disk.wipe(),
+            }
+        }
+        if self.world.rng.random() {
+            self.world.start(node);
+        }
+    }
+
+    fn cut_power(&mut self) {
+        let everyone: Vec<_> = self.world.nodes().collect();
+        if self.is_within_bounds(&everyone, false) {
+            everyone.into_iter().for_each(|node| self.world.stop(node));
+            for shard in 0..self.world.shards.len() {
+                self.world.lose_records(shard as ShardId, u64::MAX);
+            }
+            self.start_stopped(self.world.hosts.len() - 1);
+        }
+    }
+
+    fn start_stopped(&mut self, most: usize) {
+        let stopped: Vec<_> = self.world.nodes().filter(|&node| !self.world.is_up(node)).collect();
+        let chosen: Vec<_> = stopped.choose_multiple(&mut self.world.rng, most).collect();
+        chosen.into_iter().for_each(|&node| self.world.start(node));
+    }
+
+    /// Whether the promise still applies once `stopping` have stopped: in every roster, either
+    /// fewer than half are unsure, or few enough lost data for the three-quarters rule.
+    fn is_within_bounds(&mut self, stopping: &[NodeId], lose_data: bool) -> bool {
+        let world = &self.world;
+        let is_sure = |node| {
+            world.is_up(node)
+                && (0..world.shards.len()).all(|at| world.witness(node).is_sure(at as u32))
+        };
+        self.damaged.retain(|&node| !is_sure(node));
+        self.rosters.iter().all(|roster| {
+            let count =
+                |test: &dyn Fn(NodeId) -> bool| roster.iter().filter(|&&node| test(node)).count();
+            let unsure = count(&|node| stopping.contains(&node) || !is_sure(node));
+            let lost = count(&|node| {
+                self.damaged.contains(&node) || lose_data && stopping.contains(&node)
+            });
+            2 * unsure < roster.len() || lost + roster.len() / 4 <= roster.len() / 2
+        })
+    }
+
+    /// Admits a few nodes and removes a few. Removed nodes keep running, as replicas if they are.
+    fn change_roster(&mut self) {
+        let fleet = &self.world.shards[self.world.fleet_shard() as usize];
+        if !fleet.is_serving() || self.world.hosts.len() > 30 {
+            return;
+        }
+        let orders = fleet.records().filter_map(|record| match record {
+            Record::Roster(signed) => Some(&signed.order),
+            _ => None,
+        });
+        let founding = (*self.world.founding).clone();
+        let current = orders.fold(founding, |roster, order| roster.apply(order).unwrap());
+        let mut members: BTreeSet<_> = current.nodes().iter().map(|node| node.id).collect();
+        let count = self.world.rng.random_range(1..6);
+        let remove: Vec<_> =
+            members.iter().copied().take(self.world.rng.random_range(0..=count)).collect();
+        let put: Vec<_> = (0..count).map(|_| self.world.add_host()).collect();
+        members.retain(|node| !remove.contains(node));
+        members.extend(&put);
+        put.iter().for_each(|&node| self.world.start(node));
+        self.rosters.push(members);
+        if self.is_within_bounds(&[], false) {
+            self.world.order_roster(&put, &remove);
+        } else {
+            self.rosters.pop();
+        }
+    }
+
+    fn adopt_roster(&mut self, id: ShardId) {
+        let shard = &self.world.shards[id as usize];
+        let version = self.world.witness(shard.leader.unwrap()).roster().version();
+        let is_known = |record: &Record| matches!(record, Record::Witnesses(v) if *v >= version);
+        if version > 0 && !shard.records().any(is_known) {
+            self.world.append(id, Record::Witnesses(version));
+        }
+    }
+
+    fn recover(&mut self) {
+        self.world.noise = 0.0;
+        self.world.heal();
+        self.start_stopped(self.world.hosts.len());
+        let shards: Vec<_> = (0..self.world.shards.len() as ShardId).collect();
+        for &shard in &shards {
+            let Placement { voters, .. } = &self.world.shards[shard as usize].placement;
+            let leader = voters[0];
+            self.world.elect(shard, leader);
+            for node in self.world.nodes().filter(|&node| node != leader) {
+                self.world.call(node).stop_leading(shard);
+            }
+        }
+        self.world.expect_within(60_000, "recovery", World::has_converged);
+        for &shard in &shards {
+            self.world.rotate(shard);
+        }
+        self.world.expect_within(60_000, "a rotation after recovery", World::has_converged);
+        for shard in shards {
+            let node = self.world.rng.random_range(self.world.nodes());
+            assert_eq!(
+                self.world.refresh(node, shard),
+                Some(self.world.shards[shard as usize].head())
+            );
+        }
+    }
+}

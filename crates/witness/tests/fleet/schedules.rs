@@ -1,0 +1,320 @@
+//! Schedules that break simpler designs. Each fails with its guard removed: see `mutants/`.
+//!
+//! The world itself fails a test when a reported record is lost or the ledger forks.
+
+use quorate_rules::NodeId;
+use quorate_rules::fleet::Order;
+use quorate_rules::ledger::{Placement, Record};
+use quorate_witness::Event;
+
+use crate::world::shard::Phase;
+use crate::world::{Link, World, fixtures};
+
+/// Five nodes and one shard, led by node 0, with one link that everyone knows to be witnessed.
+fn five_nodes() -> World {
+    let mut world = World::founded(1, 5, 1);
+    world.elect(0, 0);
+    world.rotate(0);
+    world.expect_within(10_000, "gossip", World::has_converged);
+    world
+}
+
+fn order(world: &mut World, node: NodeId, order: Order) {
+    let now = world.now;
+    world.call(node).add_order(now, fixtures::signed(order));
+}
+
+fn superseded_by(world: &World, node: NodeId) -> Option<&Placement> {
+    world.events.iter().find_map(|(at, event)| match event {
+        Event::Superseded { placement, .. } if *at == node => Some(placement),
+        _ => None,
+    })
+}
+
+/// N is still in the relay when its shard loses it, and the sweep sees N-1. Then N lands everywhere.
+/// If that counted, N would be reported while the shard went on from N-1.
+#[test]
+fn row_09_a_link_that_lands_after_the_sweep_is_never_reported() {
+    let mut world = five_nodes();
+    let parent = world.shards[0].head();
+    world.set_links(|from, to| if from == 0 || to == 0 { Link::Held } else { Link::Open });
+    world.rotate(0);
+    world.run(10);
+
+    // Node 1 sweeps a majority. It is cut off at the moment it would publish.
+    world.lose_records(0, parent.length);
+    world.elect_unanimously(0, 1);
+    world.expect_within(100, "the sweep", |world| world.shards[0].phase == Phase::Adopting);
+    world.drop_packets_in_flight();
+    world.isolate([1]);
+    world.run(1_000);
+    assert_eq!(world.refresh(2, 0), None);
+    assert_eq!(world.shards[0].reported, parent);
+
+    world.heal();
+    world.expect_within(10_000, "recovery", World::has_converged);
+    assert_eq!(world.refresh(2, 0), Some(parent));
+}
+
+/// Node 1 acknowledges N and loses its disk. Its old acknowledgement later completes the gate.
+/// If it caught up only to what had passed the gate, a majority without N would be sure.
+#[test]
+fn row_10_catch_up_includes_links_still_at_the_gate() {
+    let mut world = five_nodes();
+    world.isolate([0, 1]);
+    let head = world.rotate(0);
+    world.run(10);
+    world.restart_wiped(1);
+    world.expect_within(5_000, "catch-up", |world| world.witness(1).is_sure(0));
+    assert!(world.witness(1).view(0, head).unwrap().is_some());
+}
+
+/// The same, but the wiped node can reach only witnesses that never had N.
+#[test]
+fn row_10_other_witnesses_cannot_make_a_witness_sure() {
+    let mut world = five_nodes();
+    world.isolate([0, 1, 2]);
+    let head = world.rotate_and_wait(0);
+    world.isolate([0, 2]);
+    world.restart_wiped(1);
+    world.run(5_000);
+    assert_eq!(world.refresh(3, 0), None);
+
+    world.isolate([0]);
+    world.run(2_000);
+    world.isolate([]);
+    world.expect_within(5_000, "catch-up", World::is_settled);
+    assert_eq!(world.refresh(3, 0), Some(head));
+}
+
+/// N is on nodes 0, 1 and 2. Then 3 and 4, which never had it, restart, and 2 is rolled back. Those
+/// three are a majority, and all that they know is N-1.
+#[test]
+fn row_11_a_sweep_does_not_settle_for_half_the_roster() {
+    let mut world = five_nodes();
+    let backup = world.hosts[2].disk.snapshot();
+    world.isolate([0, 1, 2]);
+    let head = world.rotate_and_wait(0);
+
+    world.isolate([0, 1]);
+    (2..5).for_each(|node| world.stop(node));
+    world.hosts[2].disk.restore(&backup);
+    (2..5).for_each(|node| world.start(node));
+    world.lose_records(0, head.length - 1);
+    world.elect_unanimously(0, 3);
+    world.run(5_000);
+    assert_eq!(world.shards[0].phase, Phase::Sweeping);
+
+    world.isolate([0]);
+    world.expect_within(5_000, "the sweep", |world| world.shards[0].is_serving());
+    assert_eq!(world.shards[0].head(), head);
+}
+
+/// Three quarters are no substitute for a sure majority while the faults are still a minority.
+/// Here 7 of 15 lose their disks, and the one other node that has N is cut off.
+#[test]
+fn row_11_three_quarters_count_only_past_a_minority() {
+    let mut world = World::founded(1, 15, 1);
+    let voters = world.shards[0].placement.voters.clone();
+    let others = world.nodes().filter(|node| !voters.contains(node));
+    let holders: Vec<_> = voters.iter().copied().chain(others).take(8).collect();
+    world.isolate(holders.clone());
+    let head = world.rotate_and_wait(0);
+
+    holders[..7].iter().for_each(|&node| world.restart_wiped(node));
+    world.isolate([holders[7]]);
+    world.lose_records(0, 0);
+    world.elect_unanimously(0, voters[0]);
+    world.run(5_000);
+    assert_eq!(world.shards[0].phase, Phase::Sweeping);
+
+    world.heal();
+    world.expect_within(5_000, "the sweep", World::is_settled);
+    assert_eq!(world.shards[0].head(), head);
+}
+
+/// A shard that was only cut off is written off and rebuilt. Nothing here can stop its old replicas
+/// from deciding among themselves, which is why write-offs must be true. But they never count as
+/// witnesses again, and the old lineage can neither extend the ledger nor take it back.
+#[test]
+fn row_12_written_off_replicas_neither_witness_nor_return() {
+    let mut world = five_nodes();
+    let old = world.shards[0].placement.clone();
+    world.isolate([0, 1]);
+    world.rotate(0);
+
+    order(&mut world, 2, Order::WriteOff { nodes: vec![0, 1] });
+    order(&mut world, 2, Order::Rebuild { shard: 0, lineage: 1, replicas: vec![2, 3, 4] });
+    world.lose_records(0, 0);
+    world.shards[0].placement = world.witness(2).placement(0);
+    world.elect_unanimously(0, 2);
+    world.expect_within(5_000, "the rebuild", |world| world.shards[0].is_serving());
+    let head = world.rotate_and_wait(0);
+
+    // The written-off nodes come back and node 4 is cut off: four answer, but only two count.
+    world.isolate([4]);
+    world.rotate(0);
+    world.run(5_000);
+    assert_eq!(world.shards[0].reported, head);
+
+    let now = world.now;
+    world.call(0).sweep(now, 0, old);
+    world.heal();
+    world.expect_within(10_000, "recovery", World::has_converged);
+    assert_eq!(superseded_by(&world, 0).map(|placement| placement.lineage), Some(1));
+}
+
+/// The shard moves to a new roster while its old leader and most old witnesses are cut off. If the
+/// move counted in the new roster alone, the old one would go on as a second majority.
+#[test]
+fn row_13_a_new_roster_needs_a_majority_of_the_old() {
+    let mut world = five_nodes();
+    let newcomers: Vec<_> = (0..5).map(|_| world.add_host()).collect();
+    newcomers.iter().for_each(|&node| world.start(node));
+    world.order_roster(&newcomers, &[1, 2, 3, 4]);
+    world.expect_within(10_000, "admission", World::has_converged);
+    let before = world.shards[0].head();
+
+    world.isolate([1, 2, 3, 4]);
+    world.append(0, Record::Witnesses(1));
+    let head = world.rotate(0);
+    world.run(5_000);
+    assert_eq!(world.shards[0].reported, before);
+
+    world.heal();
+    world.expect_within(10_000, "the change", World::has_converged);
+    (0..5).for_each(|node| world.stop(node));
+    assert_eq!(world.refresh(5, 0), Some(head));
+}
+
+/// A reader that knows only the old roster must follow the ledger to the new one.
+#[test]
+fn row_13_a_sweep_of_the_old_roster_goes_on_to_the_new() {
+    let mut world = five_nodes();
+    let newcomers: Vec<_> = (0..5).map(|_| world.add_host()).collect();
+    newcomers.iter().for_each(|&node| world.start(node));
+    world.order_roster(&newcomers, &[1, 2, 3, 4]);
+    world.expect_within(10_000, "admission", World::has_converged);
+
+    // The old witnesses acknowledge the change, but never hear that it passed.
+    world.append(0, Record::Witnesses(1));
+    world.run(2);
+    world.set_links(|from, to| {
+        if from > 4 && to > 0 && to < 5 || from == 0 && to < 5 { Link::Cut } else { Link::Open }
+    });
+    let head = world.rotate_and_wait(0);
+
+    world.isolate([1, 2, 3, 4]);
+    world.lose_records(0, 0);
+    world.elect_unanimously(0, 1);
+    world.run(5_000);
+    assert_eq!(world.shards[0].phase, Phase::Sweeping);
+
+    world.heal();
+    world.expect_within(10_000, "the sweep", World::has_converged);
+    assert_eq!(world.shards[0].head(), head);
+}
+
+/// The fleet committee's own shard is lost with 7 of 15 nodes. The orders that repair it cannot go
+/// through that shard, so they spread and are kept without it.
+#[test]
+fn row_14_the_fleet_shard_is_rebuilt_by_detached_orders() {
+    let mut world = World::founded(1, 15, 1);
+    let head = world.rotate_and_wait(0);
+    let voters = world.shards[0].placement.voters.clone();
+    let mut survivors: Vec<_> = world.nodes().filter(|node| !voters.contains(node)).collect();
+    let dead: Vec<_> = voters.into_iter().chain(survivors.drain(..2)).collect();
+    dead.iter().for_each(|&node| world.stop(node));
+    world.lose_records(0, 0);
+
+    let replicas = survivors[..5].to_vec();
+    order(&mut world, survivors[7], Order::WriteOff { nodes: dead });
+    order(
+        &mut world,
+        survivors[7],
+        Order::Rebuild { shard: 0, lineage: 1, replicas: replicas.clone() },
+    );
+    let knows = |world: &World, node| {
+        world.witness(node).written_off().len() == 7
+            && world.witness(node).placement(0).voters == replicas
+    };
+    world
+        .expect_within(100, "the orders", |world| survivors.iter().all(|&node| knows(world, node)));
+
+    world.shards[0].placement = world.witness(replicas[0]).placement(0);
+    world.elect_unanimously(0, replicas[0]);
+    world.expect_within(5_000, "the rebuild", World::is_settled);
+    assert_eq!(world.shards[0].head(), head);
+    world.rotate_and_wait(0);
+
+    world.restart(survivors[6]);
+    assert!(knows(&world, survivors[6]), "orders are on disk");
+    world.restart_wiped(survivors[7]);
+    world.expect_within(5_000, "relearning", |world| knows(world, survivors[7]));
+}
+
+/// Replicas that a move retired are rolled back and elect each other. They are shown the newer
+/// placement, and the true leader keeps its ballot.
+#[test]
+fn retired_replicas_are_superseded_without_disturbing_the_leader() {
+    let mut world = five_nodes();
+    let old = world.shards[0].placement.clone();
+    let new = Placement { version: 1, voters: vec![0, 1, 2], ..Placement::default() };
+    world.shards[0].placement = new.clone();
+    world.append(0, Record::Placement(new.clone()));
+    world.run(100);
+
+    world.restart_wiped(4);
+    let now = world.now;
+    world.call(4).sweep(now, 0, old);
+    world.expect_within(1_000, "the sweep", |world| superseded_by(world, 4) == Some(&new));
+    world.isolate([3, 4]);
+    world.rotate(0);
+    let disturbed = world.run_until(1_000, |world| world.shards[0].phase != Phase::Serving);
+    assert!(disturbed.is_none() && world.shards[0].is_at_rest());
+}
+
+/// Only node 1 has N, from a leader that died. A read that sees N there must leave it on a majority,
+/// or the next read could go back to N-1.
+#[test]
+fn a_fallback_read_writes_back_before_it_answers() {
+    let mut world = five_nodes();
+    world.isolate([0, 1]);
+    let head = world.rotate(0);
+    world.run(10);
+    world.stop(0);
+    world.isolate([1, 2, 3]);
+    assert_eq!(world.refresh(1, 0), Some(head));
+    let holders = (1..5).filter(|&node| world.witness(node).view(0, head).unwrap().is_some());
+    assert_eq!(holders.count(), 3);
+}
+
+/// A reported link survives a power cut of the whole fleet at the moment it is reported.
+#[test]
+fn an_acknowledgement_waits_for_the_disk() {
+    let mut world = five_nodes();
+    let head = world.rotate_and_wait(0);
+    (0..5).for_each(|node| world.restart(node));
+    world.lose_records(0, 0);
+    world.stop(0);
+    world.elect_unanimously(0, 1);
+    world.expect_within(5_000, "the sweep", World::is_settled);
+    assert_eq!(world.shards[0].head(), head);
+}
+
+/// A leader's confirmation is delayed past a rotation and a restart of the witness that asked.
+#[test]
+fn an_answer_to_an_earlier_start_makes_nobody_sure() {
+    let mut world = five_nodes();
+    let node =
+        world.nodes().find(|&node| node != 0 && node != world.founding.planned(0)[0]).unwrap();
+    world.set_links(move |_, to| if to == node { Link::Held } else { Link::Open });
+    world.restart(node);
+    world.run(50);
+
+    world.stop(node);
+    world.start(node);
+    world.set_links(move |from, _| if from == node { Link::Cut } else { Link::Open });
+    world.run(200);
+    assert!(!world.witness(node).is_sure(0));
+}

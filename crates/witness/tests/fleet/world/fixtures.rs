@@ -1,0 +1,55 @@
+//! Rosters, links and orders. Witnesses check no signatures, so these carry none.
+
+use std::sync::Arc;
+
+use quorate_crypto::{Hash, PublicKey, SecretKey};
+use quorate_rules::fleet::{Charter, Node, Order, Roster, SignedOrder};
+use quorate_rules::ledger::Record;
+use quorate_rules::{Config, Epoch, Limits, Link, Member, Name, NodeId, Nonce};
+
+pub fn key(seed: u64) -> PublicKey {
+    SecretKey::from_seed(Hash::of(&seed.to_le_bytes()).0).public_key()
+}
+
+pub fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+pub fn node(id: NodeId) -> Node {
+    Node {
+        id,
+        key: key(id.into()),
+        peer_address: format!("host{id}:1"),
+        client_address: format!("host{id}:2"),
+        zone: String::new(),
+    }
+}
+
+pub fn roster(nodes: u32, shards: u32) -> Arc<Roster> {
+    let charter = Charter {
+        nonce: Nonce::ZERO,
+        shards,
+        replicas: if nodes < 5 { 1 } else { 5 },
+        limits: Limits::default(),
+        fleet: config(0),
+        nodes: (0..nodes).map(node).collect(),
+    };
+    Arc::new(charter.roster())
+}
+
+/// The epoch after `parent`, or a committee's first, whose only member has [`key`]`(member)`.
+pub fn link(committee: Name, parent: Option<&Epoch>, member: u64) -> Record {
+    let epoch = match parent {
+        Some(parent) => parent.successor(config(member)),
+        None => Epoch::first(Hash::ZERO, committee, config(member)),
+    };
+    Record::Link(Arc::new(Link::Genesis { epoch: Arc::new(epoch.unwrap()), founders: Vec::new() }))
+}
+
+pub fn signed(order: Order) -> SignedOrder {
+    SignedOrder { order, epoch_hash: Hash::ZERO, deadline_ms: 0, approvals: Vec::new() }
+}
+
+fn config(member: u64) -> Config {
+    Config::new(vec![Member::voter(name("member"), key(member))], 1)
+}
