@@ -127,6 +127,7 @@ pub(crate) struct Reader {
 struct Round {
     shards: BTreeMap<ShardId, u64>,
     poll: Poll,
+    started: u64,
 }
 
 impl Reader {
@@ -192,12 +193,19 @@ impl Reader {
         if cx.now < self.next_round {
             return;
         }
+        // A stalled round backs off, but those who have asked since must not wait for it.
+        for round in &mut self.rounds {
+            if cx.now >= round.started + cx.peers.backoff(0) {
+                round.shards.retain(|shard, _| !self.queued.contains_key(shard));
+            }
+        }
         let (busy, shards): (_, BTreeMap<_, _>) = (std::mem::take(&mut self.queued).into_iter())
             .partition(|&(shard, _)| self.is_reading(shard));
         self.queued = busy;
         if !shards.is_empty() {
             let known = shards.keys().map(|&shard| (shard, cx.ledgers.get(shard).witnessed.rank()));
-            self.rounds.push(Round { poll: Poll::new(Ask::Read(known.collect())), shards });
+            let poll = Poll::new(Ask::Read(known.collect()));
+            self.rounds.push(Round { shards, poll, started: cx.now });
             self.next_round = cx.now + cx.peers.fleet_size * ROUND_GAP_MS_PER_100_NODES / 100;
         }
     }

@@ -171,7 +171,7 @@ impl Peers {
 
     /// How long to wait after something fleet-wide has been tried `retries + 1` times.
     pub fn backoff(&self, retries: u32) -> u64 {
-        (self.patience() + self.fleet_size) << retries.min(MAX_DOUBLINGS)
+        ((MIN_PATIENCE_MS + self.fleet_size) << retries.min(MAX_DOUBLINGS)) + 3 * self.round_trip
     }
 
     /// Forgets old slowness a little, and lets stalled routes probe their suspects again.
