@@ -150,12 +150,12 @@ structs! {
         rotations_per_min
     }
     ShardView { lineage, replicas }
-    NetworkView { network, limits, roster_version, next_node, nodes, written_off, shards }
+    NetworkView { network, limits, replicas, roster_version, next_node, nodes, written_off, shards }
     ReplicaReport {
         shard, sure, leads, serving, term, applied, waiting_for, roster_version, moving
     }
     NodeReport { node, disk_low, witness_sure, replicas }
-    FleetView { network, reports, down, order_epoch_hash }
+    FleetView { network, reports, down, order_epoch }
 }
 
 oneofs! {

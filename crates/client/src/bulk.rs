@@ -1,0 +1,95 @@
+//! Many requests at a time, with no future, task or channel for each.
+
+use crate::Client;
+use crate::dispatch::Sink;
+use quorate_rules::{Answer, NodeId, Request};
+use std::mem;
+use std::sync::{Arc, Mutex, MutexGuard};
+use tokio::{sync::Notify, time::Instant};
+
+#[derive(Debug, Clone)]
+pub struct Submission {
+    /// The caller's own. It comes back with the answer.
+    pub tag: u64,
+    pub request: Request,
+    /// Send to this node, for as long as it answers.
+    pub via: Option<NodeId>,
+}
+
+/// The last word on a request.
+#[derive(Debug, Clone)]
+pub struct Finished {
+    pub tag: u64,
+    /// `Unknown` only if the client gave up.
+    pub answer: Answer,
+    /// `None` if the answer is the client's own.
+    pub served_by: Option<NodeId>,
+    /// The node that the request was last sent to.
+    pub entry: Option<NodeId>,
+    pub attempts: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Tray {
+    finished: Mutex<Vec<Finished>>,
+    filled: Notify,
+}
+
+impl Tray {
+    pub fn put(&self, finished: Finished) {
+        let mut all = self.lock();
+        all.push(finished);
+        if all.len() == 1 {
+            self.filled.notify_one();
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Vec<Finished>> {
+        self.finished.lock().expect("no holder of this lock panics")
+    }
+}
+
+#[derive(Clone)]
+pub struct BulkSender {
+    client: Client,
+    tray: Arc<Tray>,
+}
+
+/// Holds every answer until it is taken.
+pub struct BulkReceiver(Arc<Tray>);
+
+impl Client {
+    /// Each submission gets exactly one [`Finished`], in any order.
+    pub fn bulk(&self) -> (BulkSender, BulkReceiver) {
+        let tray = Arc::<Tray>::default();
+        (BulkSender { client: self.clone(), tray: tray.clone() }, BulkReceiver(tray))
+    }
+}
+
+impl BulkSender {
+    /// Never blocks.
+    pub fn submit(&self, submissions: impl IntoIterator<Item = Submission>) {
+        let now = Instant::now();
+        let jobs = submissions.into_iter().map(|Submission { tag, request, via }| {
+            self.client.job(request, via, Sink::Tray(tag, self.tray.clone()), now)
+        });
+        self.client.dispatch(jobs.collect());
+    }
+}
+
+impl BulkReceiver {
+    /// Waits for at least one answer. Dropping the future loses none.
+    pub async fn recv(&mut self) -> Vec<Finished> {
+        loop {
+            let finished = self.try_recv();
+            if !finished.is_empty() {
+                return finished;
+            }
+            self.0.filled.notified().await;
+        }
+    }
+
+    pub fn try_recv(&mut self) -> Vec<Finished> {
+        mem::take(&mut self.0.lock())
+    }
+}

@@ -1,0 +1,146 @@
+//! `cluster.toml`: what a client knows and trusts before it asks anything.
+
+use quorate_crypto::{Hash, PublicKey};
+use quorate_rules::fleet::{Charter, Node};
+use quorate_rules::{NodeId, proof::Trust};
+use serde::{Deserialize, Serialize};
+use std::path::{Path, PathBuf};
+
+const VERSION: u32 = 1;
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterFile {
+    pub version: u32,
+    pub network: Hash,
+    /// The hash of the fleet committee's first epoch.
+    pub fleet_genesis: Hash,
+    /// Use TLS, with the system's certificate authorities.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub tls: bool,
+    /// Use TLS, with only the authorities in this PEM file.
+    pub ca_file: Option<PathBuf>,
+    pub token: Option<String>,
+    pub token_file: Option<PathBuf>,
+    /// Where a client starts, and whose receipts it accepts.
+    pub nodes: Vec<NodeEntry>,
+    /// What relative paths start from.
+    #[serde(skip)]
+    directory: PathBuf,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeEntry {
+    pub id: NodeId,
+    pub key: PublicKey,
+    /// `host:port`.
+    pub address: String,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error(transparent)]
+    Read(#[from] quorate_keys::Error),
+    #[error("{path}, line {line}: {problem}")]
+    Parse { path: PathBuf, line: usize, problem: String },
+    #[error("the cluster file has version {0}, and this program reads version {VERSION}")]
+    Version(u32),
+    #[error("the cluster file lists no nodes")]
+    NoNodes,
+    #[error("the address of node {0} is not host:port")]
+    Address(NodeId),
+    #[error("the cluster file has both `token` and `token_file`")]
+    TwoTokens,
+    #[error("a token is ASCII, with no spaces")]
+    Token,
+    #[error("{0} holds no PEM certificate")]
+    NoAuthority(PathBuf),
+}
+
+impl ClusterFile {
+    /// Lists the founding nodes, with no TLS and no token.
+    pub fn new(charter: &Charter) -> Self {
+        let Trust { network, fleet_genesis, .. } = charter.trust();
+        let mut file = Self {
+            version: VERSION,
+            network,
+            fleet_genesis,
+            tls: false,
+            ca_file: None,
+            token: None,
+            token_file: None,
+            nodes: Vec::new(),
+            directory: PathBuf::new(),
+        };
+        file.add_nodes(&charter.nodes);
+        file
+    }
+
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
+        let path = path.as_ref();
+        let text = quorate_keys::read_text(path)?;
+        // The library's own message quotes the line, which may hold the token.
+        let mut file: Self = toml::from_str(&text).map_err(|error| {
+            let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+            let line = 1 + before.filter(|byte| *byte == b'\n').count();
+            ConfigError::Parse { path: path.into(), line, problem: error.message().into() }
+        })?;
+        if file.version != VERSION {
+            return Err(ConfigError::Version(file.version));
+        }
+        file.nodes.iter_mut().for_each(|node| node.address = node.address.trim().into());
+        file.directory = path.parent().unwrap_or(path).into();
+        Ok(file)
+    }
+
+    /// # Panics
+    /// If a path in it is not Unicode.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("paths are Unicode")
+    }
+
+    /// Trusts these nodes too. Each replaces any entry with its number.
+    pub fn add_nodes(&mut self, nodes: &[Node]) {
+        let entry = |node: &Node| NodeEntry {
+            id: node.id,
+            key: node.key,
+            address: node.client_address.clone(),
+        };
+        self.nodes.splice(..0, nodes.iter().map(entry));
+        self.nodes.sort_by_key(|node| node.id);
+        self.nodes.dedup_by_key(|node| node.id);
+    }
+
+    pub fn trust(&self) -> Trust {
+        let nodes = self.nodes.iter().map(|node| node.key).collect();
+        Trust { network: self.network, nodes, fleet_genesis: self.fleet_genesis }
+    }
+
+    pub(crate) fn read_token(&self) -> Result<Option<String>, ConfigError> {
+        let token = match (&self.token, &self.token_file) {
+            (Some(_), Some(_)) => return Err(ConfigError::TwoTokens),
+            (_, Some(path)) => Some(quorate_keys::read_text(self.directory.join(path))?),
+            (token, None) => token.clone(),
+        };
+        Ok(token.map(|token| token.trim().into()))
+    }
+
+    pub(crate) fn read_authorities(&self) -> Result<Option<String>, ConfigError> {
+        let Some(path) = &self.ca_file else { return Ok(None) };
+        let path = self.directory.join(path);
+        let pem = quorate_keys::read_text(&path)?;
+        if !pem.contains("-----BEGIN CERTIFICATE-----") {
+            return Err(ConfigError::NoAuthority(path));
+        }
+        Ok(Some(pem))
+    }
+}
+
+/// Leaves out the token.
+impl std::fmt::Debug for ClusterFile {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let mut fields = f.debug_struct("ClusterFile");
+        fields.field("network", &self.network).field("nodes", &self.nodes).finish_non_exhaustive()
+    }
+}

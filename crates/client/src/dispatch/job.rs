@@ -1,0 +1,152 @@
+//! One request, from its submission to its last answer.
+
+use crate::Finished;
+use crate::bulk::Tray;
+use quorate_rules::{Answer, NodeId, Request, Response, ShardId, Unknown};
+use std::{sync::Arc, time::Duration};
+use tokio::{sync::oneshot, time::Instant};
+
+/// Stands for any longer deadline, so that none overflows.
+const LONGEST_DEADLINE: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+const SHORTEST_PAUSE: Duration = Duration::from_millis(4);
+const SHORTEST_BUSY_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+
+/// Who gets the answer.
+pub(crate) enum Sink {
+    Caller(oneshot::Sender<Response>),
+    Tray(u64, Arc<Tray>),
+    /// The dispatcher asked for itself.
+    Nobody,
+}
+
+/// Boxed, because a job moves between queues several times.
+pub(crate) struct Job(Box<State>);
+
+pub(crate) struct State {
+    pub request: Request,
+    pub via: Option<NodeId>,
+    pub deadline: Instant,
+    /// As of the last attempt, if the request belongs to a shard.
+    pub shard: Option<ShardId>,
+    /// The node of the last attempt.
+    pub entry: Option<NodeId>,
+    pub attempts: u32,
+    /// Attempts that were given up because their node made no progress.
+    pub stalls: u32,
+    /// Why the request is unfinished, as far as the client knows.
+    pub obstacle: Unknown,
+    sink: Sink,
+    waits_until: Instant,
+    failing_since: Option<Instant>,
+    times_shed: u32,
+}
+
+impl std::ops::Deref for Job {
+    type Target = State;
+    fn deref(&self) -> &State {
+        &self.0
+    }
+}
+
+impl std::ops::DerefMut for Job {
+    fn deref_mut(&mut self) -> &mut State {
+        &mut self.0
+    }
+}
+
+impl Job {
+    pub fn new(
+        request: Request,
+        via: Option<NodeId>,
+        sink: Sink,
+        now: Instant,
+        allowed: Duration,
+    ) -> Self {
+        let wait = Duration::from_millis(request.wait_ms().into());
+        Self(Box::new(State {
+            request,
+            via,
+            deadline: now + (allowed.min(LONGEST_DEADLINE) + wait),
+            shard: None,
+            entry: None,
+            attempts: 0,
+            stalls: 0,
+            obstacle: Unknown::TimedOut,
+            sink,
+            waits_until: now + wait,
+            failing_since: None,
+            times_shed: 0,
+        }))
+    }
+
+    /// Whether a healthy node answers this within a few round trips to its shard.
+    pub fn is_prompt(&self) -> bool {
+        self.shard.is_some() && self.request.wait_ms() == 0
+    }
+
+    pub fn is_signed(&self) -> bool {
+        use Request::*;
+        matches!(self.request, Vote(_) | Open(_) | Propose(_) | Found(_))
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        !matches!(&self.sink, Sink::Caller(caller) if caller.is_closed())
+    }
+
+    /// Notes a failed attempt, and returns how long to pause before the next, jitter aside.
+    ///
+    /// An overloaded node wants fewer requests, so that pause doubles. A failover wants to be
+    /// noticed, so that one is a quarter of the outage so far and adds no more than that to it.
+    pub fn fail(&mut self, why: Unknown, now: Instant) -> Duration {
+        let pause = if why == Unknown::Busy {
+            self.times_shed += 1;
+            SHORTEST_BUSY_PAUSE * (1 << (self.times_shed - 1).min(8))
+        } else if let Some(since) = self.failing_since {
+            SHORTEST_PAUSE.max((now - since) / 4)
+        } else {
+            self.failing_since = Some(now);
+            Duration::ZERO
+        };
+        if telling(&why) >= telling(&self.obstacle) {
+            self.obstacle = why;
+        }
+        pause.min(LONGEST_PAUSE)
+    }
+
+    /// A read that is sent again waits only for what is left of its time.
+    pub fn shorten_wait(&mut self, now: Instant) {
+        let left = (self.waits_until - now).as_millis() as u32;
+        if let Request::Item { wait_ms, .. } | Request::Events { wait_ms, .. } = &mut self.request {
+            *wait_ms = left;
+        }
+    }
+
+    pub fn give_up(self) {
+        let why = self.obstacle.clone();
+        self.finish(Err(why.into()), None);
+    }
+
+    pub fn finish(self, answer: Answer, served_by: Option<NodeId>) {
+        let (entry, attempts) = (self.entry, self.attempts);
+        match self.0.sink {
+            Sink::Caller(caller) => {
+                let served_by = served_by.or(entry).unwrap_or_default();
+                // A caller that has left needs no answer.
+                let _ = caller.send(Response { answer, served_by });
+            }
+            Sink::Tray(tag, tray) => tray.put(Finished { tag, answer, served_by, entry, attempts }),
+            Sink::Nobody => {}
+        }
+    }
+}
+
+/// "Waits for node 3" helps an operator more than "node 3 refused the connection".
+fn telling(why: &Unknown) -> u8 {
+    match why {
+        Unknown::TimedOut => 0,
+        Unknown::Disconnected { .. } => 1,
+        Unknown::NoLeader { .. } => 2,
+        _ => 3,
+    }
+}

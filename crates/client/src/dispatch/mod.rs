@@ -1,0 +1,325 @@
+//! The task that owns a client's connections and sees each job through.
+//!
+//! A job is always in one place: out on a node's [`Link`], or pausing before its next attempt. It
+//! goes to its shard's leader, and elsewhere when that node
+//!
+//! - drops the connection, which a killed node does at once;
+//! - is silent for `patience` even to an empty batch, as a paused node is;
+//! - answers that but nothing that needs a shard, as a node cut off from its peers does.
+//!
+//! A node that is merely slow keeps making progress, so overload causes no resending.
+
+mod dialer;
+mod job;
+mod link;
+mod routes;
+
+use crate::{ClusterFile, ConfigError, Options};
+use bytes::BytesMut;
+use dialer::{Broken, Dialer, News};
+use foldhash::HashMap;
+use link::{Condition, Link};
+use quorate_api::{Wire, encode_request, pb};
+use quorate_rules::{Failure, NodeId, Refusal, Reply, Request, Response, Route, Unknown};
+use routes::Routes;
+use std::{collections::BTreeMap, mem, pin::pin, time::Duration};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::{Instant, sleep_until};
+
+pub(crate) use job::{Job, Sink};
+
+/// How often links are looked over.
+const TICK: Duration = Duration::from_millis(50);
+/// How long a map is used when nothing speaks against it, and when something does.
+const MAP_LIFE: Duration = Duration::from_secs(20);
+const DOUBTED_MAP_LIFE: Duration = Duration::from_millis(500);
+/// Requests are encoded into shared buffers of this size.
+const ENCODING_BYTES: usize = 64 << 10;
+
+/// The task ends when every sender is gone and every job is finished.
+pub(crate) fn spawn(
+    file: &ClusterFile,
+    options: Options,
+) -> Result<UnboundedSender<Vec<Job>>, ConfigError> {
+    let ((jobs, submitted), (news, arrived)) = (unbounded_channel(), unbounded_channel());
+    let dispatcher = Dispatcher {
+        dialer: Dialer::new(file)?,
+        routes: Routes::new(file, options.spread_above_per_s),
+        options,
+        news,
+        now: Instant::now(),
+        links: HashMap::default(),
+        pausing: BTreeMap::new(),
+        serial: 0,
+        unflushed: Vec::new(),
+        flush_at: None,
+        tick_at: None,
+        map_asked: None,
+        map_doubted: true,
+        encoding: BytesMut::new(),
+        tags_in_use: 0,
+    };
+    tokio::spawn(dispatcher.run(submitted, arrived));
+    Ok(jobs)
+}
+
+struct Dispatcher {
+    dialer: Dialer,
+    routes: Routes,
+    options: Options,
+    news: UnboundedSender<News>,
+    now: Instant,
+    links: HashMap<NodeId, Link>,
+    /// By the time of the next attempt.
+    pausing: BTreeMap<(Instant, u64), Job>,
+    /// Tells links apart, and jobs that pause until the same instant.
+    serial: u64,
+    unflushed: Vec<NodeId>,
+    flush_at: Option<Instant>,
+    tick_at: Option<Instant>,
+    map_asked: Option<Instant>,
+    map_doubted: bool,
+    encoding: BytesMut,
+    /// Over all links.
+    tags_in_use: usize,
+}
+
+impl Dispatcher {
+    async fn run(
+        mut self,
+        mut submitted: UnboundedReceiver<Vec<Job>>,
+        mut arrived: UnboundedReceiver<News>,
+    ) {
+        let mut alarm = pin!(sleep_until(self.now));
+        let mut has_clients = true;
+        while has_clients || !self.pausing.is_empty() || self.links.values().any(Link::has_jobs) {
+            let retry_at = self.pausing.first_key_value().map(|((at, _), _)| *at);
+            let wake_at = [retry_at, self.flush_at, self.tick_at].into_iter().flatten().min();
+            if let Some(at) = wake_at.filter(|at| *at != alarm.deadline()) {
+                alarm.as_mut().reset(at);
+            }
+            let (jobs, news) = tokio::select! {
+                jobs = submitted.recv(), if has_clients => {
+                    has_clients = jobs.is_some();
+                    (jobs, None)
+                }
+                news = arrived.recv() => (None, news),
+                () = &mut alarm, if wake_at.is_some() => (None, None),
+            };
+            self.now = Instant::now();
+            // Only what is here already, so that busy threads cannot keep this task from its timers.
+            let more_news = (0..arrived.len()).map_while(|_| arrived.try_recv().ok());
+            news.into_iter().chain(more_news).for_each(|news| self.handle_news(news));
+            let more_jobs = (0..submitted.len()).map_while(|_| submitted.try_recv().ok());
+            jobs.into_iter().chain(more_jobs).flatten().for_each(|job| self.accept(job));
+            self.handle_time();
+        }
+    }
+
+    fn accept(&mut self, job: Job) {
+        let room = match job.request {
+            Request::Open(_) => self.options.max_pending.div_ceil(2),
+            _ if job.request.is_governance() => self.options.max_pending.saturating_mul(2),
+            _ => self.options.max_pending,
+        };
+        if self.tags_in_use + self.pausing.len() >= room {
+            return job.finish(Err(Unknown::Busy.into()), None);
+        }
+        if job.request == Request::Network {
+            self.map_asked = Some(self.now);
+        }
+        self.attempt(job);
+    }
+
+    fn attempt(&mut self, mut job: Job) {
+        if self.encoding.capacity() < ENCODING_BYTES / 64 {
+            self.encoding = BytesMut::with_capacity(ENCODING_BYTES);
+        }
+        let encoded = match encode_request(&job.request, &mut self.encoding) {
+            Ok(encoded) => encoded,
+            Err(refusal) => return job.finish(Err(refusal.into()), None),
+        };
+        job.shard = match job.request.route(self.routes.shards()) {
+            Route::Shard(shard) => Some(shard),
+            Route::AnyNode => None,
+        };
+        let node = self.routes.pick(&job, self.now);
+        job.entry = Some(node);
+        job.attempts += 1;
+        self.tags_in_use += 1;
+        if self.link(node).push(job, encoded) {
+            self.unflushed.push(node);
+            self.flush_at.get_or_insert(self.now + self.options.linger);
+        }
+    }
+
+    fn link(&mut self, node: NodeId) -> &mut Link {
+        self.links.entry(node).or_insert_with(|| {
+            self.serial += 1;
+            self.tick_at.get_or_insert(self.now + TICK);
+            Link::open(&self.dialer, (node, self.serial), self.routes.address(node), &self.news)
+        })
+    }
+
+    fn handle_news(&mut self, News { node, serial, what }: News) {
+        let Some(link) = self.links.get_mut(&node).filter(|link| link.serial == serial) else {
+            return;
+        };
+        let responses = match what {
+            Ok(batch) => batch.responses,
+            Err(broken) => return self.close(node, broken, false),
+        };
+        link.note_heard();
+        self.routes.mark_up(node);
+        let before = link.len();
+        let answered: Vec<_> =
+            responses.into_iter().filter_map(|wire| Some((link.take(wire.tag)?, wire))).collect();
+        self.tags_in_use -= before - link.len();
+        let mut progress = false;
+        for (job, wire) in answered {
+            progress |= self.handle_response(node, job, wire);
+        }
+        if progress && let Some(link) = self.links.get_mut(&node) {
+            link.note_progress();
+        }
+    }
+
+    /// Returns whether the answer shows that `node` can reach a shard.
+    fn handle_response(&mut self, node: NodeId, mut job: Job, wire: pb::Response) -> bool {
+        let Response { answer, served_by } = Response::from_wire(wire).unwrap_or_else(|why| {
+            let reason = format!("node {node} sent a malformed response: {why}");
+            Response { answer: Err(Unknown::Disconnected { reason }.into()), served_by: node }
+        });
+        let answer = match answer {
+            Err(Failure::Unknown(Unknown::Busy))
+                if self.options.retry_busy_opens || !matches!(job.request, Request::Open(_)) =>
+            {
+                self.retry(job, Unknown::Busy);
+                return false;
+            }
+            Err(Failure::Unknown(why)) if why != Unknown::Busy => {
+                job.via = None;
+                self.routes.doubt(node, job.shard, self.now);
+                self.map_doubted = true;
+                self.retry(job, why);
+                return false;
+            }
+            answer => answer,
+        };
+        match (&answer, job.shard) {
+            (Ok(Reply::Network(view)), _) => {
+                self.routes.adopt(view);
+                self.map_doubted = false;
+            }
+            // Only a leader does a write. A read or a refusal may come from any node.
+            (Ok(_), Some(shard)) if job.is_signed() => {
+                self.map_doubted |= !self.routes.learn_leader(shard, served_by);
+            }
+            _ => {}
+        }
+        let from_entry = matches!(
+            answer,
+            Err(Failure::Unknown(_)
+                | Failure::Refused(Refusal::Invalid { .. } | Refusal::BadSignature))
+        );
+        let progress = job.is_prompt() && !from_entry;
+        job.finish(answer, Some(served_by));
+        progress
+    }
+
+    fn retry(&mut self, mut job: Job, why: Unknown) {
+        let pause = job.fail(why, self.now).mul_f32(rand::random_range(0.5..1.5));
+        self.serial += 1;
+        self.pausing.insert((job.deadline.min(self.now + pause), self.serial), job);
+    }
+
+    /// Gives up a node's stream, and sends its jobs elsewhere.
+    fn close(&mut self, node: NodeId, Broken { reason, denied }: Broken, stalled: bool) {
+        let Some(mut link) = self.links.remove(&node) else { return };
+        self.tags_in_use -= link.len();
+        self.routes.mark_down(node, self.now);
+        self.map_doubted = true;
+        for mut job in link.take_if(|_| true) {
+            job.stalls += u32::from(stalled);
+            let why = Unknown::Disconnected { reason: reason.clone() };
+            match (denied, job.attempts) {
+                (false, _) => self.retry(job, why),
+                (true, 1) => job.finish(Err(Refusal::invalid(&reason).into()), None),
+                // An earlier attempt may have had an effect, so this is no refusal.
+                (true, _) => job.finish(Err(why.into()), None),
+            }
+        }
+    }
+
+    fn handle_time(&mut self) {
+        let now = self.now;
+        if self.tick_at.take_if(|at| *at <= now).is_some() {
+            self.tick();
+        }
+        while let Some(entry) = self.pausing.first_entry().filter(|entry| entry.key().0 <= now) {
+            match entry.remove() {
+                mut job if job.deadline > now && job.is_wanted() => {
+                    job.shorten_wait(now);
+                    self.attempt(job);
+                }
+                job => job.give_up(),
+            }
+        }
+        self.refresh_map();
+        if self.flush_at.take_if(|at| *at <= now).is_some() {
+            for node in mem::take(&mut self.unflushed) {
+                self.links.entry(node).and_modify(Link::flush);
+            }
+        }
+    }
+
+    /// Only alongside other requests, so that an idle client sends nothing.
+    fn refresh_map(&mut self) {
+        let life = if self.map_doubted { DOUBTED_MAP_LIFE } else { MAP_LIFE };
+        if self.flush_at.is_some() && self.map_asked.is_none_or(|asked| asked + life <= self.now) {
+            self.map_asked = Some(self.now);
+            self.attempt(Job::new(
+                Request::Network,
+                None,
+                Sink::Nobody,
+                self.now,
+                self.options.patience,
+            ));
+        }
+    }
+
+    fn tick(&mut self) {
+        let patience = self.options.patience.div_duration_f32(TICK).round() as u32;
+        let mut troubled = Vec::new();
+        for (node, link) in &mut self.links {
+            link.take_expired(self.now).into_iter().for_each(Job::give_up);
+            match link.tick(patience) {
+                Condition::Fine => {}
+                condition => troubled.push((*node, condition)),
+            }
+        }
+        for (node, condition) in troubled {
+            match condition {
+                Condition::Fine => {}
+                Condition::Idle => drop(self.links.remove(&node)),
+                Condition::Fruitless => self.evacuate(node),
+                Condition::Silent => {
+                    let reason = format!("node {node} at {} is silent", self.routes.address(node));
+                    self.close(node, Broken { reason, denied: false }, true);
+                }
+            }
+        }
+        for node in self.routes.tick(self.now) {
+            self.link(node);
+        }
+        self.tick_at = (!self.links.is_empty()).then(|| self.now + TICK);
+    }
+
+    fn evacuate(&mut self, node: NodeId) {
+        for mut job in self.link(node).take_movable() {
+            job.stalls += 1;
+            self.routes.doubt(node, job.shard, self.now);
+            self.retry(job, Unknown::TimedOut);
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! Which node a request goes to. All of it is a hint: any node forwards to the right one.
+
+use super::{Job, TICK};
+use crate::ClusterFile;
+use foldhash::HashMap;
+use quorate_rules::reply::NetworkView;
+use quorate_rules::{NodeId, ShardId};
+use rand::seq::IteratorRandom;
+use std::time::Duration;
+use tokio::time::Instant;
+
+const FIRST_PROBE: Duration = Duration::from_millis(100);
+const LONGEST_BETWEEN_PROBES: Duration = Duration::from_secs(2);
+/// How long a node that made no progress gets only what it leads.
+const SUSPICION: Duration = Duration::from_secs(2);
+
+pub(super) struct Routes {
+    nodes: HashMap<NodeId, Node>,
+    shards: Vec<Shard>,
+    roster_version: u64,
+    /// Takes what any node can answer, so that a light client needs few connections.
+    home: Option<NodeId>,
+    /// Nodes that are down, and that a request would have gone to.
+    missed: Vec<NodeId>,
+    /// The `load` below which a leader is never relieved.
+    spread_above: u32,
+    /// Counts ticks.
+    period: u64,
+}
+
+#[derive(Default)]
+struct Node {
+    address: String,
+    /// Set from a failure until the node is heard from. Only probes go to it meanwhile.
+    down: Option<Down>,
+    suspect_until: Option<Instant>,
+    /// Signed requests sent to it, halved at each tick since `period`.
+    load: u32,
+    period: u64,
+}
+
+struct Down {
+    probe_at: Instant,
+    pause: Duration,
+    missed: bool,
+}
+
+#[derive(Default)]
+struct Shard {
+    /// The likeliest leader first.
+    replicas: Vec<NodeId>,
+}
+
+impl Node {
+    fn load(&self, period: u64) -> u32 {
+        self.load >> (period - self.period).min(31)
+    }
+
+    fn is_sound(&self, now: Instant) -> bool {
+        self.down.is_none() && self.suspect_until.is_none_or(|until| until <= now)
+    }
+}
+
+impl Routes {
+    pub fn new(file: &ClusterFile, spread_above_per_s: u32) -> Self {
+        let nodes = file.nodes.iter();
+        let node = |address: &String| Node { address: address.clone(), ..Node::default() };
+        Self {
+            nodes: nodes.map(|entry| (entry.id, node(&entry.address))).collect(),
+            shards: Vec::new(),
+            roster_version: 0,
+            home: None,
+            missed: Vec::new(),
+            // Halving at each tick keeps about two ticks' worth.
+            spread_above: (2.0 * TICK.as_secs_f64() * f64::from(spread_above_per_s)) as u32,
+            period: 0,
+        }
+    }
+
+    /// Zero until a node has sent its map.
+    pub fn shards(&self) -> u32 {
+        self.shards.len() as u32
+    }
+
+    pub fn address(&self, node: NodeId) -> &str {
+        self.nodes.get(&node).map_or("", |node| &node.address)
+    }
+
+    /// Takes a node's map, unless it is older than the one in use.
+    pub fn adopt(&mut self, view: &NetworkView) {
+        if view.roster_version < self.roster_version || view.nodes.is_empty() {
+            return;
+        }
+        // The cluster file may reach a node by a tunnel, or know of one that joins after this map.
+        // So its addresses hold until they fail.
+        for node in &view.nodes {
+            let known = self.nodes.entry(node.id).or_default();
+            if known.address.is_empty() || known.down.is_some() {
+                known.address.clone_from(&node.client_address);
+            }
+        }
+        let listed = |id| view.nodes.binary_search_by_key(id, |node| node.id).is_ok();
+        let ids: Vec<_> = self.nodes.keys().copied().collect();
+        let gone = ids.iter().filter(|id| **id < view.next_node && !listed(*id));
+        // A node that left the roster still serves until its shards have moved.
+        for id in gone.chain(&view.written_off) {
+            if self.nodes.len() > 1 && self.nodes.get(id).is_some_and(|node| node.down.is_some()) {
+                self.nodes.remove(id);
+            }
+        }
+        self.roster_version = view.roster_version;
+        self.shards.resize_with(view.shards.len(), Shard::default);
+        for (shard, told) in self.shards.iter_mut().zip(&view.shards) {
+            // An answer names a leader more surely than a map from a node outside the shard does.
+            if shard.replicas.len() != told.replicas.len()
+                || !told.replicas.iter().all(|id| shard.replicas.contains(id))
+            {
+                shard.replicas.clone_from(&told.replicas);
+            }
+        }
+    }
+
+    /// Notes who leads a shard. Returns false if the map does not know that it is a replica.
+    pub fn learn_leader(&mut self, shard: ShardId, leader: NodeId) -> bool {
+        let Some(Shard { replicas }) = self.shards.get_mut(shard as usize) else { return false };
+        let place = replicas.iter().position(|id| *id == leader);
+        place.inspect(|place| replicas.swap(0, *place)).is_some()
+    }
+
+    /// Notes that `node` could not get an answer from `shard`.
+    pub fn doubt(&mut self, node: NodeId, shard: Option<ShardId>, now: Instant) {
+        if let Some(shard) = shard.and_then(|shard| self.shards.get_mut(shard as usize))
+            && shard.replicas.first() == Some(&node)
+        {
+            shard.replicas.rotate_left(1);
+        }
+        self.home.take_if(|home| *home == node);
+        if let Some(node) = self.nodes.get_mut(&node) {
+            node.suspect_until = Some(now + SUSPICION);
+        }
+    }
+
+    pub fn mark_down(&mut self, node: NodeId, now: Instant) {
+        if let Some(Node { down, .. }) = self.nodes.get_mut(&node) {
+            let pause = down.as_ref().map_or(FIRST_PROBE, |down| down.pause * 2);
+            let missed = down.as_ref().is_some_and(|down| down.missed);
+            *down = Some(Down {
+                probe_at: now + pause,
+                pause: pause.min(LONGEST_BETWEEN_PROBES / 2),
+                missed,
+            });
+        }
+    }
+
+    pub fn mark_up(&mut self, node: NodeId) {
+        if let Some(node) = self.nodes.get_mut(&node) {
+            node.down = None;
+        }
+    }
+
+    /// Ages the loads, and returns the nodes that are due for a probe.
+    pub fn tick(&mut self, now: Instant) -> Vec<NodeId> {
+        self.period += 1;
+        let mut due = Vec::new();
+        self.missed.retain(|id| {
+            let Some(down) = self.nodes.get_mut(id).and_then(|node| node.down.as_mut()) else {
+                return false;
+            };
+            down.missed = now < down.probe_at;
+            due.extend((!down.missed).then_some(*id));
+            down.missed
+        });
+        due
+    }
+
+    pub fn pick(&mut self, job: &Job, now: Instant) -> NodeId {
+        let chosen = job
+            .via
+            .filter(|via| self.is_up(*via) && self.nodes[via].is_sound(now))
+            .or_else(|| self.replica_for(job, now))
+            .unwrap_or_else(|| self.any_node(now));
+        if job.is_signed()
+            && let Some(node) = self.nodes.get_mut(&chosen)
+        {
+            (node.load, node.period) = (node.load(self.period).saturating_add(1), self.period);
+        }
+        chosen
+    }
+
+    /// Whether `id` can take a request. If it is down, it will be probed.
+    fn is_up(&mut self, id: NodeId) -> bool {
+        let Some(node) = self.nodes.get_mut(&id) else { return false };
+        let Some(down) = &mut node.down else { return true };
+        if !std::mem::replace(&mut down.missed, true) {
+            self.missed.push(id);
+        }
+        false
+    }
+
+    fn replica_for(&mut self, job: &Job, now: Instant) -> Option<NodeId> {
+        let shard = job.shard? as usize;
+        let count = self.shards.get(shard)?.replicas.len();
+        let first_up = (0..count).find(|place| self.is_up(self.shards[shard].replicas[*place]))?;
+        let leader = self.shards[shard].replicas[first_up];
+        let load = self.nodes[&leader].load(self.period);
+        if !job.is_signed() || load <= self.spread_above {
+            return Some(leader);
+        }
+        let (mut total, mut sound, mut lightest) = (0, 0, (load, leader));
+        for place in 0..count {
+            let id = self.shards[shard].replicas[place];
+            if self.is_up(id) && (id == leader || self.nodes[&id].is_sound(now)) {
+                let load = self.nodes[&id].load(self.period);
+                (total, sound) = (total + u64::from(load), sound + 1);
+                lightest = lightest.min((load, id));
+            }
+        }
+        // Forwarding costs a hop, so a leader keeps up to one and a half times its share.
+        Some(if 2 * u64::from(load) * sound > 3 * total { lightest.1 } else { leader })
+    }
+
+    fn any_node(&mut self, now: Instant) -> NodeId {
+        if let Some(home) = self.home
+            && self.is_up(home)
+        {
+            return home;
+        }
+        let rank = |node: &Node| (node.is_sound(now), node.down.is_none());
+        let best = self.nodes.values().map(rank).max();
+        let equals = self.nodes.iter().filter(|(_, node)| Some(rank(node)) == best);
+        let chosen = *equals.choose(&mut rand::rng()).expect("there is always a node").0;
+        *self.home.insert(chosen)
+    }
+}

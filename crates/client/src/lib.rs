@@ -1,0 +1,36 @@
+//! The Rust client of Quorate.
+//!
+//! ```no_run
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! use quorate_client::{Client, ClusterFile, Options};
+//!
+//! let client = Client::new(&ClusterFile::load("cluster.toml")?, Options::default())?;
+//! let treasury = client.committee("treasury".parse()?).await?;
+//! println!("epoch {}", treasury.epoch.number());
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! Every request is safe to send twice, so the client resends whatever ends in `Unknown` until its
+//! deadline. A caller therefore sees one of three things: the reply; `Failure::Refused`, which had
+//! no effect; or `Failure::Unknown`, which may have had one and can be sent again.
+//!
+//! Requests are not ordered. Send a vote only after its open or proposal has been answered.
+//!
+//! [`Client`] has a method for each request, and [`Client::bulk`] for many at a time. Both hand
+//! their requests to one task, which owns the connections and the map of shards.
+
+mod bulk;
+mod client;
+mod cluster_file;
+mod dispatch;
+mod lists;
+mod options;
+mod watch;
+
+pub use bulk::{BulkReceiver, BulkSender, Finished, Submission};
+pub use client::{Client, terms};
+pub use cluster_file::{ClusterFile, ConfigError, NodeEntry};
+pub use lists::{ChainError, Inbox};
+pub use options::Options;
+pub use watch::{Position, Watch};

@@ -1,0 +1,124 @@
+//! Reads that take several pages or several shards.
+
+use crate::client::ask;
+use crate::{Client, Position};
+use futures_util::{StreamExt, stream};
+use quorate_crypto::PublicKey;
+use quorate_rules::proof::{Chain, ProofError};
+use quorate_rules::reply::{Committees, DecisionView, Items, ProposalView};
+use quorate_rules::{Epoch, Failure, MAX_PAGE, Name, Reply, Request, ShardId, Topic};
+use std::sync::Arc;
+
+/// Shards whose inboxes are listed at once.
+const FAN_OUT: usize = 128;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ChainError {
+    #[error(transparent)]
+    Failure(#[from] Failure),
+    #[error("the chain does not verify: {0}")]
+    Proof(#[from] ProofError),
+}
+
+/// What a key can still vote on, in every committee.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Inbox {
+    pub decisions: Vec<DecisionView>,
+    pub proposals: Vec<ProposalView>,
+    /// Shards whose part is missing. A watch ends with `CursorExpired` when one of them is back.
+    pub unreachable: Vec<ShardId>,
+    /// A watch from here misses nothing that these lists lack.
+    pub position: Position,
+}
+
+impl Client {
+    /// Every link up to the live epoch, verified against [`Client::trust`].
+    ///
+    /// It starts at the genesis, or just after `trusted`, which must then have a successor.
+    pub async fn chain(
+        &self,
+        committee: Name,
+        trusted: Option<&Epoch>,
+    ) -> Result<Chain, ChainError> {
+        let fetch = |from| {
+            let client = self.clone();
+            tokio::spawn(async move { client.chain_page(committee, from, MAX_PAGE).await })
+        };
+        let mut links = Vec::new();
+        let mut from = trusted.map_or(1, |epoch| epoch.number().saturating_add(1));
+        let (mut parent, mut fetching) = (None::<Arc<Epoch>>, fetch(from));
+        loop {
+            let page = fetching.await.expect("fetching does not panic")?;
+            let first = page.links.first().ok_or(ProofError::Empty)?.epoch();
+            if (first.committee(), first.number()) != (committee, from) {
+                return Err(ProofError::Link(from, quorate_rules::LinkError::NotNext).into());
+            }
+            from = from.saturating_add(page.links.len() as u64);
+            // The next page travels while this one is checked.
+            let next = (from <= page.live).then(|| fetch(from));
+            parent = Some(page.verify(self.trust(), parent.as_deref().or(trusted))?);
+            links.extend(page.links);
+            match next {
+                Some(next) => fetching = next,
+                None => return Ok(Chain { links, ..page }),
+            }
+        }
+    }
+
+    /// Every live epoch, or those that hold `key`.
+    pub async fn committees(&self, key: Option<PublicKey>) -> Result<Committees, Failure> {
+        let mut all = Committees { epochs: Vec::new(), next: None, unreachable: Vec::new() };
+        loop {
+            let request = Request::Committees { key, after: all.next, limit: MAX_PAGE };
+            let page = ask!(self, request, Reply::Committees(page) => *page)?;
+            all.epochs.extend(page.epochs);
+            all.unreachable.extend(page.unreachable);
+            all.next = page.next;
+            if all.next.is_none() {
+                all.unreachable.sort_unstable();
+                all.unreachable.dedup();
+                return Ok(all);
+            }
+        }
+    }
+
+    /// Every open decision and pending proposal of a topic, with the cursor to watch it from.
+    pub async fn pending(&self, topic: Topic) -> Result<Items, Failure> {
+        let request = |after| Request::Pending { topic, after, limit: MAX_PAGE };
+        let mut all = ask!(self, request(None), Reply::Items(page) => *page)?;
+        while all.next.is_some() {
+            let page = ask!(self, request(all.next), Reply::Items(page) => *page)?;
+            all.decisions.extend(page.decisions);
+            all.proposals.extend(page.proposals);
+            all.next = page.next;
+        }
+        Ok(all)
+    }
+
+    /// Asks every shard. One that cannot answer is named in the result, and fails nothing.
+    pub async fn inbox(&self, key: PublicKey) -> Result<Inbox, Failure> {
+        let shards = self.network().await?.shards.len() as ShardId;
+        let list = |shard| async move { (shard, self.pending(Topic::Inbox { key, shard }).await) };
+        let mut parts = stream::iter(0..shards).map(list).buffer_unordered(FAN_OUT);
+        let mut inbox = Inbox::default();
+        while let Some((shard, part)) = parts.next().await {
+            let topic = Topic::Inbox { key, shard };
+            match part {
+                Ok(items) => {
+                    inbox.decisions.extend(items.decisions);
+                    inbox.proposals.extend(items.proposals);
+                    inbox.position.push_listed(topic, Some(items.cursor));
+                }
+                Err(Failure::Unknown(_)) => {
+                    inbox.unreachable.push(shard);
+                    inbox.position.push_listed(topic, None);
+                }
+                Err(refused) => return Err(refused),
+            }
+        }
+        inbox.decisions.sort_by_key(|view| (view.id.stamp(), view.id));
+        inbox.proposals.sort_by_key(|view| (view.id.stamp(), view.id));
+        inbox.unreachable.sort_unstable();
+        Ok(inbox)
+    }
+}

@@ -1,0 +1,38 @@
+//! What a caller may tune.
+
+use quorate_rules::NodeId;
+use std::time::Duration;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Options {
+    /// How long a request is retried, on top of any time that it asks to wait.
+    pub deadline: Duration,
+    /// How long a request waits for others to share its batch.
+    pub linger: Duration,
+    /// How long a node may make no progress before its requests go elsewhere. Opening a connection
+    /// must fit in it, so raise it where a round trip takes over 100 ms.
+    pub patience: Duration,
+    /// Send to this node, for as long as it answers, and not to each shard's leader.
+    pub via: Option<NodeId>,
+    /// Unfinished requests. Past it, or past half of it for an open, a request ends as `Busy`.
+    pub max_pending: usize,
+    /// If false, an open that a node sheds ends as `Busy` at once.
+    pub retry_busy_opens: bool,
+    /// Signed requests a second above which a leader that gets more than its share of them is
+    /// relieved by the other replicas, which check the signatures and forward.
+    pub spread_above_per_s: u32,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            deadline: Duration::from_secs(10),
+            linger: Duration::ZERO,
+            patience: Duration::from_millis(600),
+            via: None,
+            max_pending: 512 * 1024,
+            retry_busy_opens: true,
+            spread_above_per_s: 10_000,
+        }
+    }
+}
