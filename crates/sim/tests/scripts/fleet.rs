@@ -1,0 +1,123 @@
+//! Faults that take a whole shard, and the witnesses that outlive them.
+
+use crate::script::Script;
+use quorate_rules::fleet::Order;
+use quorate_rules::{Failure, NodeId, Refusal, Reply, Request};
+use quorate_sim::Scenario;
+
+/// Fifteen nodes, the replicas of the committee's shard, and the other ten.
+fn fifteen() -> (Script, Vec<NodeId>, Vec<NodeId>) {
+    let mut script = Script::new(Scenario::calm(15, 5, 3));
+    let shard = script.replicas(0);
+    let others = script.others(&shard);
+    (script, shard, others)
+}
+
+#[test]
+fn a_reported_epoch_outlives_seven_of_fifteen_and_the_shard_is_rebuilt() {
+    let (mut script, shard, others) = fifteen();
+    let (open, vote) = script.decision(shard[0]);
+    script.insist(shard[0], open.clone()).unwrap();
+    let winner = script.rotate(shard[0]);
+    let (lost, survivors) = ([&shard, &others[..2]].concat(), &others[2..]);
+    script.cut_power(&lost);
+    let start = script.world.now();
+    assert!(survivors.iter().all(|id| script.read(*id).0 == 2));
+    assert!(script.world.now() - start < 10_000);
+
+    // The fleet committee's own shard is among the lost.
+    let rebuild = Order::Rebuild { shard: script.name.shard(3), lineage: 1, replicas: survivors[..5].to_vec() };
+    assert!(script.order(survivors[0], rebuild.clone()).unwrap_err().to_string().contains("no majority"));
+    script.order(survivors[0], Order::WriteOff { nodes: lost.clone() }).unwrap();
+    script.order(survivors[0], rebuild).unwrap();
+    script.execute(survivors[7], winner);
+    assert_eq!(script.insist(survivors[7], open), Err(Refusal::Interrupted));
+    assert_eq!(script.insist(survivors[7], vote), Err(Refusal::Interrupted));
+    script.rotate(survivors[7]);
+    script.decide(survivors[7]);
+    let chain = script.insist(survivors[7], Request::Chain { committee: script.name, from: 1, limit: 9 });
+    assert!(matches!(chain, Ok(Reply::Chain(chain)) if chain.links.len() == 3));
+
+    script.start(&lost[..1]);
+    script.world.sleep(5000);
+    assert!(!script.world.is_up(lost[0]), "a node that sees its own write-off stops");
+}
+
+#[test]
+fn a_node_that_still_answers_is_not_written_off() {
+    let (mut script, shard, others) = fifteen();
+    let refusal = script.order(others[0], Order::WriteOff { nodes: shard[..3].to_vec() }).unwrap_err();
+    assert!(refusal.to_string().contains("still answers"), "{refusal}");
+}
+
+#[test]
+fn a_cut_off_shard_reports_no_rotation_until_it_is_back() {
+    let (mut script, shard, others) = fifteen();
+    let (open, vote) = script.decision(shard[0]);
+    let (later_open, _) = script.decision(shard[0]);
+    script.insist(shard[0], open).unwrap();
+    let (_, consent) = script.prepare_rotation(shard[0]);
+    script.world.isolate(&shard);
+    for request in [consent.clone(), script.reading(), later_open] {
+        assert!(matches!(script.world.call(shard[0], request), Err(Failure::Unknown(_))));
+    }
+    assert!(script.world.call(shard[0], vote).is_ok(), "a vote on an older decision does not wait");
+    assert_eq!(script.read(others[0]).0, 1);
+    script.world.cuts.clear();
+    script.execute(others[0], consent);
+    assert!(script.world.ids().all(|id| script.read(id).0 == 2));
+}
+
+#[test]
+fn a_whole_shard_rolled_back_adopts_the_epoch_that_it_lost() {
+    let (mut script, shard, _) = fifteen();
+    let backups: Vec<_> = shard.iter().map(|id| script.world.machine(*id).disk.snapshot()).collect();
+    script.rotate(shard[0]);
+    script.cut_power(&shard);
+    shard.iter().zip(&backups).for_each(|(id, backup)| script.world.machine(*id).disk.restore(backup));
+    script.start(&shard);
+    script.world.sleep(5000);
+    assert_eq!(script.read(shard[0]), (2, 1));
+    script.rotate(shard[0]);
+}
+
+#[test]
+fn retired_replicas_that_are_rolled_back_do_not_revive_their_shard() {
+    let mut scenario = Scenario::calm(9, 3, 1);
+    scenario.tuning.heal_after_ms = 2000;
+    let mut script = Script::new(scenario);
+    let old = script.replicas(0);
+    let (others, backups) = (script.others(&old), Vec::from_iter(old.iter().map(|id| script.world.machine(*id).disk.snapshot())));
+    for id in &old {
+        script.world.kill(*id);
+        script.world.sleep(12_000);
+    }
+    assert!(script.replicas(others[0]).iter().all(|id| !old.contains(id)));
+    script.rotate(others[0]);
+
+    old.iter().zip(&backups).for_each(|(id, backup)| script.world.machine(*id).disk.restore(backup));
+    script.world.isolate(&old);
+    script.start(&old);
+    script.world.sleep(5000);
+    let read = script.reading();
+    assert!(matches!(script.world.call(old[0], read), Err(Failure::Unknown(_))));
+    script.world.cuts.clear();
+    assert_eq!(script.read(old[0]), (2, 0));
+    script.decide(old[0]);
+}
+
+#[test]
+fn after_a_power_cut_only_the_shards_of_a_missing_node_wait_for_its_write_off() {
+    for holds_the_committee in [false, true] {
+        let (mut script, shard, others) = fifteen();
+        let missing = if holds_the_committee { shard[1] } else { others[1] };
+        let (open, _) = script.decision(others[0]);
+        script.cut_power(&script.others(&[]));
+        script.start(&script.others(&[missing]));
+        script.world.sleep(8000);
+        assert_eq!(script.world.call(others[0], open.clone()).is_ok(), !holds_the_committee);
+        script.order(others[0], Order::WriteOff { nodes: vec![missing] }).unwrap();
+        script.insist(others[0], open).unwrap();
+        script.rotate(others[0]);
+    }
+}

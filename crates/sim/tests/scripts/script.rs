@@ -1,0 +1,136 @@
+//! A cluster with one committee of one member, which each rotation replaces by the next operator.
+
+use quorate_rules::fleet::{Order, SignedOrder};
+use quorate_rules::reply::{FleetView, Outcome};
+use quorate_rules::*;
+use quorate_sim::{Scenario, World, operator};
+use std::sync::Arc;
+
+pub struct Script {
+    pub world: World,
+    pub name: Name,
+    /// The newest epoch that was reported.
+    pub epoch: Arc<Epoch>,
+    nonces: u128,
+}
+
+fn signer(epoch: &Epoch) -> &'static quorate_crypto::SecretKey {
+    operator(epoch.number() as usize).0
+}
+
+impl Script {
+    /// The committee shares its shard with the fleet committee.
+    pub fn new(scenario: Scenario) -> Self {
+        let world = World::new(scenario, 1);
+        let shards = world.scenario.shards;
+        let mut names = (0..).map(|at| format!("c{at}").parse::<Name>().unwrap());
+        let name = names.find(|name| name.shard(shards) == Name::fleet().shard(shards)).unwrap();
+        let epoch = Epoch::first(world.charter.network(), name, Config::new(vec![operator(1).1], 1)).unwrap();
+        let mut script = Self { world, name, epoch: Arc::new(epoch.clone()), nonces: 0 };
+        script.insist(0, Request::Found(Arc::new(Link::found(epoch, [operator(1).0])))).unwrap();
+        script.world.sleep(5000);
+        script
+    }
+
+    /// Sends a request until it is done or refused.
+    pub fn insist(&mut self, node: NodeId, request: Request) -> Result<Reply, Refusal> {
+        let deadline = self.world.now() + 30_000;
+        loop {
+            match self.world.call(node, request.clone()) {
+                Ok(reply) => return Ok(reply),
+                Err(Failure::Refused(refusal)) => return Err(refusal),
+                Err(unknown) => assert!(self.world.now() < deadline, "no answer from node {node}: {unknown}"),
+            }
+            self.world.sleep(50);
+        }
+    }
+
+    pub fn fleet(&mut self, node: NodeId) -> FleetView {
+        let Ok(Reply::Fleet(fleet)) = self.insist(node, Request::Fleet) else { panic!("no status") };
+        *fleet
+    }
+
+    /// The replicas of the committee's shard as `node` knows them, the leader first.
+    pub fn replicas(&mut self, node: NodeId) -> Vec<NodeId> {
+        let shard = self.name.shard(self.world.scenario.shards) as usize;
+        self.fleet(node).network.shards.swap_remove(shard).replicas
+    }
+
+    pub fn others(&self, nodes: &[NodeId]) -> Vec<NodeId> {
+        self.world.ids().filter(|id| !nodes.contains(id)).collect()
+    }
+
+    pub fn reading(&self) -> Request {
+        Request::Committee { committee: self.name }
+    }
+
+    pub fn read(&mut self, node: NodeId) -> (EpochNumber, Generation) {
+        let Ok(Reply::Committee(view)) = self.insist(node, self.reading()) else { panic!("node {node} lost the committee") };
+        (view.epoch.number(), view.generation)
+    }
+
+    fn terms(&mut self, node: NodeId) -> Terms {
+        self.nonces += 1;
+        let (generation, deadline_ms) = (self.read(node).1, self.world.time_of_day() + 120_000);
+        Terms { generation, nonce: Nonce(self.nonces.to_be_bytes()), submit_by_ms: deadline_ms, deadline_ms }
+    }
+
+    /// An open by the present member, and that member's approval.
+    pub fn decision(&mut self, node: NodeId) -> (Request, Request) {
+        let (terms, key) = (self.terms(node), signer(&self.epoch));
+        let (committee, genesis) = (self.name, self.epoch.genesis());
+        let open = Open { committee, genesis, opener: key.public_key(), terms, payload: Payload::default() };
+        let vote = Vote::sign(Subject::Decision, &self.epoch, open.id(), Choice::Approve, key);
+        (Request::Open(Box::new(open.sign(key))), Request::Vote(vote))
+    }
+
+    pub fn decide(&mut self, node: NodeId) {
+        let (open, vote) = self.decision(node);
+        self.insist(node, open).unwrap();
+        assert!(matches!(self.insist(node, vote), Ok(Reply::Voted(tally)) if tally.outcome == Outcome::Approved));
+    }
+
+    /// Takes a rotation up to its last vote. Returns its proposal and that vote.
+    pub fn prepare_rotation(&mut self, node: NodeId) -> (Request, Request) {
+        let next = Arc::new(self.epoch.successor(Config::new(vec![operator(self.epoch.number() as usize + 1).1], 1)).unwrap());
+        let (old, new) = (signer(&self.epoch), signer(&next));
+        let proposal = Proposal { next, proposer: old.public_key(), terms: self.terms(node) };
+        let [approval, consent] =
+            [old, new].map(|key| Request::Vote(Vote::sign(Subject::Proposal, &self.epoch, proposal.id(), Choice::Approve, key)));
+        let proposal = Request::Propose(Box::new(proposal.sign(old)));
+        self.insist(node, proposal.clone()).unwrap();
+        self.insist(node, approval).unwrap();
+        (proposal, consent)
+    }
+
+    /// Sends a proposal or a vote on one, which must be reported as executed.
+    pub fn execute(&mut self, node: NodeId, request: Request) {
+        let Ok(Reply::Proposal(view)) = self.insist(node, request) else { panic!("the rotation was refused") };
+        assert_eq!(view.outcome, Outcome::Executed);
+        self.epoch = view.proposal.body.next.clone();
+    }
+
+    pub fn rotate(&mut self, node: NodeId) -> Request {
+        let (proposal, consent) = self.prepare_rotation(node);
+        self.execute(node, consent);
+        proposal
+    }
+
+    pub fn order(&mut self, node: NodeId, order: Order) -> Result<Reply, Refusal> {
+        let epoch_hash = self.world.charter.fleet_genesis().hash();
+        let mut signed = SignedOrder { order, epoch_hash, deadline_ms: u64::MAX, approvals: Vec::new() };
+        signed.approvals.push(Endorsement::new(operator(0).0, &signed.message()));
+        self.insist(node, Request::Order(Arc::new(signed)))
+    }
+
+    pub fn cut_power(&mut self, nodes: &[NodeId]) {
+        for &id in nodes {
+            self.world.kill(id);
+            self.world.machine(id).disk.power_loss_with(quorate_store::Unsynced::Dropped);
+        }
+    }
+
+    pub fn start(&mut self, nodes: &[NodeId]) {
+        nodes.iter().for_each(|id| self.world.start(*id));
+    }
+}
