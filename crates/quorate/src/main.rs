@@ -15,6 +15,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Found, start, stop and grow clusters
+    Cluster(quorate_cluster::Args),
     /// Run a node
     Node(quorate_node::Args),
     /// Print a completion script for a shell
@@ -23,6 +25,7 @@ enum Command {
 
 fn main() -> anyhow::Result<()> {
     match Cli::parse().command {
+        Command::Cluster(args) => quorate_cluster::run(args),
         Command::Node(args) => quorate_node::run(args),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "quorate", &mut std::io::stdout());

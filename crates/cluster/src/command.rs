@@ -1,0 +1,262 @@
+//! `quorate cluster`.
+
+use crate::files::{CLUSTER_FILE, JOINING, MACHINES};
+use crate::{LocalCluster, LocalOptions, health, machines};
+use anyhow::{Result, ensure};
+use quorate_rules::NodeId;
+use std::io::Write;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+/// A process that was killed a moment ago may still be exiting.
+const EXIT_GRACE: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Start the nodes in a directory, founding a local cluster if it is new, and wait until it serves
+    Up(Up),
+    /// Show the nodes in a directory
+    Status {
+        #[command(flatten)]
+        at: At,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Start stopped nodes, without waiting for them to serve
+    Start {
+        #[command(flatten)]
+        at: At,
+        /// The nodes to start [default: all]
+        #[arg(value_name = "ID")]
+        ids: Vec<NodeId>,
+        /// Keep each node's state in DIR/ID from now on
+        #[arg(long, value_name = "DIR")]
+        data_root: Option<PathBuf>,
+    },
+    /// Stop nodes one by one, each after it has handed over what it leads
+    Stop(Chosen),
+    /// Stop every node in a directory
+    Down(At),
+    /// Found a network on several machines, writing one directory for each
+    Found {
+        /// A TOML file that lists the machines
+        fleet: PathBuf,
+        /// Where to write the network
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+    /// Write the files of new nodes, and the list of them for the fleet committee to vote in
+    Prepare {
+        #[command(flatten)]
+        at: At,
+        /// A TOML file that lists new machines, for a network made by `found`
+        #[arg(required_unless_present = "nodes")]
+        fleet: Option<PathBuf>,
+        /// How many nodes to add to a local cluster
+        #[arg(long, conflicts_with = "fleet")]
+        nodes: Option<std::num::NonZeroU32>,
+    },
+    /// Add nodes to a local cluster, and wait until the shards have spread over them
+    Grow {
+        #[command(flatten)]
+        at: At,
+        /// How many nodes to add
+        #[arg(long)]
+        nodes: std::num::NonZeroU32,
+    },
+    /// Take nodes out of a local cluster, once their shards have moved
+    Remove(Chosen),
+}
+
+#[derive(clap::Args)]
+struct At {
+    /// The cluster's directory
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+#[derive(clap::Args)]
+struct Chosen {
+    #[command(flatten)]
+    at: At,
+    /// The nodes' numbers
+    #[arg(value_name = "ID", required = true)]
+    ids: Vec<NodeId>,
+}
+
+#[derive(clap::Args)]
+struct Up {
+    #[command(flatten)]
+    at: At,
+    /// Node processes [default: 5]
+    #[arg(long)]
+    nodes: Option<u32>,
+    /// Replicas of each shard: 1, 3 or 5 [default: as many as the nodes allow]
+    #[arg(long)]
+    replicas: Option<u32>,
+    /// Shards, fixed for good [default: one for each cell of nodes, and at least 20]
+    #[arg(long)]
+    shards: Option<u32>,
+    /// Pretended failure zones, which the nodes of a new cluster take in turn
+    #[arg(long, default_value_t = 1)]
+    zones: u32,
+    /// How long a new cluster keeps finished decisions, such as 30days [default: for ever]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    retention: Option<Duration>,
+    /// Worker threads of each node of a new cluster [default: by the cores, at most 4]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Keep each node's state in DIR/ID from now on
+    #[arg(long, value_name = "DIR")]
+    data_root: Option<PathBuf>,
+    /// How long to wait for the cluster to serve [default: 2 minutes, and more for many nodes]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    timeout: Option<Duration>,
+}
+
+impl At {
+    fn open(&self) -> Result<LocalCluster> {
+        LocalCluster::open(&std::env::current_exe()?, &self.dir)
+    }
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let report = match args.command {
+        Command::Up(up) => up.run()?,
+        Command::Status { at, json } => status(&at.open()?, json)?,
+        Command::Start { at, ids, data_root } => {
+            return start(&at.open()?, &ids, data_root.as_deref());
+        }
+        Command::Stop(Chosen { at, ids }) => {
+            let cluster = at.open()?;
+            return ids.into_iter().try_for_each(|id| cluster.stop(id));
+        }
+        Command::Down(at) => return at.open()?.down(),
+        Command::Found { fleet, out } => {
+            let charter = machines::found(&fleet, &out)?;
+            format!(
+                "Founded network {} with {} nodes and {} shards.\n{}\nClients need {}, and the files that it names.",
+                charter.network(),
+                charter.nodes.len(),
+                charter.shards,
+                copy_advice(&out),
+                out.join(CLUSTER_FILE).display(),
+            )
+        }
+        Command::Prepare { at, fleet, nodes } => {
+            let (joining, advice) = match fleet {
+                Some(fleet) => (machines::prepare(&fleet, &at.dir)?, copy_advice(&at.dir)),
+                None => (
+                    at.open()?.prepare(nodes.map_or(0, u32::from))?,
+                    format!("Start them with: quorate cluster start --dir {}", at.dir.display()),
+                ),
+            };
+            let ids: Vec<_> = joining.iter().map(|node| node.id).collect();
+            let list = at.dir.join(JOINING);
+            let order = format!("quorate fleet add {}", list.display());
+            format!("Prepared nodes {ids:?}.\n{advice}\nThen have them voted in: {order}")
+        }
+        Command::Grow { at, nodes } => format!("Nodes {:?} joined.", at.open()?.grow(nodes.get())?),
+        Command::Remove(Chosen { at, ids }) => {
+            at.open()?.remove(&ids)?;
+            format!("Nodes {ids:?} left.")
+        }
+    };
+    Ok(writeln!(std::io::stdout(), "{report}")?)
+}
+
+fn copy_advice(out: &Path) -> String {
+    let machine = out.join(MACHINES).join("HOST");
+    format!(
+        "Copy {} to each machine, and run there: quorate cluster start --dir DIR",
+        machine.display()
+    )
+}
+
+impl Up {
+    fn run(self) -> Result<String> {
+        let began = Instant::now();
+        let cluster =
+            if LocalCluster::exists(&self.at.dir) { self.reopen()? } else { self.found()? };
+        start(&cluster, &[], self.data_root.as_deref())?;
+        let (ids, timeout) = (cluster.ids(), self.timeout.unwrap_or(cluster.patience()));
+        cluster.wait(timeout, &ids, |fleet| health::serving(fleet, &ids)).map_err(|error| {
+            error.context("the cluster does not serve; `quorate cluster down` stops its nodes")
+        })?;
+        Ok(format!(
+            "{} nodes serve {} shards, after {:.1} s. Clients read {}",
+            ids.len(),
+            cluster.charter().shards,
+            began.elapsed().as_secs_f32(),
+            cluster.cluster_file().display()
+        ))
+    }
+
+    fn found(&self) -> Result<LocalCluster> {
+        let nodes = self.nodes.unwrap_or(LocalOptions::default().nodes);
+        let most = [5, 3].into_iter().find(|replicas| *replicas <= nodes).unwrap_or(1);
+        let options = LocalOptions {
+            nodes,
+            replicas: self.replicas.unwrap_or(most),
+            shards: self.shards,
+            zones: self.zones,
+            retention: self.retention,
+            threads: self.threads.map(usize::from),
+            ..LocalOptions::default()
+        };
+        LocalCluster::found(&std::env::current_exe()?, &self.at.dir, &options)
+    }
+
+    fn reopen(&self) -> Result<LocalCluster> {
+        let cluster = self.at.open()?;
+        for (what, asked, has) in [
+            ("nodes", self.nodes, cluster.ids().len() as u32),
+            ("replicas", self.replicas, cluster.charter().replicas),
+            ("shards", self.shards, cluster.charter().shards),
+        ] {
+            let (asked, dir) = (asked.unwrap_or(has), self.at.dir.display());
+            ensure!(asked == has, "the cluster in {dir} has {has} {what}, not {asked}");
+        }
+        Ok(cluster)
+    }
+}
+
+fn start(cluster: &LocalCluster, ids: &[NodeId], data_root: Option<&Path>) -> Result<()> {
+    data_root.map_or(Ok(()), |root| cluster.set_data_root(root))?;
+    let ids = if ids.is_empty() { cluster.ids() } else { ids.into() };
+    let grace = Instant::now() + EXIT_GRACE;
+    ids.into_iter().try_for_each(|id| {
+        let process = cluster.process(id);
+        if let Some(pid) = process.pid() {
+            process.wait_for_exit(pid, grace);
+        }
+        cluster.start(id)
+    })
+}
+
+fn status(cluster: &LocalCluster, json: bool) -> Result<String> {
+    let (nodes, charter) = (cluster.status(), cluster.charter());
+    if json {
+        return Ok(serde_json::to_string_pretty(&serde_json::json!({
+            "network": charter.network(),
+            "shards": charter.shards,
+            "replicas": charter.replicas,
+            "cluster_file": cluster.cluster_file(),
+            "nodes": nodes,
+        }))?);
+    }
+    let mut table = format!("{:<6} {:<8} {:<12} ADDRESS", "NODE", "PID", "ZONE");
+    for node in &nodes {
+        let pid = node.pid.map_or("down".into(), |pid| pid.to_string());
+        table += &format!("\n{:<6} {pid:<8} {:<12} {}", node.id, node.zone, node.http);
+    }
+    Ok(table)
+}

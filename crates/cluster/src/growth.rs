@@ -1,0 +1,139 @@
+//! Nodes that join and leave. The fleet committee decides; this prepares files, and for a local
+//! cluster, whose committee's keys lie in its directory, also signs.
+
+use crate::files::{self, *};
+use crate::founding::Newcomer;
+use crate::health;
+use crate::local::{LocalCluster, ask};
+use anyhow::{Context, Result, ensure};
+use quorate_client::ClusterFile;
+use quorate_crypto::SecretKey;
+use quorate_node::config::{Config, read_json, read_toml};
+use quorate_rules::fleet::{Node, Order, SignedOrder};
+use quorate_rules::{Endorsement, Name, NodeId};
+use rustix::process::Signal;
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+/// How long a request is retried, and an order stays valid.
+const PATIENCE: Duration = Duration::from_secs(120);
+/// Moving a shard copies its whole log.
+const MOVE_PATIENCE: Duration = Duration::from_secs(3600);
+
+/// The roster, with the nodes that were prepared and are not yet admitted.
+pub struct Contacts {
+    pub nodes: Vec<Node>,
+    pub next_id: NodeId,
+}
+
+impl Contacts {
+    pub fn fetch(dir: &Path) -> Result<Self> {
+        let network = ask(dir, PATIENCE, async |client| client.network().await)?
+            .context("cannot read the roster")?;
+        let mut prepared: Vec<Node> = read_json(&dir.join(CONTACTS))?;
+        prepared.retain(|node| node.id >= network.next_node);
+        let next_id = prepared.iter().map(|node| node.id + 1).max().unwrap_or(network.next_node);
+        Ok(Self { nodes: [network.nodes, prepared].concat(), next_id })
+    }
+
+    /// Tells the nodes and the clients of `dir` about `joining`, and lists them for the order.
+    pub fn write(self, dir: &Path, joining: &[Node]) -> Result<()> {
+        let nodes = [&self.nodes, joining].concat();
+        let path = dir.join(CLUSTER_FILE);
+        let mut clients: ClusterFile = read_toml(&path)?;
+        clients.add_nodes(&nodes);
+        files::write(&path, &clients.to_toml())?;
+        files::write_json(&dir.join(CONTACTS), &nodes)?;
+        files::write_json(&dir.join(JOINING), &joining)
+    }
+}
+
+impl LocalCluster {
+    /// The keys of the fleet committee that this directory holds.
+    pub fn fleet_keys(&self) -> Result<Vec<SecretKey>> {
+        let dir = self.dir.join(FLEET_KEYS);
+        let listing = std::fs::read_dir(&dir)
+            .with_context(|| format!("the fleet committee's keys are not in {}", dir.display()))?;
+        let mut keys = Vec::new();
+        for entry in listing {
+            let path = entry?.path();
+            if path.extension() == Some("key".as_ref()) {
+                keys.push(quorate_keys::read_secret_key(path, quorate_keys::no_passphrase)?);
+            }
+        }
+        Ok(keys)
+    }
+
+    /// Adds `count` nodes, and returns when the shards have spread over them.
+    pub fn grow(&self, count: u32) -> Result<Vec<NodeId>> {
+        self.fleet_keys()?;
+        let joining = self.prepare(count)?;
+        let ids = joining.iter().map(|node| node.id).collect();
+        self.admit(joining)?;
+        Ok(ids)
+    }
+
+    /// Writes the files of `count` new nodes, configured like the newest one.
+    pub fn prepare(&self, count: u32) -> Result<Vec<Node>> {
+        let newest = self.ids().pop().context("no nodes live in this directory")?;
+        let like: Config = read_toml(&self.process(newest).dir.join(NODE_CONFIG))?;
+        ensure!(like.tls.is_none(), "nodes for a fleet's machines are prepared from a fleet file");
+        let template =
+            Config { retention: like.retention, threads: like.threads, ..<_>::default() };
+
+        let contacts = Contacts::fetch(&self.dir)?;
+        let zones: BTreeSet<_> = contacts.nodes.iter().map(|node| node.zone.clone()).collect();
+        let newcomers = Newcomer::local(contacts.next_id, count, &Vec::from_iter(zones))?;
+        let joining: Vec<_> = newcomers.iter().map(|newcomer| newcomer.node.clone()).collect();
+        contacts.write(&self.dir, &joining)?;
+        newcomers.iter().try_for_each(|newcomer| newcomer.write(&self.dir, &template))?;
+        self.reload()?;
+        Ok(joining)
+    }
+
+    /// Starts prepared nodes, votes them in, and returns when the shards have spread over them.
+    pub fn admit(&self, joining: Vec<Node>) -> Result<()> {
+        joining.iter().try_for_each(|node| self.start(node.id))?;
+        self.change_roster(joining, Vec::new())
+    }
+
+    /// Votes nodes out, and stops them once their shards have moved. Their files go to `removed/`.
+    pub fn remove(&self, ids: &[NodeId]) -> Result<()> {
+        ids.iter().try_for_each(|id| self.node(*id).map(drop))?;
+        self.change_roster(Vec::new(), ids.into())?;
+        self.end(ids, Signal::TERM)?;
+        let removed = self.dir.join(REMOVED);
+        files::create_dir(&removed)?;
+        for id in ids {
+            self.nodes.write().expect("no holder panics").remove(id);
+            std::fs::rename(self.process(*id).dir, removed.join(id.to_string()))?;
+        }
+        let mut contacts: Vec<Node> = read_json(&self.dir.join(CONTACTS))?;
+        contacts.retain(|node| !ids.contains(&node.id));
+        files::write_json(&self.dir.join(CONTACTS), &contacts)
+    }
+
+    /// Signs an order with [`Self::fleet_keys`] and submits it. Returns the roster's version.
+    pub fn order(&self, order: Order) -> Result<u64> {
+        let keys = self.fleet_keys()?;
+        let deadline = SystemTime::UNIX_EPOCH.elapsed()? + PATIENCE;
+        Ok(ask(&self.dir, PATIENCE, async |client| {
+            let epoch_hash = client.committee(Name::fleet()).await?.epoch.hash();
+            let deadline_ms = deadline.as_millis() as u64;
+            let mut signed = SignedOrder { order, epoch_hash, deadline_ms, approvals: Vec::new() };
+            let message = signed.message();
+            signed.approvals = keys.iter().map(|key| Endorsement::new(key, &message)).collect();
+            client.order(signed).await
+        })??)
+    }
+
+    fn change_roster(&self, put: Vec<Node>, remove: Vec<NodeId>) -> Result<()> {
+        let network = ask(&self.dir, PATIENCE, async |client| client.network().await)??;
+        let from_version = network.roster_version;
+        let version = self.order(Order::ChangeRoster { from_version, put, remove })?;
+        self.wait(MOVE_PATIENCE, &[], |fleet| {
+            health::serving(fleet, &[]).and_then(|()| health::moved(fleet, version))
+        })
+    }
+}

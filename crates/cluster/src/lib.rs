@@ -1,0 +1,32 @@
+//! Founding a network, and running the nodes that one directory describes.
+//!
+//! A local cluster and one machine of a fleet are the same thing: a directory with a charter and
+//! some nodes, which [`LocalCluster`] starts and stops. They differ only in who writes it.
+//!
+//! ```text
+//! charter.json      the founding document, shared by the nodes
+//! contacts.json     the nodes as of the last change, for those that join or lose their disks
+//! cluster.toml      what clients need
+//! fleet/            keys of the fleet committee, where they were generated here
+//! nodes/ID/         node.toml, node.key, node.log, node.pid, and data/ with nothing but state
+//! ```
+//!
+//! There is no supervisor: nodes outlive the command that started them, and one that exits stays
+//! down. Production machines should run each node under their service manager.
+
+mod authority;
+mod command;
+mod files;
+mod fleet_file;
+mod founding;
+mod growth;
+mod health;
+mod local;
+mod machines;
+mod ports;
+mod process;
+
+pub use command::{Args, run};
+pub use founding::LocalOptions;
+pub use local::{LocalCluster, NodeStatus};
+pub use ports::reserve_ports;

@@ -1,0 +1,280 @@
+//! The nodes of one directory, as processes on this machine.
+
+use crate::files::{self, *};
+use crate::founding::{LocalOptions, found_local};
+use crate::health;
+use crate::process::Process;
+use anyhow::{Context, Result, bail, ensure};
+use quorate_client::{Client, ClusterFile};
+use quorate_node::config::{Config, read_charter, read_json, read_toml};
+use quorate_rules::fleet::{Charter, Node};
+use quorate_rules::reply::FleetView;
+use quorate_rules::{Failure, NodeId};
+use rustix::process::Signal;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::RwLock;
+use std::time::{Duration, Instant};
+
+/// How long a planned stop may take before the node is killed, and how long that may take.
+const STOP_PATIENCE: Duration = Duration::from_secs(20);
+const ASK_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Every method blocks, so call none from async code. Dropping this leaves the nodes running.
+pub struct LocalCluster {
+    binary: PathBuf,
+    pub(crate) dir: PathBuf,
+    charter: Charter,
+    /// Those that live in this directory.
+    pub(crate) nodes: RwLock<BTreeMap<NodeId, Resident>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Resident {
+    pub node: Node,
+    data_dir: PathBuf,
+    tls: bool,
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub pid: Option<u32>,
+    /// The base URL of the client listener.
+    pub http: String,
+    /// `host:port` of the peer listener.
+    pub peer: String,
+    pub zone: String,
+    pub data_dir: PathBuf,
+    pub config: PathBuf,
+    pub log: PathBuf,
+    /// Whether the process exists. It may be paused, or not yet serving.
+    pub up: bool,
+}
+
+impl LocalCluster {
+    /// Writes a new cluster into `dir`, and starts nothing. `binary` is the `quorate` program.
+    pub fn found(binary: &Path, dir: &Path, options: &LocalOptions) -> Result<Self> {
+        found_local(dir, options)?;
+        Self::open(binary, dir)
+    }
+
+    pub fn open(binary: &Path, dir: &Path) -> Result<Self> {
+        ensure!(Self::exists(dir), "there is no cluster in {}", dir.display());
+        let dir = dir.canonicalize()?;
+        let charter = read_charter(&dir.join(CHARTER))?;
+        let cluster = Self { binary: binary.into(), dir, charter, nodes: RwLock::default() };
+        cluster.reload()?;
+        Ok(cluster)
+    }
+
+    /// Starts the cluster in `dir`, founding it if there is none, and returns when it serves.
+    pub fn up(binary: &Path, dir: &Path, options: &LocalOptions) -> Result<Self> {
+        if !Self::exists(dir) {
+            found_local(dir, options)?;
+        }
+        let cluster = Self::open(binary, dir)?;
+        let serve =
+            cluster.start_all().and_then(|()| cluster.wait_until_serving(cluster.patience()));
+        // The caller gets no handle with which to stop the nodes.
+        serve.inspect_err(|_| drop(cluster.down()))?;
+        Ok(cluster)
+    }
+
+    pub(crate) fn exists(dir: &Path) -> bool {
+        dir.join(CHARTER).exists()
+    }
+
+    /// Reads again which nodes live here.
+    pub(crate) fn reload(&self) -> Result<()> {
+        let contacts: Vec<Node> = read_json(&self.dir.join(CONTACTS))?;
+        let known: BTreeMap<_, _> =
+            self.charter.nodes.iter().chain(&contacts).map(|node| (node.id, node)).collect();
+        let mut residents = BTreeMap::new();
+        let listing = std::fs::read_dir(self.dir.join(NODES));
+        for entry in listing.with_context(|| format!("no nodes live in {}", self.dir.display()))? {
+            let Ok(id) = entry?.file_name().to_string_lossy().parse() else { continue };
+            let Config { data_dir, tls, .. } =
+                Config::load(&self.process(id).dir.join(NODE_CONFIG))?;
+            let node = *known.get(&id).with_context(|| format!("{CONTACTS} lacks node {id}"))?;
+            residents.insert(id, Resident { node: node.clone(), data_dir, tls: tls.is_some() });
+        }
+        *self.nodes.write().expect("no holder panics") = residents;
+        Ok(())
+    }
+
+    pub fn charter(&self) -> &Charter {
+        &self.charter
+    }
+
+    /// The file that clients read.
+    pub fn cluster_file(&self) -> PathBuf {
+        self.dir.join(CLUSTER_FILE)
+    }
+
+    pub fn ids(&self) -> Vec<NodeId> {
+        self.nodes.read().expect("no holder panics").keys().copied().collect()
+    }
+
+    pub fn status(&self) -> Vec<NodeStatus> {
+        self.ids().into_iter().filter_map(|id| self.node(id).ok()).collect()
+    }
+
+    pub fn node(&self, id: NodeId) -> Result<NodeStatus> {
+        let Resident { node, data_dir, tls } = self.resident(id)?;
+        let (pid, dir) = (self.pid(id), self.process(id).dir);
+        Ok(NodeStatus {
+            id,
+            pid,
+            http: format!("{}://{}", if tls { "https" } else { "http" }, node.client_address),
+            peer: node.peer_address,
+            zone: node.zone,
+            data_dir,
+            config: dir.join(NODE_CONFIG),
+            log: dir.join(NODE_LOG),
+            up: pid.is_some(),
+        })
+    }
+
+    pub fn pid(&self, id: NodeId) -> Option<u32> {
+        self.process(id).pid().map(|pid| pid.as_raw_nonzero().get() as u32)
+    }
+
+    /// Starts a node unless it is running, and does not wait for it to serve.
+    pub fn start(&self, id: NodeId) -> Result<()> {
+        self.resident(id)?;
+        self.process(id).start(&self.binary)
+    }
+
+    pub fn start_all(&self) -> Result<()> {
+        self.ids().into_iter().try_for_each(|id| self.start(id))
+    }
+
+    /// A planned stop: the node hands over what it leads. Returns when it has exited.
+    pub fn stop(&self, id: NodeId) -> Result<()> {
+        self.resident(id)?;
+        self.end(&[id], Signal::TERM)
+    }
+
+    /// A crash. Returns when the node has exited.
+    pub fn kill(&self, id: NodeId) -> Result<()> {
+        self.resident(id)?;
+        self.end(&[id], Signal::KILL)
+    }
+
+    pub fn pause(&self, id: NodeId) -> Result<()> {
+        self.process(id).signal(Signal::STOP).map(drop)
+    }
+
+    pub fn resume(&self, id: NodeId) -> Result<()> {
+        self.process(id).signal(Signal::CONT).map(drop)
+    }
+
+    /// Stops every node.
+    pub fn down(&self) -> Result<()> {
+        self.end(&self.ids(), Signal::TERM)
+    }
+
+    pub(crate) fn end(&self, ids: &[NodeId], signal: Signal) -> Result<()> {
+        let mut ending = Vec::new();
+        for &id in ids {
+            ending.extend(self.process(id).signal(signal)?.map(|pid| (id, pid)));
+            self.resume(id)?;
+        }
+        let deadline = Instant::now() + STOP_PATIENCE;
+        ending.retain(|(id, pid)| !self.process(*id).wait_for_exit(*pid, deadline));
+        let left: Vec<_> = ending.into_iter().map(|(id, _)| id).collect();
+        if left.is_empty() {
+            return Ok(());
+        }
+        ensure!(signal != Signal::KILL, "nodes {left:?} were killed, and have not exited");
+        self.end(&left, Signal::KILL)
+    }
+
+    /// From its next start, node `id` reaches these peers at these addresses.
+    pub fn set_dial(&self, id: NodeId, dial: BTreeMap<NodeId, String>) -> Result<()> {
+        self.configure(id, |config| config.dial = dial)
+    }
+
+    /// Keeps the state of each node in `root/ID`. Refused for a node that has state elsewhere.
+    pub fn set_data_root(&self, root: &Path) -> Result<()> {
+        let root = std::path::absolute(root)?;
+        for id in self.ids() {
+            let (old, new) = (self.resident(id)?.data_dir, root.join(id.to_string()));
+            if old != new {
+                ensure!(!old.exists(), "move {} to {} first", old.display(), new.display());
+                self.configure(id, |config| config.data_dir = new)?;
+            }
+        }
+        self.reload()
+    }
+
+    fn configure(&self, id: NodeId, change: impl FnOnce(&mut Config)) -> Result<()> {
+        let path = self.process(id).dir.join(NODE_CONFIG);
+        let mut config = read_toml(&path)?;
+        change(&mut config);
+        files::write(&path, &toml::to_string(&config)?)
+    }
+
+    /// Returns when every shard serves, and the running nodes have caught up. Fails early if one
+    /// of them exits.
+    pub fn wait_until_serving(&self, timeout: Duration) -> Result<()> {
+        let running = self.running();
+        self.wait(timeout, &running, |fleet| health::serving(fleet, &running))
+    }
+
+    /// Like [`Self::wait_until_serving`], where each of `ids` must run.
+    pub(crate) fn wait(
+        &self,
+        timeout: Duration,
+        ids: &[NodeId],
+        check: impl Fn(&FleetView) -> Result<(), String>,
+    ) -> Result<()> {
+        let deadline = Instant::now() + timeout;
+        // Each question goes to every node, so a large fleet is asked less often.
+        let pause = Duration::from_millis(50 + self.charter.nodes.len() as u64);
+        loop {
+            if let Some(&id) = ids.iter().find(|id| self.pid(**id).is_none()) {
+                bail!("node {id} has exited; its log ends:\n{}", self.process(id).last_words());
+            }
+            let fleet = ask(&self.dir, ASK_TIMEOUT, async |client| client.fleet().await)?;
+            match fleet.map_err(|failure| failure.to_string()).and_then(|fleet| check(&fleet)) {
+                Ok(()) => return Ok(()),
+                Err(why) => ensure!(Instant::now() < deadline, "after {timeout:?}, {why}"),
+            }
+            std::thread::sleep(pause);
+        }
+    }
+
+    /// A generous time for this many nodes to start.
+    pub fn patience(&self) -> Duration {
+        let nodes = self.ids().len().max(self.charter.nodes.len());
+        Duration::from_secs(120 + nodes as u64 / 10)
+    }
+
+    pub(crate) fn running(&self) -> Vec<NodeId> {
+        self.ids().into_iter().filter(|id| self.pid(*id).is_some()).collect()
+    }
+
+    fn resident(&self, id: NodeId) -> Result<Resident> {
+        let resident = self.nodes.read().expect("no holder panics").get(&id).cloned();
+        resident.with_context(|| format!("there is no node {id} in {}", self.dir.display()))
+    }
+
+    pub(crate) fn process(&self, id: NodeId) -> Process {
+        Process { dir: self.dir.join(NODES).join(id.to_string()) }
+    }
+}
+
+/// Talks to the network that `dir` belongs to. The outer error is a bad cluster file.
+pub(crate) fn ask<T>(
+    dir: &Path,
+    deadline: Duration,
+    question: impl AsyncFnOnce(Client) -> Result<T, Failure>,
+) -> Result<Result<T, Failure>> {
+    let file = ClusterFile::load(dir.join(CLUSTER_FILE))?;
+    let options = quorate_client::Options { deadline, ..Default::default() };
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async { Ok(question(Client::new(&file, options)?).await) })
+}

@@ -1,0 +1,118 @@
+//! One node's detached process.
+//!
+//! The pid file is locked before the node starts, and handed to it as its standard input. The lock
+//! then lasts exactly as long as the process, so a pid is ours if and only if its file is locked.
+
+use crate::files::{NODE_CONFIG, NODE_LOG, NODE_PID};
+use anyhow::{Context, Result, bail};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
+use std::fs::{File, TryLockError};
+use std::io::{Read, Write};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+const POLL: Duration = Duration::from_millis(2);
+/// How long someone else's look at the pid file may keep a node from starting.
+const LOCK_PATIENCE: Duration = Duration::from_secs(5);
+
+pub struct Process {
+    pub dir: PathBuf,
+}
+
+impl Process {
+    /// Does nothing if the node is running.
+    pub fn start(&self, binary: &Path) -> Result<()> {
+        let path = self.dir.join(NODE_PID);
+        let open = |path: &Path| {
+            let opened = File::options().read(true).append(true).create(true).open(path);
+            opened.with_context(|| path.display().to_string())
+        };
+        let mut pid_file = open(&path)?;
+        let deadline = Instant::now() + LOCK_PATIENCE;
+        while !claim(&pid_file)? {
+            if self.pid().is_some() {
+                return Ok(());
+            } else if Instant::now() > deadline {
+                bail!("cannot lock {}", path.display());
+            }
+            std::thread::sleep(POLL);
+        }
+        let log = open(&self.dir.join(NODE_LOG))?;
+        let child = Command::new(binary)
+            .args(["node", "--config"])
+            .arg(self.dir.join(NODE_CONFIG))
+            .stdin(pid_file.try_clone()?)
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .process_group(0)
+            .spawn()
+            .with_context(|| format!("cannot run {}", binary.display()))?;
+        Ok(pid_file.write_all(format!("{}\n", child.id()).as_bytes())?)
+    }
+
+    pub fn pid(&self) -> Option<Pid> {
+        let mut file = File::open(self.dir.join(NODE_PID)).ok()?;
+        let Err(TryLockError::WouldBlock) = file.try_lock_shared() else { return None };
+        let mut text = String::new();
+        file.read_to_string(&mut text).ok()?;
+        Pid::from_raw(text.trim().parse::<u32>().ok()?.try_into().ok()?)
+    }
+
+    /// Returns the process that was signalled, if one was running.
+    pub fn signal(&self, signal: Signal) -> Result<Option<Pid>> {
+        let Some(pid) = self.pid() else { return Ok(None) };
+        match kill_process(pid, signal) {
+            Ok(()) | Err(rustix::io::Errno::SRCH) => Ok(Some(pid)),
+            Err(error) => Err(error).with_context(|| format!("cannot signal process {pid}")),
+        }
+    }
+
+    /// Whether `pid` ended before `deadline`.
+    pub fn wait_for_exit(&self, pid: Pid, deadline: Instant) -> bool {
+        while self.pid() == Some(pid) {
+            if Instant::now() > deadline {
+                return false;
+            }
+            std::thread::sleep(POLL);
+        }
+        // Leaves no zombie if we started it, and fails at once if we did not.
+        let _ = waitpid(Some(pid), WaitOptions::empty());
+        true
+    }
+
+    /// The end of the log, which says why a node stopped.
+    pub fn last_words(&self) -> String {
+        const LINES: usize = 4;
+        let log = std::fs::read(self.dir.join(NODE_LOG)).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<_> = log.lines().filter(|line| !line.is_empty()).collect();
+        lines[lines.len().saturating_sub(LINES)..].join("\n")
+    }
+}
+
+/// Empties the file before it locks it, so that nobody takes the old pid for a running node's.
+fn claim(pid_file: &File) -> std::io::Result<bool> {
+    if pid_file.try_lock_shared().is_err() {
+        return Ok(false);
+    }
+    pid_file.set_len(0)?;
+    let claimed = pid_file.try_lock().is_ok();
+    if !claimed {
+        pid_file.unlock()?;
+    }
+    Ok(claimed)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pid_left_by_an_earlier_boot_is_not_signalled() {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::write(dir.path().join(NODE_PID), std::process::id().to_string()).unwrap();
+        assert_eq!(Process { dir: dir.path().into() }.signal(Signal::CONT).unwrap(), None);
+    }
+}
