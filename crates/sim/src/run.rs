@@ -118,8 +118,7 @@ impl Run {
         let gone: Vec<_> = self.faults.destroyed.iter().copied().collect();
         let (mut rebuilds, deadline) = (0, self.world.now() + PATIENCE_MS);
         while !gone.is_empty() {
-            let network =
-                self.await_fleet("report", |fleet| fleet.order_epoch_hash.is_some()).network;
+            let network = self.await_fleet("report", |fleet| fleet.order_epoch.is_some()).network;
             let is_lost = |replicas: &[NodeId]| {
                 replicas.iter().filter(|id| gone.contains(id)).count() * 2 > replicas.len()
             };

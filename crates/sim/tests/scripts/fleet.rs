@@ -26,8 +26,18 @@ fn a_reported_epoch_outlives_seven_of_fifteen_and_the_shard_is_rebuilt() {
     assert!(script.world.now() - start < 10_000);
 
     // The fleet committee's own shard is among the lost.
-    let rebuild = Order::Rebuild { shard: script.name.shard(3), lineage: 1, replicas: survivors[..5].to_vec() };
-    assert!(script.order(survivors[0], rebuild.clone()).unwrap_err().to_string().contains("no majority"));
+    let rebuild = Order::Rebuild {
+        shard: script.name.shard(3),
+        lineage: 1,
+        replicas: survivors[..5].to_vec(),
+    };
+    assert!(
+        script
+            .order(survivors[0], rebuild.clone())
+            .unwrap_err()
+            .to_string()
+            .contains("no majority")
+    );
     script.order(survivors[0], Order::WriteOff { nodes: lost.clone() }).unwrap();
     script.order(survivors[0], rebuild).unwrap();
     script.execute(survivors[7], winner);
@@ -35,7 +45,8 @@ fn a_reported_epoch_outlives_seven_of_fifteen_and_the_shard_is_rebuilt() {
     assert_eq!(script.insist(survivors[7], vote), Err(Refusal::Interrupted));
     script.rotate(survivors[7]);
     script.decide(survivors[7]);
-    let chain = script.insist(survivors[7], Request::Chain { committee: script.name, from: 1, limit: 9 });
+    let chain =
+        script.insist(survivors[7], Request::Chain { committee: script.name, from: 1, limit: 9 });
     assert!(matches!(chain, Ok(Reply::Chain(chain)) if chain.links.len() == 3));
 
     script.start(&lost[..1]);
@@ -46,7 +57,8 @@ fn a_reported_epoch_outlives_seven_of_fifteen_and_the_shard_is_rebuilt() {
 #[test]
 fn a_node_that_still_answers_is_not_written_off() {
     let (mut script, shard, others) = fifteen();
-    let refusal = script.order(others[0], Order::WriteOff { nodes: shard[..3].to_vec() }).unwrap_err();
+    let refusal =
+        script.order(others[0], Order::WriteOff { nodes: shard[..3].to_vec() }).unwrap_err();
     assert!(refusal.to_string().contains("still answers"), "{refusal}");
 }
 
@@ -71,10 +83,14 @@ fn a_cut_off_shard_reports_no_rotation_until_it_is_back() {
 #[test]
 fn a_whole_shard_rolled_back_adopts_the_epoch_that_it_lost() {
     let (mut script, shard, _) = fifteen();
-    let backups: Vec<_> = shard.iter().map(|id| script.world.machine(*id).disk.snapshot()).collect();
+    let backups: Vec<_> =
+        shard.iter().map(|id| script.world.machine(*id).disk.snapshot()).collect();
     script.rotate(shard[0]);
     script.cut_power(&shard);
-    shard.iter().zip(&backups).for_each(|(id, backup)| script.world.machine(*id).disk.restore(backup));
+    shard
+        .iter()
+        .zip(&backups)
+        .for_each(|(id, backup)| script.world.machine(*id).disk.restore(backup));
     script.start(&shard);
     script.world.sleep(5000);
     assert_eq!(script.read(shard[0]), (2, 1));
@@ -87,7 +103,10 @@ fn retired_replicas_that_are_rolled_back_do_not_revive_their_shard() {
     scenario.tuning.heal_after_ms = 2000;
     let mut script = Script::new(scenario);
     let old = script.replicas(0);
-    let (others, backups) = (script.others(&old), Vec::from_iter(old.iter().map(|id| script.world.machine(*id).disk.snapshot())));
+    let (others, backups) = (
+        script.others(&old),
+        Vec::from_iter(old.iter().map(|id| script.world.machine(*id).disk.snapshot())),
+    );
     for id in &old {
         script.world.kill(*id);
         script.world.sleep(12_000);
@@ -95,7 +114,9 @@ fn retired_replicas_that_are_rolled_back_do_not_revive_their_shard() {
     assert!(script.replicas(others[0]).iter().all(|id| !old.contains(id)));
     script.rotate(others[0]);
 
-    old.iter().zip(&backups).for_each(|(id, backup)| script.world.machine(*id).disk.restore(backup));
+    old.iter()
+        .zip(&backups)
+        .for_each(|(id, backup)| script.world.machine(*id).disk.restore(backup));
     script.world.isolate(&old);
     script.start(&old);
     script.world.sleep(5000);

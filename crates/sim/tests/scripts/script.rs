@@ -25,7 +25,9 @@ impl Script {
         let shards = world.scenario.shards;
         let mut names = (0..).map(|at| format!("c{at}").parse::<Name>().unwrap());
         let name = names.find(|name| name.shard(shards) == Name::fleet().shard(shards)).unwrap();
-        let epoch = Epoch::first(world.charter.network(), name, Config::new(vec![operator(1).1], 1)).unwrap();
+        let epoch =
+            Epoch::first(world.charter.network(), name, Config::new(vec![operator(1).1], 1))
+                .unwrap();
         let mut script = Self { world, name, epoch: Arc::new(epoch.clone()), nonces: 0 };
         script.insist(0, Request::Found(Arc::new(Link::found(epoch, [operator(1).0])))).unwrap();
         script.world.sleep(5000);
@@ -39,14 +41,18 @@ impl Script {
             match self.world.call(node, request.clone()) {
                 Ok(reply) => return Ok(reply),
                 Err(Failure::Refused(refusal)) => return Err(refusal),
-                Err(unknown) => assert!(self.world.now() < deadline, "no answer from node {node}: {unknown}"),
+                Err(unknown) => {
+                    assert!(self.world.now() < deadline, "no answer from node {node}: {unknown}")
+                }
             }
             self.world.sleep(50);
         }
     }
 
     pub fn fleet(&mut self, node: NodeId) -> FleetView {
-        let Ok(Reply::Fleet(fleet)) = self.insist(node, Request::Fleet) else { panic!("no status") };
+        let Ok(Reply::Fleet(fleet)) = self.insist(node, Request::Fleet) else {
+            panic!("no status")
+        };
         *fleet
     }
 
@@ -65,21 +71,34 @@ impl Script {
     }
 
     pub fn read(&mut self, node: NodeId) -> (EpochNumber, Generation) {
-        let Ok(Reply::Committee(view)) = self.insist(node, self.reading()) else { panic!("node {node} lost the committee") };
+        let Ok(Reply::Committee(view)) = self.insist(node, self.reading()) else {
+            panic!("node {node} lost the committee")
+        };
         (view.epoch.number(), view.generation)
     }
 
     fn terms(&mut self, node: NodeId) -> Terms {
         self.nonces += 1;
         let (generation, deadline_ms) = (self.read(node).1, self.world.time_of_day() + 120_000);
-        Terms { generation, nonce: Nonce(self.nonces.to_be_bytes()), submit_by_ms: deadline_ms, deadline_ms }
+        Terms {
+            generation,
+            nonce: Nonce(self.nonces.to_be_bytes()),
+            submit_by_ms: deadline_ms,
+            deadline_ms,
+        }
     }
 
     /// An open by the present member, and that member's approval.
     pub fn decision(&mut self, node: NodeId) -> (Request, Request) {
         let (terms, key) = (self.terms(node), signer(&self.epoch));
         let (committee, genesis) = (self.name, self.epoch.genesis());
-        let open = Open { committee, genesis, opener: key.public_key(), terms, payload: Payload::default() };
+        let open = Open {
+            committee,
+            genesis,
+            opener: key.public_key(),
+            terms,
+            payload: Payload::default(),
+        };
         let vote = Vote::sign(Subject::Decision, &self.epoch, open.id(), Choice::Approve, key);
         (Request::Open(Box::new(open.sign(key))), Request::Vote(vote))
     }
@@ -87,16 +106,29 @@ impl Script {
     pub fn decide(&mut self, node: NodeId) {
         let (open, vote) = self.decision(node);
         self.insist(node, open).unwrap();
-        assert!(matches!(self.insist(node, vote), Ok(Reply::Voted(tally)) if tally.outcome == Outcome::Approved));
+        assert!(
+            matches!(self.insist(node, vote), Ok(Reply::Voted(tally)) if tally.outcome == Outcome::Approved)
+        );
     }
 
     /// Takes a rotation up to its last vote. Returns its proposal and that vote.
     pub fn prepare_rotation(&mut self, node: NodeId) -> (Request, Request) {
-        let next = Arc::new(self.epoch.successor(Config::new(vec![operator(self.epoch.number() as usize + 1).1], 1)).unwrap());
+        let next = Arc::new(
+            self.epoch
+                .successor(Config::new(vec![operator(self.epoch.number() as usize + 1).1], 1))
+                .unwrap(),
+        );
         let (old, new) = (signer(&self.epoch), signer(&next));
         let proposal = Proposal { next, proposer: old.public_key(), terms: self.terms(node) };
-        let [approval, consent] =
-            [old, new].map(|key| Request::Vote(Vote::sign(Subject::Proposal, &self.epoch, proposal.id(), Choice::Approve, key)));
+        let [approval, consent] = [old, new].map(|key| {
+            Request::Vote(Vote::sign(
+                Subject::Proposal,
+                &self.epoch,
+                proposal.id(),
+                Choice::Approve,
+                key,
+            ))
+        });
         let proposal = Request::Propose(Box::new(proposal.sign(old)));
         self.insist(node, proposal.clone()).unwrap();
         self.insist(node, approval).unwrap();
@@ -105,7 +137,9 @@ impl Script {
 
     /// Sends a proposal or a vote on one, which must be reported as executed.
     pub fn execute(&mut self, node: NodeId, request: Request) {
-        let Ok(Reply::Proposal(view)) = self.insist(node, request) else { panic!("the rotation was refused") };
+        let Ok(Reply::Proposal(view)) = self.insist(node, request) else {
+            panic!("the rotation was refused")
+        };
         assert_eq!(view.outcome, Outcome::Executed);
         self.epoch = view.proposal.body.next.clone();
     }
@@ -118,7 +152,8 @@ impl Script {
 
     pub fn order(&mut self, node: NodeId, order: Order) -> Result<Reply, Refusal> {
         let epoch_hash = self.world.charter.fleet_genesis().hash();
-        let mut signed = SignedOrder { order, epoch_hash, deadline_ms: u64::MAX, approvals: Vec::new() };
+        let mut signed =
+            SignedOrder { order, epoch_hash, deadline_ms: u64::MAX, approvals: Vec::new() };
         signed.approvals.push(Endorsement::new(operator(0).0, &signed.message()));
         self.insist(node, Request::Order(Arc::new(signed)))
     }
@@ -126,7 +161,7 @@ impl Script {
     pub fn cut_power(&mut self, nodes: &[NodeId]) {
         for &id in nodes {
             self.world.kill(id);
-            self.world.machine(id).disk.power_loss_with(quorate_store::Unsynced::Dropped);
+            self.world.machine(id).disk.power_loss_with(quorate_store::Unsynced::Drop);
         }
     }
 

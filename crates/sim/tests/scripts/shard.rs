@@ -50,7 +50,9 @@ fn a_power_cut_the_instant_after_a_reply_loses_nothing() {
         script.insist(0, vote).unwrap();
         script.cut_power(&ALL);
         script.start(&ALL);
-        assert!(matches!(script.insist(0, open), Ok(Reply::Opened(it)) if it.tally.outcome == Outcome::Approved));
+        assert!(
+            matches!(script.insist(0, open), Ok(Reply::Opened(it)) if it.tally.outcome == Outcome::Approved)
+        );
     }
 }
 
@@ -61,7 +63,10 @@ fn a_shard_with_no_sure_majority_says_whom_it_waits_for() {
     script.cut_power(&ALL);
     script.start(&ALL[..4]);
     script.world.sleep(3000);
-    assert_eq!(script.world.call(0, open.clone()), Err(Unknown::WaitingForReplicas { shard: 0, nodes: vec![4] }.into()));
+    assert_eq!(
+        script.world.call(0, open.clone()),
+        Err(Unknown::WaitingForReplicas { shard: 0, nodes: vec![4] }.into())
+    );
     script.start(&[4]);
     script.insist(0, open).unwrap();
 }
@@ -92,12 +97,19 @@ fn a_filling_disk_refuses_decisions_before_rotations_and_a_full_one_still_restar
     scenario.tuning.disk_reserve_bytes = 64 << 20;
     let mut script = Script::new(scenario);
     let leave = |script: &mut Script, room: u64| {
-        script.world.machines.iter().for_each(|it| it.disk.set_capacity(it.disk.used_bytes().saturating_add(room)));
+        script
+            .world
+            .machines
+            .iter()
+            .for_each(|it| it.disk.set_capacity(it.disk.used_bytes().saturating_add(room)));
         script.world.sleep(1000);
     };
     let (open, vote) = script.decision(0);
     leave(&mut script, 32 << 20);
-    assert!(matches!(script.world.call(0, open.clone()), Err(Failure::Unknown(Unknown::DiskFull { .. }))));
+    assert!(matches!(
+        script.world.call(0, open.clone()),
+        Err(Failure::Unknown(Unknown::DiskFull { .. }))
+    ));
     script.rotate(0);
 
     leave(&mut script, 0);
@@ -122,13 +134,18 @@ fn a_killed_leader_costs_under_half_a_second_and_a_paused_one_under_a_second() {
             script.world.machine(leader).paused_until = u64::MAX / 2;
         }
         script.world.call(other, open).unwrap();
-        assert!(script.world.now() - start < limit_ms, "it took {} simulated ms", script.world.now() - start);
+        assert!(
+            script.world.now() - start < limit_ms,
+            "it took {} simulated ms",
+            script.world.now() - start
+        );
     }
 }
 
 #[test]
 fn eighty_milliseconds_between_zones_cause_no_elections() {
-    let mut script = Script::new(Scenario { latency_ms: 60, sync_ms: 10, ..Scenario::calm(5, 5, 5) });
+    let mut script =
+        Script::new(Scenario { latency_ms: 60, sync_ms: 10, ..Scenario::calm(5, 5, 5) });
     let terms = |script: &Script| script.world.metrics(0).unwrap().terms;
     let before = terms(&script);
     (0..100).for_each(|_| script.decide(0));
