@@ -101,8 +101,13 @@ impl Forged {
 fn odd_cases(rng: &mut StdRng) -> Vec<Case> {
     let keys: Vec<_> = (0..100).map(|_| Forged::draw(rng)).collect();
     let mut cases: Vec<_> = (0..1_000).map(|_| keys.choose(rng).unwrap().sign(rng)).collect();
+    // The rarest kind, which a seed's own draw can lack: valid, under a key with a torsion part.
+    cases.extend(
+        std::iter::repeat_with(|| Forged::draw(rng).sign(rng))
+            .find(|case| case.reference() && case.key.check_enrollable().is_err()),
+    );
     let p256 = SecretKey::from_bytes(Algorithm::P256, &[1; 32]).unwrap();
-    cases[rng.random_range(0..1_000)] = Case::honest(&p256, vec![1]);
+    cases.insert(rng.random_range(0..1_000), Case::honest(&p256, vec![1]));
     cases
 }
 

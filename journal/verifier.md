@@ -1,0 +1,104 @@
+# The signature verifier
+
+## The problem
+
+The peak is 675,000 Ed25519 signatures a second, 13.5 per decision, and the whole budget for a decision is 100 µs of
+server CPU. `verify_strict` took 44 to 60 µs on this machine, so signatures alone were six to eight budgets. Random-combination
+batches were ruled out before we began: their verdict on a crafted signature depends on its neighbours.
+
+What we had to work with is that the same 60,000 keys sign again and again, and that requests arrive in batches.
+
+## How it was measured
+
+All figures are µs per signature, for 90-byte messages, on a shared AMD EPYC (Zen 5) virtual machine. The machine drifted: the
+reference alone read anywhere from 43 to 67 µs from one minute to the next. Our first benchmark ran row after row, and once
+showed 60,000 keys as cheaper than 20. `examples/speed.rs` now visits all the rows in turn and takes medians of 21 passes. Compare
+figures within a table, not across tables.
+
+"60,000 keys" visits them in scattered order, so their 380 MB of tables come from memory and not from the CPU's cache.
+
+## Which verifier
+
+Commit `7d14823` holds the race; each cell is the median of three runs. The native build has `-C target-cpu=native` and full LTO.
+
+| Signatures per call | 1 | 4 | 8 | 32 | 128 | 512 |
+|---|---:|---:|---:|---:|---:|---:|
+| **Default build** | | | | | | |
+| `verify_strict` | 57 | 58 | 58 | 57 | 57 | 57 |
+| Split key on dalek, 60,000 keys | 40 | 36 | 35 | 35 | 35 | 35 |
+| Ours, 20 keys | 18.3 | 4.6 | 2.7 | 1.9 | 1.7 | 1.8 |
+| **Ours, 60,000 keys** | 18.8 | 5.4 | 3.2 | 2.5 | 2.5 | 2.4 |
+| Ours, 60,000 keys, 4 threads on one verifier | 20.1 | 5.7 | 3.2 | 2.6 | 2.7 | 2.7 |
+| Ours, keys never seen | 83 | 21.9 | 12.1 | 11.8 | 11.6 | 11.2 |
+| **Native build** | | | | | | |
+| `verify_strict` | 36 | 36 | 36 | 35 | 36 | 35 |
+| Split key on dalek, 60,000 keys | 20.2 | 16.5 | 16.2 | 15.3 | 15.0 | 15.3 |
+| `ed25519-simd` 0.1.0, strict, no key cache | 66 | 16.2 | 8.0 | 8.2 | 7.8 | 8.1 |
+| Ours, 60,000 keys | 18.8 | 5.7 | 3.3 | 2.9 | 2.7 | 2.7 |
+
+Ours won: three times as fast as `ed25519-simd`, 23 times the reference, and no better for a special build, so there is one
+binary. `ed25519-simd` compiles only with flags that make the whole program need AVX-512. In the quietest minutes (reference at
+45 µs) ours took 1.3 µs with 20 keys and 1.6 with 60,000. The split key stays, for every other CPU.
+
+The price is that we own the field arithmetic, the curve formulas and a SHA-512.
+
+## The table
+
+The first idea was windows: eight multiples of each of eight shifted copies of the key, which is 64 additions and 28 doublings
+for the key's half of the equation. A signed comb with as many rows needs 42 and 20, so we built only that.
+
+The shape is three constants in `ifma/comb.rs`. Four builds of `7d14823` ran at once, pinned to one core so that they met the same
+noise, and were timed by thread CPU time with a throwaway harness. This is the middle of three such runs; the first row won all three.
+
+| Combs × teeth | Per key | Additions + doublings | 20 keys | Zipf | 60,000 keys | Table and first signature | Reference |
+|---|---:|---:|---:|---:|---:|---:|---:|
+| **2 × 6** | 6.2 kB | 65 + 20 | 1.72 | 1.95 | 2.07 | 16.0 | 53 |
+| 3 × 4 | 2.4 kB | 86 + 20 | 2.03 | 2.23 | 2.38 | 11.7 | 55 |
+| 4 × 3 | 1.6 kB | 107 + 20 | 2.32 | 2.67 | 2.72 | 11.0 | 53 |
+| 2 × 7 | 12.4 kB | 56 + 17 | 2.11 | 2.47 | 2.54 | 23.7 | 53 |
+
+We expected the largest table to be the fastest, and it lost even with 20 keys. The likely cause is that its base-point table
+grows from 192 to 768 KiB, against 1 MiB of L2; we did not confirm that. 3 × 4 is the one to take if memory matters more than 15%.
+
+## What else was tried
+
+- **Prefetching rows** was the largest single gain: 60,000 keys cost 4.15 µs without it and 1.94 with it, at the same reference
+  speed. Fetching 1, 2, 4 or 8 columns ahead made no difference.
+- **Huge pages** (tried through `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) saved 0.13 to 0.16 µs a signature, but building the tables
+  went from 16 µs a key to 27 and 32. With an arena to write, and 2 MiB at the least for a quiet node, they were left out.
+- **No path without a table.** By operation count, a table costs about as much as one verification without it. So a new key is
+  tabulated at once, and the table is kept if the signature was valid. That is one path to trust instead of two, and we did not build
+  the other. It has a cost: a new key *alone* in its call takes 1.4 to 1.8 times the reference, which its second signature about repays.
+- **No subgroup check.** The usual way to make a comb's scalar odd is to subtract the group order, which is wrong for a key with a
+  torsion part, and so needs a check of every key. We add one and take the point off again. That is one more addition, and exact
+  for every point.
+- **Scratch memory.** Building the base point's table in one piece left 1.6 MB resident after the first signature. Walking the rows
+  in Gray-code order, 65 to an inversion, leaves 0.6 MB.
+- **P-256** took 260 µs with the `p256` crate. With `ring` doing the equation it takes 72.
+
+## Why we believe it
+
+- Limb bounds are in the types (`Tight`, `Loose`), and the field is tested against big integers with limbs at those bounds.
+- Anything unusual in the bytes goes to the reference, so our code decides one thing: whether `[S]B - [k]A` encodes to R.
+- One long run compared both engines with `verify_strict` on 10 million generated cases (`QUORATE_SEEDS=0..10000`), in random call
+  sizes, with the cache off, tiny and unbounded. The cases have torsion in R or the key, small orders, encodings around the modulus,
+  S plus multiples of L, and flipped bits. No verdict differed. The first attempt stopped at seed 1055, on the test's own check that
+  some valid signature has a key with torsion; the generator now always includes one.
+- The same seeds ran 20 million rounds of the field test, and the curves against dalek on scalars that no hash would produce.
+- With a guard removed (small-order R, small-order key, long S), the comparison fails: `mutants/crypto-*.patch`.
+- The tests pass under `qemu-x86_64 -cpu qemu64`, where the default build must notice that it has no AVX at all.
+
+Not run: any ARM or Intel CPU (the crate was only compiled with its x86 parts switched off), and the Wycheproof and speccheck
+vectors. On a CPU without IFMA the tests cover only the portable engine. Nobody has audited this code.
+
+## The load generator's signer
+
+Nearly all the cost of signing is the nonce's point. `loadgen` takes the nonce from a pool of 4,096, which leaves a hash and a
+multiply-add: 0.5 µs a signature in calls of eight or more, or a third of a core at the peak. Reusing nonces gives the keys away, so it
+sits behind a cargo feature. The verifier caches nothing by R, so these signatures cost it the full price.
+
+## What is left
+
+- A call costs about 16 µs however few it holds, so callers must pool claims.
+- Looking keys up in the map is about 8% of the time with 60,000 keys.
+- The portable engine is only 1.6 times the reference. The same comb in scalar code should do much better.
