@@ -118,21 +118,22 @@ impl Publication {
     /// Returns the ballot that outbid this one, if any did.
     fn advance(&mut self, cx: &mut Context) -> Result<Option<Ballot>, Error> {
         let Offer { shard, accepted: goal, .. } = self.offer;
+        if self.is_concluded {
+            return Ok(None);
+        }
+        // Even while an earlier gate is open: it may be waiting for witnesses that catch up from here.
+        cx.ledgers.absorb(&self.offer)?;
+        let is_held = cx.reach(shard, goal, None);
         while !self.is_concluded {
+            let accepted = cx.ledgers.get(shard).accepted;
             let gate = match &mut self.gate {
                 Some(gate) => gate,
-                None => {
-                    cx.ledgers.absorb(&self.offer)?;
-                    let accepted = cx.ledgers.get(shard).accepted;
-                    if accepted.ballot > goal.ballot {
-                        self.is_concluded = true;
-                        return Ok(Some(accepted.ballot));
-                    }
-                    if !cx.reach(shard, goal, None) {
-                        break;
-                    }
-                    self.gate.insert(Gate::new(cx, shard)?)
+                None if accepted.ballot > goal.ballot => {
+                    self.is_concluded = true;
+                    return Ok(Some(accepted.ballot));
                 }
+                None if is_held => self.gate.insert(Gate::new(cx, shard)?),
+                None => break,
             };
             let Some(passage) = gate.advance(cx)? else { break };
             let passed = gate.stamp.min(goal);

@@ -123,3 +123,16 @@ fn a_full_disk_delays_acknowledgements_until_there_is_room() {
     world.hosts.iter().for_each(|host| host.disk.set_capacity(u64::MAX));
     world.expect_within(1_000, "the rotation", |world| world.shards[0].reported == head);
 }
+
+/// The first rotation waits for a restarted witness, which must catch up to the second.
+#[test]
+fn a_witness_catches_up_to_records_queued_behind_an_open_gate() {
+    let mut world = World::founded(1, 5, 1);
+    world.elect(0, 0);
+    (2..5).for_each(|node| world.stop(node));
+    world.rotate(0);
+    world.run(10);
+    world.rotate(0);
+    world.start(2);
+    world.expect_within(2_000, "both rotations", World::is_settled);
+}

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quorate_rules::ledger::{Placement, Record};
+use quorate_rules::ledger::Record;
 use quorate_rules::{NodeId, ShardId};
 use quorate_store::SimImage;
 use rand::Rng;
@@ -205,9 +205,10 @@ impl Run {
         self.start_stopped(self.world.hosts.len());
         let shards: Vec<_> = (0..self.world.shards.len() as ShardId).collect();
         for &shard in &shards {
-            let Placement { voters, .. } = &self.world.shards[shard as usize].placement;
-            let leader = voters[0];
-            self.world.elect(shard, leader);
+            if self.world.shards[shard as usize].leader.is_none() {
+                self.elect(shard);
+            }
+            let leader = self.world.shards[shard as usize].leader.unwrap();
             for node in self.world.nodes().filter(|&node| node != leader) {
                 self.world.call(node).stop_leading(shard);
             }
