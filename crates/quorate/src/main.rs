@@ -1,6 +1,7 @@
 //! The `quorate` binary.
 
 use clap::{CommandFactory, Parser, Subcommand};
+use std::process::ExitCode;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -19,17 +20,23 @@ enum Command {
     Cluster(quorate_cluster::Args),
     /// Run a node
     Node(quorate_node::Args),
+    /// Play a workload against a cluster and check every answer
+    Bench(Box<quorate_bench::Args>),
+    /// Check recorded histories against the promises
+    Check(quorate_check::Args),
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
 
-fn main() -> anyhow::Result<()> {
+fn main() -> anyhow::Result<ExitCode> {
     match Cli::parse().command {
-        Command::Cluster(args) => quorate_cluster::run(args),
-        Command::Node(args) => quorate_node::run(args),
+        Command::Cluster(args) => quorate_cluster::run(args)?,
+        Command::Node(args) => quorate_node::run(args)?,
+        Command::Bench(args) => return quorate_bench::run(*args),
+        Command::Check(args) => return quorate_check::run(args),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "quorate", &mut std::io::stdout());
-            Ok(())
         }
     }
+    Ok(ExitCode::SUCCESS)
 }

@@ -1,0 +1,301 @@
+//! `quorate bench`.
+
+use crate::faults::{FaultKind, Injector, Scripted};
+use crate::lane::{Cues, Plan};
+use crate::layout::{Layout, digest};
+use crate::report::{Raw, Report, Setting, VERSION};
+use crate::session::{Clock, Results, Session};
+use crate::target::Target;
+use crate::{SECOND, Workload, micros, seconds};
+use anyhow::{Context, Result, ensure};
+use clap::{ArgGroup, value_parser};
+use quorate_check::record::Header;
+use quorate_cluster::LocalOptions;
+use serde::Deserialize;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::sync_channel;
+use std::{fs, io, process::ExitCode, thread, time::Duration};
+
+/// The exit code of a run that broke no promise, but left requests unanswered or saw a node crash.
+const INCOMPLETE: u8 = 6;
+/// Decisions and proposals kept in memory for the read-back, about 1 KiB each.
+const READ_BACK: f64 = 50_000.0;
+const READ_BACK_UNDER_FAULTS: f64 = 1_000_000.0;
+/// A thread can play more, but this leaves it room for a hot committee.
+const DECISIONS_PER_THREAD: f64 = 10_000.0;
+const ROTATION_HINTS: usize = 1024;
+
+/// Play a workload against a cluster and check every answer; exits 1 if a promise is broken
+#[derive(Debug, clap::Args)]
+#[command(group = ArgGroup::new("target").required(true).args(["nodes", "cluster", "merge"]))]
+pub struct Args {
+    /// The workload, such as workloads/smoke.toml
+    #[arg(required_unless_present = "merge", conflicts_with = "merge")]
+    file: Option<PathBuf>,
+    /// Run on a fresh local cluster of this many nodes, in $TMPDIR or /var/tmp
+    #[arg(long, value_name = "N")]
+    nodes: Option<u32>,
+    /// Run on the cluster that this file describes
+    #[arg(long, value_name = "cluster.toml")]
+    cluster: Option<PathBuf>,
+    /// Replicas of each shard of the fresh cluster
+    #[arg(long, value_name = "R")]
+    replicas: Option<u32>,
+    /// Shards of the fresh cluster
+    #[arg(long, value_name = "S", conflicts_with = "cluster")]
+    shards: Option<u32>,
+    /// How long the cluster keeps finished decisions; older ones are not read back
+    #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..))]
+    retention: Option<u32>,
+    /// Multiply the rates of decisions and reads
+    #[arg(long, default_value_t = 1.0, value_name = "F")]
+    scale: f64,
+    /// Replace the workload's seed
+    #[arg(long)]
+    seed: Option<i64>,
+    /// Replace the workload's duration; the warm-up is cut to half of it at most
+    #[arg(long, value_name = "SECONDS")]
+    duration: Option<f64>,
+    /// Committees are named this, then their number
+    #[arg(long, default_value = "c")]
+    prefix: String,
+    /// Generator threads [default: one for each 10,000 decisions a second]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=1024))]
+    threads: Option<u16>,
+    /// Inject faults of these kinds at random, into a cluster on this machine
+    #[arg(long, value_delimiter = ',', value_name = "KIND,...")]
+    faults: Vec<FaultKind>,
+    /// Seeds the choice of faults
+    #[arg(long, default_value_t = 1, value_name = "S")]
+    fault_seed: u64,
+    /// Inject these faults at these seconds, as in 20:kill-leader,30:heal
+    #[arg(long, value_delimiter = ',', value_name = "SECONDS:STEP,...")]
+    fault_at: Vec<Scripted>,
+    /// Shards will lose most of their disks and be rebuilt, so allow interrupted decisions
+    #[arg(long)]
+    expect_rebuilds: bool,
+    /// Give up when the cluster is this late with an answer, after the load and the faults
+    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+    patience: u32,
+    /// Record every request and answer, for `quorate check`
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// Copy the logs of local nodes here at the end
+    #[arg(long, value_name = "DIR")]
+    keep_logs: Option<PathBuf>,
+    /// Play share I of N, counted from 0, while other machines play the rest
+    #[arg(long, value_name = "I/N", value_parser = parse_part, requires = "start_at", conflicts_with = "nodes")]
+    part: Option<(u32, u32)>,
+    /// Start the load at this time, in seconds since 1970
+    #[arg(long, value_name = "UNIX_SECONDS")]
+    start_at: Option<f64>,
+    /// Run nothing, and join the JSON reports of the parts of one run
+    #[arg(long, num_args = 1.., value_name = "REPORT")]
+    merge: Vec<PathBuf>,
+    /// Print the report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+fn parse_part(text: &str) -> Result<(u32, u32), &'static str> {
+    let (part, parts) = text.split_once('/').unwrap_or_default();
+    let numbers = part.parse().ok().zip(parts.parse().ok());
+    numbers.filter(|(part, parts)| part < parts).ok_or("a part is I/N, with I from 0 to N - 1")
+}
+
+/// Call this outside any tokio runtime.
+pub fn run(args: Args) -> Result<ExitCode> {
+    let raw = match &args.file {
+        Some(file) => play(&args, file)?,
+        None => merge(&args.merge)?,
+    };
+    let report = Report::from(&raw);
+    let text = if args.json { serde_json::to_string(&report)? } else { report.to_string() };
+    writeln!(io::stdout(), "{text}")?;
+    let incomplete = report.unanswered > 0 || !raw.faults.crashes.is_empty();
+    Ok(ExitCode::from(match report.violations {
+        0 if incomplete => INCOMPLETE,
+        0 => 0,
+        _ => 1,
+    }))
+}
+
+fn merge(paths: &[PathBuf]) -> Result<Raw> {
+    #[derive(Deserialize)]
+    struct Part {
+        raw: Raw,
+    }
+    let read = |path: &PathBuf| -> Result<Raw> {
+        let Part { raw } = serde_json::from_slice(&fs::read(path)?)?;
+        ensure!(raw.version == VERSION, "it has version {}, not {VERSION}", raw.version);
+        Ok(raw)
+    };
+    let parts = paths.iter().map(|path| {
+        read(path).with_context(|| format!("{} is not the JSON report of a part", path.display()))
+    });
+    let whole = parts.reduce(|whole, part| whole?.merge(part?)).context("no report is given")??;
+    if whole.covers.len() < whole.setting.parts as usize {
+        eprintln!("these are only {} of {} parts", whole.covers.len(), whole.setting.parts);
+    }
+    Ok(whole)
+}
+
+fn play(args: &Args, file: &Path) -> Result<Raw> {
+    let layout = Layout::new(args.workload(file)?, args.prefix.clone())?;
+    let create = |path: &PathBuf| {
+        fs::File::create(path).with_context(|| format!("cannot create {}", path.display()))
+    };
+    let history = args.history.as_ref().map(create).transpose()?;
+    // Each lane may connect to every node.
+    rlimit::increase_nofile_limit(u64::MAX)?;
+    let cues = Cues::default();
+    for signal in [SIGINT, SIGTERM, SIGHUP] {
+        signal_hook::flag::register(signal, cues.abort.clone())?;
+    }
+
+    let target = args.target()?;
+    let (rotations, hints) = sync_channel(ROTATION_HINTS);
+    let mut injector =
+        Injector::new(&target, &args.faults, args.fault_seed, &args.fault_at, hints)?;
+    if let Some(local) = target.local.as_ref().filter(|_| target.is_scratch()) {
+        local.start_all()?;
+        local.wait_until_serving(local.patience())?;
+    }
+    let network = target.network(Duration::from_secs(args.patience.min(10).into()))?;
+    let replicas = network.shards.iter().map(|shard| shard.replicas.len()).min().unwrap_or(0);
+
+    let (clock, workload) = (Clock::new()?, &layout.workload);
+    let part = args.part.unwrap_or((0, 1));
+    let setting = Setting {
+        workload: file.file_name().unwrap_or_default().to_string_lossy().into(),
+        seed: workload.seed,
+        scale: args.scale,
+        duration_s: workload.duration_s,
+        warmup_s: workload.warmup_s,
+        nodes: network.nodes.len(),
+        replicas,
+        shards: network.shards.len() as u32,
+        parts: part.1,
+    };
+    let read_back = if injector.is_some() { READ_BACK_UNDER_FAULTS } else { READ_BACK };
+    let expected = workload.mean_rate() * workload.duration_s / f64::from(part.1);
+    let lanes = deal(&layout, setting.shards, part, args.threads(workload, part.1)?);
+    let header = Header {
+        network: digest(&network.network),
+        prefix: args.prefix.clone(),
+        origin_unix_us: clock.origin_unix_us,
+        rebuilds_expected: args.expect_rebuilds,
+    };
+    let live =
+        network.nodes.iter().map(|node| node.id).filter(|id| !network.written_off.contains(id));
+    let mut trust = target.file.trust();
+    // Receipts are checked for their sense, not their origin, so nodes that joined later count too.
+    trust.nodes.extend(network.nodes.iter().map(|node| node.key));
+    let plan = Plan {
+        layout,
+        trust,
+        verifier: Default::default(),
+        nodes: live.collect(),
+        shards: setting.shards,
+        part,
+        origin_unix_us: clock.origin_unix_us,
+        patience: u64::from(args.patience) * SECOND,
+        read_back_share: (read_back / expected).min(1.0),
+        retention: args.retention.map(|kept| u64::from(kept) * SECOND),
+        rotations,
+        cues,
+    };
+    let (threads, start_unix_us) = (lanes.len(), args.start_at.map(micros));
+    let session =
+        Session { plan: &plan, target: &target, clock: &clock, header, lanes, start_unix_us };
+    let Results { measures, verdict, usage, faults } = session.run(injector.as_mut(), history)?;
+    if measures.total(crate::measures::Count::Unanswered) > 0 {
+        explain_silence(&target);
+    }
+    let start_unix_s = seconds(clock.origin_unix_us + plan.cues.start.get().unwrap_or(&0));
+    let covers = [part.0].into();
+    Ok(Raw {
+        version: VERSION,
+        setting,
+        covers,
+        start_unix_s,
+        threads,
+        measures,
+        verdict,
+        usage,
+        faults,
+    })
+}
+
+/// Deals out this part's committees to its lanes. Neighbours share a shard, so each lane talks to
+/// few nodes, in large batches.
+fn deal(layout: &Layout, shards: u32, (part, parts): (u32, u32), threads: usize) -> Vec<Vec<u32>> {
+    fn share(all: &[u32], index: usize, of: usize) -> &[u32] {
+        &all[all.len() * index / of..all.len() * (index + 1) / of]
+    }
+    let mut committees: Vec<_> = (0..layout.workload.committees).collect();
+    committees.sort_by_cached_key(|&committee| layout.name(committee).shard(shards));
+    let ours = share(&committees, part as usize, parts as usize);
+    let threads = threads.min(ours.len()).max(1);
+    (0..threads).map(|lane| share(ours, lane, threads).to_vec()).collect()
+}
+
+/// Says which replicas are not at work, since a scratch cluster is about to be removed.
+fn explain_silence(target: &Target) {
+    const MAX_LINES: usize = 40;
+    match target.fleet(Duration::from_secs(5)) {
+        Err(why) => eprintln!("the fleet does not answer: {why:#}"),
+        Ok(fleet) => {
+            eprintln!("nodes down: {:?}", fleet.down);
+            let all = fleet.reports.iter().flat_map(|it| it.replicas.iter().map(|r| (it.node, r)));
+            let stuck = all
+                .filter(|(_, it)| !it.sure || it.leads != it.serving || !it.waiting_for.is_empty());
+            stuck.take(MAX_LINES).for_each(|(node, replica)| eprintln!("node {node}: {replica:?}"));
+        }
+    }
+}
+
+impl Args {
+    fn workload(&self, file: &Path) -> Result<Workload> {
+        ensure!(self.scale > 0.0 && self.scale.is_finite(), "--scale must be above 0");
+        let mut workload = Workload::load(file)?;
+        workload.scale(self.scale);
+        workload.seed = self.seed.unwrap_or(workload.seed);
+        if let Some(duration) = self.duration {
+            workload.duration_s = duration;
+            workload.warmup_s = workload.warmup_s.min(duration / 2.0);
+        }
+        workload.check().context("the workload cannot run with this --scale or --duration")?;
+        let late = self.fault_at.iter().any(|step| step.at_s >= workload.duration_s);
+        ensure!(!late, "--fault-at names a time after the workload's {} s", workload.duration_s);
+        Ok(workload)
+    }
+
+    fn target(&self) -> Result<Target> {
+        let mut target = match &self.cluster {
+            Some(file) => Target::open(file)?,
+            None => {
+                let defaults = LocalOptions::default();
+                Target::found(&LocalOptions {
+                    nodes: self.nodes.context("give --nodes or --cluster")?,
+                    replicas: self.replicas.unwrap_or(defaults.replicas),
+                    shards: self.shards,
+                    retention: self.retention.map(|kept| Duration::from_secs(kept.into())),
+                    ..defaults
+                })?
+            }
+        };
+        target.keep_logs = self.keep_logs.clone();
+        Ok(target)
+    }
+
+    fn threads(&self, workload: &Workload, parts: u32) -> Result<usize> {
+        let busiest = workload.phases.iter().map(|phase| phase.per_s).fold(0.0, f64::max);
+        let wanted =
+            (busiest + workload.reads_per_s / 10.0) / f64::from(parts) / DECISIONS_PER_THREAD;
+        let fitting = (wanted.ceil() as usize).min(thread::available_parallelism()?.get());
+        Ok(self.threads.map_or(fitting, usize::from))
+    }
+}

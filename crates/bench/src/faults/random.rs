@@ -1,0 +1,134 @@
+//! Choosing faults by chance. The seed fixes the draws; whom they hit depends on who leads.
+
+use super::proxy::{Cut, MAX_PROXIED_NODES};
+use super::{Action, Injector};
+use crate::{MILLISECOND, Micros, SECOND};
+use quorate_rules::{NodeId, ShardId};
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::ops::Range;
+
+const GAP: Range<Micros> = SECOND..5 * SECOND;
+const LENGTH: Range<Micros> = 50 * MILLISECOND..3 * SECOND;
+/// From the deciding vote of a rotation to the fault: across its commit, witnessing and reply.
+const INTO_ROTATION: Range<Micros> = 0..20 * MILLISECOND;
+/// The age of the disk that a rollback restores.
+const COPY_AGE: Range<Micros> = SECOND / 2..8 * SECOND;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum FaultKind {
+    /// Kill from one node to all, and start them again
+    Kill,
+    /// Freeze nodes for a while
+    Pause,
+    /// Cut some nodes off from the rest, one way or both
+    Partition,
+    /// Kill nodes and empty their disks
+    Wipe,
+    /// Kill nodes and restore earlier copies of their disks
+    Rollback,
+    /// All of these
+    All,
+}
+
+impl FaultKind {
+    pub(super) fn expand(kinds: &[Self], nodes: usize) -> Vec<Self> {
+        if !kinds.contains(&Self::All) {
+            return kinds.to_vec();
+        }
+        let mut all = vec![Self::Kill, Self::Pause, Self::Wipe, Self::Rollback];
+        match nodes {
+            0 | 1 => {}
+            2..=MAX_PROXIED_NODES => all.push(Self::Partition),
+            _ => eprintln!("leaving out partitions, which need {MAX_PROXIED_NODES} nodes or fewer"),
+        }
+        all
+    }
+}
+
+impl Injector<'_> {
+    pub(super) fn draw_gap(&mut self) -> Micros {
+        self.rng.random_range(GAP)
+    }
+
+    /// Puts one fault and its undoing on the agenda. `rotation` is one that is about to execute.
+    pub(super) fn draw_fault(&mut self, now: Micros, rotation: Option<(ShardId, Micros)>) {
+        // Kinds come in turn, so that a short run has them all; and each fault has its own stream,
+        // so that one whose draws depend on the cluster does not shift the rest.
+        let rng = &mut SmallRng::from_rng(&mut self.rng);
+        if self.turns.is_empty() {
+            self.turns = self.kinds.clone();
+            self.turns.shuffle(rng);
+        }
+        let kind = self.turns.pop().expect("some kind is on");
+        let (length, age) = (rng.random_range(LENGTH), rng.random_range(COPY_AGE));
+        let leaders = self.scout.leaders();
+        let (at, aim) = match (rng.random_range(0..3), rotation) {
+            (0, _) => (now, None),
+            (1, Some((shard, due))) => {
+                (due + rng.random_range(INTO_ROTATION), leaders.iter().find(|it| it.0 == shard))
+            }
+            _ => (now, leaders.choose(rng)),
+        };
+        let mut victims = self.line_up(aim.copied(), rng);
+        let (all, minority) = (victims.len(), ((victims.len() - 1) / 2).max(1));
+        let most = match (kind, rng.random_range(0..10)) {
+            (_, 0..5) => 1,
+            (FaultKind::Kill, 9) => all,
+            (FaultKind::Kill | FaultKind::Pause | FaultKind::Partition, 8) => all / 2 + 1,
+            _ => rng.random_range(minority.min(2)..=minority),
+        };
+        victims.truncate(most);
+
+        let mut plan = |at, action| self.agenda.push((at, action));
+        match kind {
+            FaultKind::Kill | FaultKind::All => {
+                plan(at, Action::Kill(victims.clone()));
+                // They come back one by one, so that a shard sees every number of sure replicas.
+                victims.iter().for_each(|&it| {
+                    plan(at + rng.random_range(0..length), Action::Start(vec![it]))
+                });
+            }
+            FaultKind::Pause => {
+                plan(at, Action::Pause(victims.clone()));
+                plan(at + length, Action::Resume(victims));
+            }
+            FaultKind::Partition => {
+                let ways = [(true, true), (true, true), (true, false), (false, true)];
+                let (mute, deaf) = ways[rng.random_range(0..ways.len())];
+                plan(
+                    at,
+                    Action::Partition(Cut {
+                        side: victims,
+                        mute,
+                        deaf,
+                        resets: rng.random_bool(0.3),
+                    }),
+                );
+                plan(at + length, Action::Reconnect);
+            }
+            FaultKind::Wipe => {
+                victims.iter().for_each(|&node| plan(at, Action::Wipe(node)));
+                plan(at + length, Action::Start(victims));
+            }
+            FaultKind::Rollback => {
+                // The copy is taken now. A rotation is too near for it to grow old.
+                let at = if at > now { at } else { now + age };
+                victims.iter().for_each(|&node| plan(now, Action::CopyDisk(node)));
+                victims.iter().for_each(|&node| plan(at, Action::Rollback(node)));
+                plan(at + length, Action::Start(victims));
+            }
+        }
+    }
+
+    /// Every node, in the order in which they are hit: the aimed-at leader, its shard, the rest.
+    fn line_up(&self, aim: Option<(ShardId, NodeId)>, rng: &mut SmallRng) -> Vec<NodeId> {
+        let mut nodes = self.nodes.clone();
+        nodes.shuffle(rng);
+        if let Some((shard, leader)) = aim {
+            let replicas = self.scout.replicas(shard);
+            nodes.sort_by_key(|node| (*node != leader, !replicas.contains(node)));
+        }
+        nodes
+    }
+}

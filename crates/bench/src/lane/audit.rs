@@ -1,0 +1,64 @@
+//! After the load and the faults: is everything that was acknowledged still there?
+
+use super::{Lane, Stage, Task};
+use crate::measures::Count;
+use quorate_rules::{Reply, Subject};
+use rand::seq::{IndexedRandom, IteratorRandom};
+
+/// Each committee's live epoch is read on this many nodes.
+const NODES_PER_COMMITTEE: usize = 3;
+/// Chains, and certificates, that each lane verifies.
+const PROOFS: usize = 32;
+
+impl Lane<'_> {
+    pub(super) fn start_read_back(&mut self) {
+        (self.stage, self.heard) = (Stage::ReadingBack, self.now);
+        let (nodes, rng) = (&self.plan.nodes, &mut self.rng);
+        for &committee in self.committees.keys() {
+            let some = nodes.choose_multiple(rng, NODES_PER_COMMITTEE);
+            self.backlog.extend(some.map(|&node| (Task::Committee(committee), Some(node))));
+        }
+        let mut longest: Vec<_> = self.committees.iter().collect();
+        longest.sort_by_key(|&(number, it)| (std::cmp::Reverse(it.chain.len()), number));
+        let chains = longest.into_iter().take(PROOFS).map(|(&number, _)| Task::Chain(number));
+
+        // Half of the retention is left for the read-back itself.
+        let oldest = self.plan.retention.map_or(0, |kept| self.now.saturating_sub(kept / 2));
+        let items = self.items.iter().filter(|(_, item)| item.sent >= oldest);
+        let decisions =
+            items.clone().filter(|(_, it)| it.accepted && it.subject() == Subject::Decision);
+        let certificates =
+            decisions.map(|(slot, _)| Task::Certificate(slot)).choose_multiple(rng, PROOFS);
+        let mut tasks: Vec<_> = chains.chain(certificates).collect();
+        let mut again = Vec::new();
+        for (slot, item) in items {
+            // One that was refused is read too: it must not exist.
+            tasks.push(Task::Item(slot));
+            again.extend((item.accepted && item.request.is_some()).then_some(slot));
+        }
+        for slot in again {
+            self.items[slot].submissions += 1;
+            tasks.push(Task::Submit(slot));
+        }
+        self.backlog.extend(tasks.into_iter().map(|task| (task, nodes.choose(rng).copied())));
+        self.measures.count(Count::ReadBack, self.backlog.len() as u64);
+    }
+
+    /// Why a chain or certificate does not verify, if it is one and does not.
+    pub(super) fn find_flaw(&mut self, task: Task, reply: &Reply) -> Option<String> {
+        let trust = &self.plan.trust;
+        let flaw = match (task, reply) {
+            (Task::Chain(_), Reply::Chain(chain)) => chain.verify(trust, None).err(),
+            (Task::Certificate(slot), Reply::Certificate(certificate)) => {
+                let item = &self.items[slot];
+                if certificate.open.body.id() != item.id {
+                    return Some("it is the certificate of another decision".into());
+                }
+                certificate.verify(trust, &item.epoch.epoch, &self.plan.verifier).err()
+            }
+            _ => return None,
+        };
+        self.measures.count(Count::Proofs, 1);
+        flaw.map(|why| why.to_string())
+    }
+}

@@ -1,0 +1,293 @@
+//! Requests in flight: how each is built, and where its answer goes.
+
+use super::item::{News, Slot};
+use super::{Lane, Timer, translate};
+use crate::measures::{Count, Kind};
+use crate::{MILLISECOND, Micros};
+use anyhow::Result;
+use quorate_check::record::{self, Answer, Ask, Fact};
+use quorate_client::Submission;
+use quorate_crypto::{Signature, loadgen::sign_many};
+use quorate_rules::{Choice, Failure, Id, MAX_PAGE, NodeId, Refusal, Reply, Request, Topic, Vote};
+use rand::{Rng, seq::IndexedRandom};
+use std::sync::Arc;
+
+/// How long a read waits for an event or an expiry.
+const LONG_POLL_MS: u32 = 500;
+/// The client has retried for a while before it answers "unknown", so there is no hurry.
+const RETRY_PAUSE: std::ops::Range<Micros> = 10 * MILLISECOND..100 * MILLISECOND;
+
+#[derive(Debug, Clone, Copy)]
+pub enum Task {
+    Found(u32),
+    /// Read the epoch from which the run starts.
+    Begin(u32),
+    Committee(u32),
+    /// Read the live epoch, and then open a decision from it.
+    ReadToOpen {
+        committee: u32,
+        probe: bool,
+    },
+    Chain(u32),
+    StartWatch(u32),
+    Poll {
+        committee: u32,
+        last: bool,
+    },
+    Submit(Slot),
+    Vote(Slot, record::Vote),
+    Item(Slot),
+    AwaitEnd(Slot),
+    Certificate(Slot),
+}
+
+impl Task {
+    pub fn slot(self) -> Option<Slot> {
+        match self {
+            Self::Submit(slot)
+            | Self::Vote(slot, _)
+            | Self::Item(slot)
+            | Self::AwaitEnd(slot)
+            | Self::Certificate(slot) => Some(slot),
+            _ => None,
+        }
+    }
+}
+
+pub struct Flight {
+    task: Task,
+    due: Micros,
+    sent: Micros,
+    /// What its wait counts as, if it is part of the workload.
+    kind: Option<Kind>,
+    pub via: Option<NodeId>,
+}
+
+impl Lane<'_> {
+    pub(super) fn send(&mut self, task: Task, due: Micros, kind: Option<Kind>) -> &mut Flight {
+        task.slot().into_iter().for_each(|slot| self.hold(slot));
+        self.polls += usize::from(matches!(task, Task::Poll { .. }));
+        let tag = self.flights.insert(Flight { task, due, sent: 0, kind, via: None });
+        self.outbox.push(tag);
+        &mut self.flights[tag]
+    }
+
+    pub(super) fn send_anywhere(&mut self, task: Task, due: Micros, kind: Kind) {
+        let via = self.any_node();
+        self.send(task, due, Some(kind)).via = via;
+    }
+
+    pub(super) fn any_node(&mut self) -> Option<NodeId> {
+        self.plan.nodes.choose(&mut self.rng).copied()
+    }
+
+    pub(super) fn measure(&mut self, kind: Kind, due: Micros) {
+        self.measures.wait(kind, due - self.start, self.now - due);
+    }
+
+    /// Builds and signs what is waiting to be sent.
+    pub fn take_submissions(&mut self) -> Vec<Submission> {
+        let mut submissions = Vec::with_capacity(self.outbox.len());
+        let (mut unsigned, mut signatures) = (Vec::with_capacity(self.outbox.len()), 0);
+        for tag in std::mem::take(&mut self.outbox) {
+            let Flight { task, due, sent, kind, via } = self.flights[tag];
+            self.flights[tag].sent = self.now;
+            if sent == 0 && kind.is_some() {
+                self.measures.lag.add(self.now - due, 1);
+                signatures += u64::from(kind != Some(Kind::Read));
+            }
+            let request = self.build(task);
+            if let (Task::Vote(_, vote), Request::Vote(body)) = (task, &request) {
+                let mut message = body.message();
+                message[0] ^= u8::from(vote.forged);
+                unsigned.push((submissions.len(), self.plan.layout.key(vote.voter), message));
+            }
+            submissions.push(Submission { tag: tag as u64, request, via });
+        }
+        let jobs: Vec<_> = unsigned.iter().map(|(_, key, message)| (*key, &message[..])).collect();
+        for (&(at, ..), signature) in unsigned.iter().zip(sign_many(&jobs)) {
+            if let Request::Vote(vote) = &mut submissions[at].request {
+                vote.signature = signature;
+            }
+        }
+        self.measures.count(Count::Requests, submissions.len() as u64);
+        self.measures.count(Count::Signatures, signatures);
+        submissions
+    }
+
+    /// A vote is left unsigned.
+    fn build(&self, task: Task) -> Request {
+        let layout = &self.plan.layout;
+        let about = |slot: Slot| {
+            let item = &self.items[slot];
+            (item.epoch.epoch.committee(), item.subject(), item.id)
+        };
+        match task {
+            Task::Vote(slot, record::Vote { voter, approves, .. }) => {
+                let (committee, subject, id) = about(slot);
+                Request::Vote(Vote {
+                    committee,
+                    subject,
+                    id,
+                    epoch_hash: self.items[slot].epoch.epoch.hash(),
+                    choice: if approves { Choice::Approve } else { Choice::Reject },
+                    voter: layout.key(voter).public_key(),
+                    signature: Signature::ZERO,
+                })
+            }
+            Task::Submit(slot) => {
+                self.items[slot].request.as_deref().cloned().expect("kept while it may be sent")
+            }
+            Task::Item(slot) | Task::AwaitEnd(slot) => {
+                let (committee, subject, id) = about(slot);
+                let wait_ms = if matches!(task, Task::Item(_)) { 0 } else { LONG_POLL_MS };
+                Request::Item { committee, subject, id, wait_ms }
+            }
+            Task::Certificate(slot) => {
+                let (committee, _, id) = about(slot);
+                Request::Certificate { committee, id }
+            }
+            Task::Found(committee) => {
+                Request::Found(Arc::new(layout.genesis(self.plan.trust.network, committee)))
+            }
+            Task::Begin(committee)
+            | Task::Committee(committee)
+            | Task::ReadToOpen { committee, .. } => {
+                Request::Committee { committee: layout.name(committee) }
+            }
+            Task::Chain(committee) => {
+                Request::Chain { committee: layout.name(committee), from: 1, limit: MAX_PAGE }
+            }
+            Task::StartWatch(committee) => Request::Pending {
+                topic: Topic::Committee(layout.name(committee)),
+                after: None,
+                limit: 1,
+            },
+            Task::Poll { committee, last } => Request::Events {
+                topic: Topic::Committee(layout.name(committee)),
+                after: self.committees[&committee].watch.as_ref().map(|watch| watch.cursor),
+                wait_ms: if last { 0 } else { LONG_POLL_MS },
+            },
+        }
+    }
+
+    pub fn handle_answer(&mut self, tag: u64, answer: quorate_rules::Answer) -> Result<()> {
+        let tag = tag as usize;
+        let task = self.flights[tag].task;
+        let done = match answer {
+            Ok(reply) => Ok(reply),
+            Err(failure) => match self.handle_failure(tag, failure) {
+                Some(refusal) => Err(refusal),
+                None => return Ok(()),
+            },
+        };
+        let flight = self.flights.remove(tag);
+        match task {
+            Task::Poll { .. } => self.polls -= 1,
+            _ => self.heard = self.now,
+        }
+        match (task, &done) {
+            (Task::Found(_) | Task::Begin(_), _) => return self.handle_founding(task, done),
+            // What an earlier run left pending would show as stray events, so it is not watched.
+            (Task::StartWatch(_), Ok(Reply::Items(page)))
+                if page.decisions.len() + page.proposals.len() > 0 => {}
+            _ => self.handle_done(flight, &done),
+        }
+        Ok(())
+    }
+
+    /// The refusal, if that is the last word; otherwise the request will be sent again.
+    fn handle_failure(&mut self, tag: usize, failure: Failure) -> Option<Refusal> {
+        let task = self.flights[tag].task;
+        let is_probe = task.slot().is_some_and(|slot| self.items[slot].is_probe());
+        if matches!(failure, Failure::Unknown(_)) || matches!(task, Task::Submit(_)) && !is_probe {
+            let code = quorate_api::code(&failure).to_owned();
+            *self.measures.failures.entry(code).or_default() += 1;
+        }
+        match (task, failure) {
+            (Task::Found(_), Failure::Refused(Refusal::LimitReached { .. }))
+            | (_, Failure::Unknown(_)) => {
+                self.flights[tag].via = self.flights[tag].via.and_then(|_| self.any_node());
+                let again = self.now + self.rng.random_range(RETRY_PAUSE);
+                self.set_timer(again, Timer::Retry(tag));
+                None
+            }
+            (_, Failure::Refused(refusal)) => Some(refusal),
+        }
+    }
+
+    fn handle_done(&mut self, flight: Flight, done: &Result<Reply, Refusal>) {
+        let Flight { task, due, sent, kind, .. } = flight;
+        let (committee, ask) = self.describe(task, done);
+        let answer = match done {
+            Ok(reply) => match self.find_flaw(task, reply) {
+                Some(flaw) => Answer::BadProof(flaw),
+                None => translate::reply(&self.plan.layout, reply, |id| self.owed(committee, id)),
+            },
+            Err(refusal) => translate::refusal(refusal),
+        };
+        let news = News::from(&answer);
+        self.recorder.record(self.now, committee, Fact::Answered { sent, ask, answer });
+        self.learn_from(committee, done);
+
+        let mut wait_is_over = true;
+        match task {
+            Task::ReadToOpen { probe, .. } => self.open(committee, due, probe),
+            Task::StartWatch(_) => self.handle_watch(committee, false, done),
+            Task::Poll { last, .. } => self.handle_watch(committee, last, done),
+            _ => {}
+        }
+        if let Some(slot) = task.slot() {
+            wait_is_over = self.handle_news(task, slot, due, news);
+            self.let_go(slot);
+        }
+        if let Some(kind) = kind.filter(|_| wait_is_over) {
+            self.measure(kind, due);
+        }
+    }
+
+    fn describe(&self, task: Task, done: &Result<Reply, Refusal>) -> (u32, Ask) {
+        let on = |slot: Slot, ask: &dyn Fn(u64) -> Ask| {
+            (self.items[slot].committee, ask(self.items[slot].serial))
+        };
+        match task {
+            Task::Vote(slot, vote) => on(slot, &|serial| Ask::Vote(serial, vote)),
+            Task::Submit(slot) => on(slot, &Ask::Submit),
+            Task::Item(slot) | Task::AwaitEnd(slot) | Task::Certificate(slot) => {
+                on(slot, &Ask::Item)
+            }
+            Task::Found(committee)
+            | Task::Begin(committee)
+            | Task::Committee(committee)
+            | Task::ReadToOpen { committee, .. } => (committee, Ask::Committee),
+            Task::Chain(committee) => (committee, Ask::Chain),
+            Task::StartWatch(committee) => (committee, Ask::Watch { last: false }),
+            Task::Poll { committee, last } => {
+                let empty = matches!(done, Ok(Reply::Events(page)) if page.events.is_empty());
+                (committee, Ask::Watch { last: last && empty })
+            }
+        }
+    }
+
+    fn owed(&self, committee: u32, id: &Id) -> Option<record::Serial> {
+        let slot = self.committees.get(&committee)?.watch.as_ref()?.owed.get(id)?;
+        Some(self.items[*slot].serial)
+    }
+
+    fn learn_from(&mut self, committee: u32, done: &Result<Reply, Refusal>) {
+        match *done {
+            Ok(Reply::Committee(ref view)) => {
+                if let Some(state) = self.committees.get_mut(&committee) {
+                    state.learn(view.epoch.number(), crate::layout::digest(&view.epoch.hash()));
+                    state.generation = state.generation.max(view.generation);
+                }
+            }
+            Err(Refusal::WrongGeneration { current }) => {
+                self.committee(committee).generation = current
+            }
+            // The shard has a new generation, which a read shows.
+            Err(Refusal::Interrupted) => _ = self.send(Task::Committee(committee), self.now, None),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,364 @@
+//! The life that decisions and proposals share: sent, accepted, voted on, ended, forgotten.
+
+use super::committee::Seating;
+use super::{Lane, Stage, Task, Timer};
+use crate::measures::{Count, Kind};
+use crate::{MILLISECOND, Micros};
+use quorate_check::record::{Answer, Fact, Operator, Outcome, Refusal, Serial, Vote};
+use quorate_rules::{Id, Nonce, Request, Subject, Terms};
+use rand::Rng;
+use std::rc::Rc;
+
+/// An item's place in its lane's table.
+pub type Slot = usize;
+
+/// A shard remembers an ended request until it can no longer be submitted, so clients keep that short.
+const SUBMIT_WINDOW_MS: u64 = 60_000;
+/// Of the items that are read back, one in this many is also submitted again.
+const RESUBMIT_EVERY: u64 = 16;
+
+pub struct Item {
+    pub serial: Serial,
+    pub committee: u32,
+    pub id: Id,
+    pub role: Role,
+    /// The epoch that it names, or captured; until then, the one that its opener was drawn from.
+    pub epoch: Rc<Seating>,
+    /// The signed open or proposal, while it may be sent again.
+    pub request: Option<Box<Request>>,
+    pub sent: Micros,
+    pub deadline: Micros,
+    pub pace: u32,
+    /// Votes yet to fall due, the latest first.
+    pub planned: Vec<Planned>,
+    pub accepted: bool,
+    pub ended: bool,
+    /// Its deciding vote has been answered, and the wait measured.
+    pub timed: bool,
+    /// It stays to be read back.
+    pub kept: bool,
+    /// Requests in flight and timers that name it.
+    holds: u32,
+    /// Sends of `request` that are in flight or due later.
+    pub submissions: u8,
+}
+
+#[derive(Clone)]
+pub enum Role {
+    Decision {
+        probe: bool,
+    },
+    Proposal {
+        next: Rc<Seating>,
+        round: usize,
+        voted_down: bool,
+    },
+    /// A proposal that names a replaced epoch.
+    StaleProbe,
+}
+
+#[derive(Clone, Copy)]
+pub struct Planned {
+    pub due: Micros,
+    pub voter: Operator,
+    pub approves: bool,
+    pub even_if_late: bool,
+}
+
+/// A signed open or proposal.
+pub struct Draft {
+    pub id: Id,
+    pub request: Request,
+    pub role: Role,
+    pub epoch: Rc<Seating>,
+    pub pace: u32,
+}
+
+impl Item {
+    pub fn subject(&self) -> Subject {
+        match self.role {
+            Role::Decision { .. } => Subject::Decision,
+            Role::Proposal { .. } | Role::StaleProbe => Subject::Proposal,
+        }
+    }
+
+    fn submit_kind(&self) -> Kind {
+        if self.subject() == Subject::Decision { Kind::Open } else { Kind::Propose }
+    }
+
+    pub fn is_probe(&self) -> bool {
+        matches!(self.role, Role::Decision { probe: true } | Role::StaleProbe)
+    }
+}
+
+impl Lane<'_> {
+    fn life(&self, pace: u32) -> Micros {
+        u64::from(self.plan.layout.workload.ttl_ms) * u64::from(pace) * MILLISECOND
+    }
+
+    pub(super) fn terms(&mut self, committee: u32, pace: u32) -> Terms {
+        let unix_us = self.plan.origin_unix_us + self.now;
+        let deadline_ms = (unix_us + self.life(pace)).div_ceil(MILLISECOND);
+        Terms {
+            generation: self.committee(committee).generation,
+            nonce: Nonce(self.rng.random()),
+            submit_by_ms: deadline_ms.min(unix_us / MILLISECOND + SUBMIT_WINDOW_MS),
+            deadline_ms,
+        }
+    }
+
+    /// A fresh vote delay from now. It ends on a tick of the wheel, so that the wheel adds no wait.
+    pub(super) fn after_delay(&mut self, pace: u32) -> Micros {
+        let delay = self.plan.layout.workload.vote_delay_ms.draw(&mut self.rng);
+        (self.now.div_ceil(MILLISECOND) + u64::from(delay) * u64::from(pace)) * MILLISECOND
+    }
+
+    pub(super) fn chance(&mut self, share: f64) -> bool {
+        share > 0.0 && self.rng.random_bool(share)
+    }
+
+    /// Sends an open or a proposal. `fact` describes it, given its serial and deadline.
+    pub(super) fn submit(
+        &mut self,
+        committee: u32,
+        draft: Draft,
+        due: Micros,
+        fact: impl FnOnce(Serial, Micros) -> Fact,
+    ) {
+        let Draft { id, request, role, epoch, pace } = draft;
+        let (serial, deadline) = (self.next_serial, self.now + self.life(pace));
+        self.next_serial += 1;
+        self.recorder.record(self.now, committee, fact(serial, deadline));
+        let duplicated = self.chance(self.plan.layout.workload.duplicate_share);
+        let item = Item {
+            serial,
+            committee,
+            id,
+            role,
+            epoch,
+            request: Some(Box::new(request)),
+            sent: self.now,
+            deadline,
+            pace,
+            planned: Vec::new(),
+            accepted: false,
+            ended: false,
+            timed: false,
+            kept: self.chance(self.plan.read_back_share),
+            holds: 0,
+            submissions: 1 + u8::from(duplicated),
+        };
+        let (kind, is_probe) = (item.submit_kind(), item.is_probe());
+        let slot = self.items.insert(item);
+        if let Some(watch) = &mut self.committee(committee).watch {
+            watch.owed.insert(id, slot);
+        }
+        let via = if is_probe { self.any_node() } else { None };
+        self.send(Task::Submit(slot), due, Some(kind)).via = via;
+        if duplicated {
+            let again = self.after_delay(pace);
+            self.set_timer(again, Timer::Send(Task::Submit(slot), Some(kind)));
+        }
+    }
+
+    pub(super) fn plan_votes(&mut self, slot: Slot, mut planned: Vec<Planned>) {
+        planned.sort_unstable_by_key(|vote| std::cmp::Reverse(vote.due));
+        self.items[slot].planned = planned;
+        self.await_next_vote(slot);
+    }
+
+    fn await_next_vote(&mut self, slot: Slot) {
+        match self.items[slot].planned.last() {
+            Some(next) => self.set_timer(next.due, Timer::Votes(slot)),
+            None => self.items[slot].planned = Vec::new(),
+        }
+    }
+
+    pub(super) fn cast_due_votes(&mut self, slot: Slot) {
+        let (workload, now) = (&self.plan.layout.workload, self.now);
+        let Item { ended, pace, .. } = self.items[slot];
+        if ended {
+            self.items[slot].planned.retain(|vote| vote.even_if_late);
+        }
+        while let Some(planned) = self.items[slot].planned.pop_if(|vote| vote.due <= now) {
+            let Planned { due, voter, approves, .. } = planned;
+            if self.items[slot].subject() == Subject::Decision
+                && self.chance(workload.bad_signature_share)
+            {
+                self.cast(slot, Vote { voter, approves: true, forged: true }, due, false);
+            }
+            let vote = Vote { voter, approves, forged: false };
+            self.cast(slot, vote, due, false);
+            if self.chance(workload.duplicate_share) {
+                let again = self.after_delay(pace);
+                self.set_timer(again, Timer::Send(Task::Vote(slot, vote), Some(Kind::Vote)));
+            }
+        }
+        self.await_next_vote(slot);
+    }
+
+    pub(super) fn cast(&mut self, slot: Slot, vote: Vote, due: Micros, anywhere: bool) {
+        let Item { serial, committee, .. } = self.items[slot];
+        self.recorder.record(self.now, committee, Fact::Voting { item: serial, vote });
+        let via = if anywhere { self.any_node() } else { None };
+        self.send(Task::Vote(slot, vote), due, Some(Kind::Vote)).via = via;
+    }
+
+    /// Acts on what an answer says of an item. False if the request's wait goes on in another.
+    pub(super) fn handle_news(&mut self, task: Task, slot: Slot, due: Micros, news: News) -> bool {
+        let item = &mut self.items[slot];
+        if matches!(task, Task::Submit(_)) {
+            item.submissions -= 1;
+            if item.submissions == 0 && !(item.kept && item.serial.is_multiple_of(RESUBMIT_EVERY)) {
+                item.request = None;
+            }
+            if !item.accepted {
+                match news {
+                    News::Stands { captured, .. } => self.accept(slot, captured),
+                    _ if item.ended => {}
+                    News::Overtaken { by } if by > item.epoch.epoch.number() => {
+                        self.open_again(slot, by, due);
+                        return false;
+                    }
+                    News::Stale => self.end(slot, Some(Outcome::Stale)),
+                    _ => self.end(slot, None),
+                }
+            }
+        }
+        match news {
+            News::Stands { outcome: Outcome::Open, .. } => {}
+            News::Stands { outcome, counted, .. } => {
+                if counted && matches!(task, Task::Vote(..)) {
+                    self.time_outcome(slot, outcome, due);
+                }
+                self.end(slot, Some(outcome));
+            }
+            News::Lost => self.end(slot, None),
+            _ => {}
+        }
+        true
+    }
+
+    fn accept(&mut self, slot: Slot, captured: Option<(u64, u64)>) {
+        // A duplicate may get in where the original was refused.
+        (self.items[slot].accepted, self.items[slot].ended) = (true, false);
+        match (self.items[slot].role.clone(), captured) {
+            (Role::Decision { probe }, Some(epoch)) => self.accept_decision(slot, epoch, probe),
+            (Role::Proposal { next, voted_down, .. }, _) => {
+                self.accept_proposal(slot, &next, voted_down);
+            }
+            _ => self.end(slot, None),
+        }
+    }
+
+    /// The first counted vote whose answer shows the end is the deciding one, or a retry of an
+    /// earlier one, which can only lengthen the wait.
+    fn time_outcome(&mut self, slot: Slot, outcome: Outcome, due: Micros) {
+        let item = &mut self.items[slot];
+        let kind = match (item.subject(), outcome) {
+            (Subject::Decision, Outcome::Approved | Outcome::Rejected) => Kind::Outcome,
+            (Subject::Proposal, Outcome::Executed) => Kind::Rotation,
+            _ => return,
+        };
+        if !std::mem::replace(&mut item.timed, true) {
+            self.measure(kind, due);
+        }
+    }
+
+    /// `None` if it was refused or lost.
+    pub(super) fn end(&mut self, slot: Slot, outcome: Option<Outcome>) {
+        let item = &mut self.items[slot];
+        if std::mem::replace(&mut item.ended, true) {
+            return;
+        }
+        match item.role.clone() {
+            Role::Decision { .. } => self.measures.end_decision(outcome, self.now - self.start),
+            Role::Proposal { next, round, .. } => {
+                self.measures.rounds[round].add(outcome);
+                if outcome == Some(Outcome::Executed) {
+                    self.probe(slot, &next);
+                }
+            }
+            Role::StaleProbe => self.measures.count(Count::Probes, 1),
+        }
+    }
+
+    pub(super) fn hold(&mut self, slot: Slot) {
+        let holds = &mut self.items[slot].holds;
+        self.active_items += usize::from(*holds == 0);
+        *holds += 1;
+    }
+
+    pub(super) fn let_go(&mut self, slot: Slot) {
+        let item = &mut self.items[slot];
+        item.holds -= 1;
+        if item.holds > 0 {
+            return;
+        }
+        self.active_items -= 1;
+        if item.ended {
+            self.retire_if_unused(slot);
+        } else {
+            // Nobody is left to vote, so only a read will show how it ends.
+            let deadline = item.deadline.max(self.now + MILLISECOND);
+            self.set_timer(deadline, Timer::Send(Task::AwaitEnd(slot), None));
+        }
+    }
+
+    /// Frees an item, here and in the checker, once nothing can name it again.
+    pub(super) fn retire_if_unused(&mut self, slot: Slot) {
+        let Item { serial, committee, id, holds, kept, accepted, .. } = self.items[slot];
+        if holds > 0 || self.stage == Stage::ReadingBack {
+            return;
+        }
+        let state = self.committee(committee);
+        if !accepted && let Some(watch) = &mut state.watch {
+            watch.owed.remove(&id);
+        }
+        let owed = state.watch.as_ref().is_some_and(|watch| watch.owed.contains_key(&id));
+        if !(owed || kept || state.latest == Some(slot)) {
+            self.items.remove(slot);
+            self.recorder.record(self.now, committee, Fact::Forgot { item: serial });
+        }
+    }
+}
+
+/// What an answer means to the one who plays the members.
+#[derive(Clone, Copy)]
+pub enum News {
+    /// `captured` is an epoch's number and hash. `counted` is false for a refusal.
+    Stands {
+        outcome: Outcome,
+        captured: Option<(u64, u64)>,
+        counted: bool,
+    },
+    /// A rotation removed the opener first.
+    Overtaken {
+        by: u64,
+    },
+    Stale,
+    /// The service no longer knows it.
+    Lost,
+    Nothing,
+}
+
+impl From<&Answer> for News {
+    fn from(answer: &Answer) -> Self {
+        let stands = |outcome, captured, counted| Self::Stands { outcome, captured, counted };
+        match *answer {
+            Answer::Voted(tally) => stands(tally.outcome, None, true),
+            Answer::Opened { epoch, tally } | Answer::Decision { epoch, tally, .. } => {
+                stands(tally.outcome, Some((tally.epoch, epoch)), true)
+            }
+            Answer::Proposal { outcome, .. } => stands(outcome, None, true),
+            Answer::Refused(Refusal::DecisionEnded(tally)) => stands(tally.outcome, None, false),
+            Answer::Refused(Refusal::ProposalEnded(outcome)) => stands(outcome, None, false),
+            Answer::Refused(Refusal::NotAnOpener { epoch }) => Self::Overtaken { by: epoch },
+            Answer::Refused(Refusal::Stale { .. }) => Self::Stale,
+            Answer::Refused(
+                Refusal::NoSuchItem | Refusal::NoSuchCommittee | Refusal::Interrupted,
+            ) => Self::Lost,
+            _ => Self::Nothing,
+        }
+    }
+}

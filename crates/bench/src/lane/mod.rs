@@ -1,0 +1,284 @@
+//! One thread's share of the load, as a state machine with no socket and no clock.
+//!
+//! A lane founds its committees, plays the workload, waits for every decision and proposal to end,
+//! and then reads back what it was told. Its driver gives it the time and the answers, and sends
+//! what it asks. A request in flight is a small [`Task`], from which it can be built again.
+
+mod audit;
+mod committee;
+mod decision;
+mod flight;
+mod item;
+mod recorder;
+mod round;
+mod translate;
+
+pub use recorder::Recorder;
+
+use crate::layout::Layout;
+use crate::measures::{Count, Kind, Measures};
+use crate::schedule::{Arrival, Schedule, What};
+use crate::wheel::Wheel;
+use crate::{Micros, SECOND};
+use anyhow::{Result, bail};
+use committee::Committee;
+use flight::{Flight, Task};
+use foldhash::HashMap;
+use item::{Item, Slot};
+use quorate_check::Findings;
+use quorate_crypto::BulkVerifier;
+use quorate_rules::{NodeId, ShardId, proof::Trust};
+use rand::rngs::SmallRng;
+use slab::Slab;
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{OnceLock, mpsc::SyncSender};
+
+/// Requests of the founding and of the read-back that a lane has in flight at once.
+const WINDOW: usize = 256;
+/// Past this many requests in flight, a lane drops arrivals and counts them as unanswered.
+const MAX_IN_FLIGHT: usize = 2_000_000;
+/// When several machines play, one read of a live epoch in this many is made by any of them, so
+/// that P1 is checked between machines too.
+const SHARED_READS: u64 = 10;
+
+/// What all lanes of a process know.
+pub struct Plan {
+    pub layout: Layout,
+    pub trust: Trust,
+    pub verifier: BulkVerifier,
+    pub nodes: Vec<NodeId>,
+    pub shards: u32,
+    /// This machine's number, from 0, and how many machines play.
+    pub part: (u32, u32),
+    pub origin_unix_us: u64,
+    /// How long the cluster may be silent before the bench gives up on it.
+    pub patience: Micros,
+    /// The share of decisions and proposals that are read back.
+    pub read_back_share: f64,
+    /// Nothing older than this is read back.
+    pub retention: Option<Micros>,
+    /// Told in advance when the deciding vote of a rotation is due.
+    pub rotations: SyncSender<(ShardId, Micros)>,
+    pub cues: Cues,
+}
+
+/// How lanes and the session keep in step.
+#[derive(Default)]
+pub struct Cues {
+    /// Lanes whose committees all exist.
+    pub ready: AtomicUsize,
+    /// Time 0 of the workload.
+    pub start: OnceLock<Micros>,
+    /// When the last fault was undone.
+    pub healed: OnceLock<Micros>,
+    pub abort: std::sync::Arc<AtomicBool>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Founding,
+    Ready,
+    Playing,
+    ReadingBack,
+    Done,
+}
+
+enum Timer {
+    /// The next of an item's planned votes.
+    Votes(Slot),
+    Outsider(Slot),
+    /// A duplicate, or a wait for an expiry.
+    Send(Task, Option<Kind>),
+    /// A request whose answer was "unknown".
+    Retry(usize),
+}
+
+pub struct Lane<'a> {
+    plan: &'a Plan,
+    /// The first lane of a machine makes its reads of other machines' committees.
+    is_first: bool,
+    stage: Stage,
+    now: Micros,
+    start: Micros,
+    /// When the cluster last answered something other than a watch.
+    heard: Micros,
+    rng: SmallRng,
+    schedule: Schedule<'a>,
+    timers: Wheel<Timer>,
+    owned: Vec<bool>,
+    committees: HashMap<u32, Committee>,
+    items: Slab<Item>,
+    next_serial: u64,
+    /// Items with a request in flight or a timer set.
+    active_items: usize,
+    flights: Slab<Flight>,
+    /// Flights that are long polls of a watch.
+    polls: usize,
+    outbox: Vec<usize>,
+    backlog: VecDeque<(Task, Option<NodeId>)>,
+    recorder: Recorder,
+    measures: Measures,
+}
+
+impl<'a> Lane<'a> {
+    pub fn new(plan: &'a Plan, number: u16, committees: &[u32], recorder: Recorder) -> Self {
+        let workload = &plan.layout.workload;
+        let mut owned = vec![false; workload.committees as usize];
+        committees.iter().for_each(|&committee| owned[committee as usize] = true);
+        Self {
+            plan,
+            is_first: number == 0,
+            stage: Stage::Founding,
+            now: 0,
+            start: 0,
+            heard: 0,
+            rng: workload.rng(&format!("lane/{}/{number}", plan.part.0)),
+            schedule: Schedule::new(workload),
+            timers: Wheel::new(),
+            owned,
+            committees: HashMap::default(),
+            items: Slab::new(),
+            next_serial: 0,
+            active_items: 0,
+            flights: Slab::new(),
+            polls: 0,
+            outbox: Vec::new(),
+            backlog: committees.iter().map(|&committee| (Task::Found(committee), None)).collect(),
+            recorder,
+            measures: Measures::new(workload),
+        }
+    }
+
+    /// Call this after receiving answers and before handling them. The checker takes a request and
+    /// an answer with the same time to be in that causal order, so time must always move on.
+    pub fn set_time(&mut self, now: Micros) {
+        if self.now == 0 {
+            self.heard = now;
+        }
+        self.now = now.max(self.now + 1);
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.stage == Stage::Done
+    }
+
+    /// Does whatever is due.
+    pub fn advance(&mut self) -> Result<()> {
+        if self.stage == Stage::Playing && self.now >= self.start {
+            while let Some(arrival) = self.schedule.poll(self.now - self.start) {
+                self.handle_arrival(arrival);
+            }
+        }
+        for (due, timer) in self.timers.take_due(self.now) {
+            self.handle_timer(due, timer);
+        }
+        while self.flights.len() < WINDOW
+            && let Some((task, via)) = self.backlog.pop_front()
+        {
+            self.send(task, self.now, None).via = via;
+        }
+        self.change_stage()
+    }
+
+    fn change_stage(&mut self) -> Result<()> {
+        let Plan { cues, patience, layout, .. } = self.plan;
+        let waiting = self.flights.len() - self.polls + self.backlog.len();
+        let silent = self.now > self.heard + patience;
+        match self.stage {
+            Stage::Founding if waiting == 0 => {
+                cues.ready.fetch_add(1, SeqCst);
+                self.stage = Stage::Ready;
+            }
+            Stage::Founding if silent => bail!(
+                "the cluster did not found the committees in {} s; it answered {:?}",
+                patience / SECOND,
+                self.measures.failures
+            ),
+            Stage::Ready => {
+                if let Some(&start) = cues.start.get() {
+                    (self.start, self.stage) = (start, Stage::Playing);
+                }
+            }
+            Stage::Playing => {
+                let Some(&healed) = cues.healed.get() else { return Ok(()) };
+                let end = healed.max(self.start + self.measures.window.end);
+                // A probe's decision starts as late as a rotation can end, so two lives may remain.
+                let overdue = self.now > end + 2 * layout.workload.longest_life() + patience;
+                if self.now > end && waiting + self.active_items == 0 {
+                    self.start_read_back();
+                } else if overdue {
+                    self.give_up(waiting.max(self.active_items));
+                }
+            }
+            Stage::ReadingBack if self.flights.len() + self.backlog.len() == 0 => {
+                self.stage = Stage::Done;
+            }
+            Stage::ReadingBack if silent => self.give_up(self.flights.len() + self.backlog.len()),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn give_up(&mut self, unanswered: usize) {
+        self.measures.count(Count::Unanswered, unanswered as u64);
+        self.stage = Stage::Done;
+    }
+
+    fn handle_arrival(&mut self, Arrival { due, committee, what }: Arrival) {
+        let (part, parts) = self.plan.part;
+        let mine = match what {
+            What::Read(number) if parts > 1 && number % (2 * SHARED_READS) == 0 => {
+                self.is_first && number / (2 * SHARED_READS) % u64::from(parts) == u64::from(part)
+            }
+            _ => self.owned[committee as usize],
+        };
+        if !mine {
+            return;
+        }
+        if what == What::Decision {
+            self.measures.offer(due);
+        }
+        let due = self.start + due;
+        match what {
+            _ if self.flights.len() >= MAX_IN_FLIGHT => self.measures.count(Count::Unanswered, 1),
+            What::Decision => self.open(committee, due, false),
+            What::Read(number) => {
+                let latest = self.committees.get(&committee).and_then(|it| it.latest);
+                let item = latest.filter(|_| number % 2 == 1).map(Task::Item);
+                self.send_anywhere(item.unwrap_or(Task::Committee(committee)), due, Kind::Read);
+            }
+            What::Round(round) => self.start_round(committee, round, due),
+        }
+    }
+
+    fn handle_timer(&mut self, due: Micros, timer: Timer) {
+        let slot = timer.slot();
+        match timer {
+            Timer::Votes(slot) => self.cast_due_votes(slot),
+            Timer::Outsider(slot) => self.cast_outsider_vote(slot, due),
+            Timer::Send(task, kind) => _ = self.send(task, due, kind),
+            Timer::Retry(flight) => self.outbox.push(flight),
+        }
+        slot.into_iter().for_each(|slot| self.let_go(slot));
+    }
+
+    fn set_timer(&mut self, due: Micros, timer: Timer) {
+        timer.slot().into_iter().for_each(|slot| self.hold(slot));
+        self.timers.insert(due, timer);
+    }
+
+    pub fn finish(self) -> (Measures, Findings) {
+        (self.measures, self.recorder.finish())
+    }
+}
+
+impl Timer {
+    fn slot(&self) -> Option<Slot> {
+        match self {
+            Self::Votes(slot) | Self::Outsider(slot) => Some(*slot),
+            Self::Send(task, _) => task.slot(),
+            Self::Retry(_) => None,
+        }
+    }
+}

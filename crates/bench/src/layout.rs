@@ -1,0 +1,133 @@
+//! Everything that the seed alone decides: keys, first members, sizes and ranks.
+
+use crate::Workload;
+use crate::draw::{Rule, Zipf};
+use anyhow::{Context, Result};
+use quorate_check::record::Operator;
+use quorate_crypto::{Hash, loadgen::ThrowawayKey};
+use quorate_rules::{Config, Endorsement, Epoch, Link, Member, Name};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::{sync::Arc, thread};
+
+pub struct Layout {
+    pub workload: Workload,
+    pub prefix: String,
+    keys: Vec<ThrowawayKey>,
+    operators: Zipf,
+}
+
+/// A 64-bit fingerprint.
+pub fn digest(hash: &Hash) -> u64 {
+    u64::from_be_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
+}
+
+impl Workload {
+    fn hash(&self, text: &str) -> Hash {
+        Hash::of(format!("{}/{text}", self.seed).as_bytes())
+    }
+
+    fn lot(&self, text: &str) -> u64 {
+        digest(&self.hash(text))
+    }
+
+    pub(crate) fn rng(&self, purpose: &str) -> SmallRng {
+        SmallRng::seed_from_u64(self.lot(purpose))
+    }
+
+    fn size_of(&self, committee: u32) -> usize {
+        let (lo, hi) = self.size.band(self.lot(&format!("band/{committee}")));
+        (u64::from(lo) + self.lot(&format!("size/{committee}")) % u64::from(hi - lo + 1)) as usize
+    }
+
+    pub(crate) fn period_at(&self, time_s: f64) -> u64 {
+        if self.hot_move_s == 0.0 { 0 } else { (time_s / self.hot_move_s) as u64 }
+    }
+
+    /// The committees, busiest first.
+    pub(crate) fn ranking(&self, period: u64) -> Vec<u32> {
+        let mut ranking: Vec<_> = (0..self.committees).collect();
+        ranking.sort_by_cached_key(|committee| self.lot(&format!("rank/{period}/{committee}")));
+        ranking
+    }
+}
+
+impl Layout {
+    pub fn new(workload: Workload, prefix: String) -> Result<Self> {
+        let last = format!("{prefix}{}", workload.committees - 1);
+        last.parse::<Name>().context("--prefix does not make committee names")?;
+        let keys = derive_keys(&workload, thread::available_parallelism()?.get());
+        let operators = Zipf::new(workload.operators, workload.operator_zipf);
+        Ok(Self { workload, prefix, keys, operators })
+    }
+
+    pub fn name(&self, committee: u32) -> Name {
+        format!("{}{committee}", self.prefix).parse().expect("the longest name was checked")
+    }
+
+    pub fn key(&self, operator: Operator) -> &ThrowawayKey {
+        &self.keys[operator as usize]
+    }
+
+    /// Who a member is; [`Operator::MAX`] if no operator has this name and key.
+    pub fn operator(&self, name: &Name, key: &quorate_crypto::PublicKey) -> Operator {
+        let number = name.as_str().strip_prefix("op").and_then(|number| number.parse().ok());
+        let holds_key =
+            |&it: &u32| self.keys.get(it as usize).is_some_and(|k| k.public_key() == *key);
+        number.filter(holds_key).unwrap_or(Operator::MAX)
+    }
+
+    /// Adds operators who are not `barred` until there are `size`.
+    pub fn fill(&self, seats: &mut Vec<Operator>, size: usize, barred: &[u32], rng: &mut impl Rng) {
+        while seats.len() < size {
+            let taken = |operator| seats.contains(&operator) || barred.contains(&operator);
+            seats.push(self.operators.draw_except(rng, taken));
+        }
+    }
+
+    pub fn config(&self, members: &[Operator], rule: Rule) -> Config {
+        let member = |&operator: &Operator| {
+            let name = format!("op{operator}").parse().expect("a valid name");
+            Member::voter(name, self.key(operator).public_key())
+        };
+        Config::new(members.iter().map(member).collect(), rule.threshold(members.len()))
+    }
+
+    pub fn genesis(&self, network: Hash, committee: u32) -> Link {
+        let (mut members, size) = (Vec::new(), self.workload.size_of(committee));
+        self.fill(&mut members, size, &[], &mut self.workload.rng(&format!("seats/{committee}")));
+        let config = self.config(&members, self.workload.threshold);
+        let epoch = Epoch::first(network, self.name(committee), config).expect("a valid committee");
+        let message = epoch.founding_message();
+        let endorse = |key: &ThrowawayKey| Endorsement {
+            key: key.public_key(),
+            signature: key.sign(&message),
+        };
+        let founders = members.iter().map(|&member| endorse(self.key(member))).collect();
+        Link::Genesis { epoch: Arc::new(epoch), founders }
+    }
+}
+
+fn derive_keys(workload: &Workload, threads: usize) -> Vec<ThrowawayKey> {
+    let key = |operator: &u32| ThrowawayKey::from_seed(workload.hash(&format!("key/{operator}")).0);
+    let operators: Vec<_> = (0..workload.operators).collect();
+    thread::scope(|scope| {
+        let shares = operators.chunks(operators.len().div_ceil(threads));
+        let threads: Vec<_> =
+            shares.map(|share| scope.spawn(|| share.iter().map(key).collect::<Vec<_>>())).collect();
+        threads.into_iter().flat_map(|thread| thread.join().expect("it does not panic")).collect()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_peak_has_its_published_sizes_and_ranks() {
+        let peak = Workload::parse(include_str!("../../../workloads/peak.toml")).unwrap();
+        let sizes: Vec<_> = (0..peak.committees).map(|committee| peak.size_of(committee)).collect();
+        assert_eq!(sizes[..5], [5, 7, 23, 23, 31]);
+        assert_eq!(sizes.iter().sum::<usize>(), 71_594);
+        assert_eq!(peak.ranking(0)[..3], [641, 2081, 2732]);
+    }
+}

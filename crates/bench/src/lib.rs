@@ -1,0 +1,40 @@
+//! The load generator: it plays a workload against a cluster, and checks every answer.
+//!
+//! Committees are independent, so they are dealt out to *lanes*. A lane is one thread with its own
+//! client, timer wheel, checker and histograms; lanes share nothing on the request path. Every lane,
+//! on every machine, draws the same stream of arrivals from the seed and keeps those of its own
+//! committees, so the load does not depend on how it is split.
+//!
+//! The loop is open. A request has a time at which it is due, and its wait runs from then, so a slow
+//! generator shows as a slow service, never as a fast one.
+
+mod command;
+mod draw;
+mod driver;
+mod faults;
+mod lane;
+mod layout;
+mod measures;
+mod report;
+mod schedule;
+mod session;
+mod target;
+mod usage;
+mod wheel;
+mod workload;
+
+pub use command::{Args, run};
+pub use workload::Workload;
+
+use quorate_check::record::Micros;
+
+const MILLISECOND: Micros = 1000;
+const SECOND: Micros = 1_000_000;
+
+fn micros(seconds: f64) -> Micros {
+    (seconds * SECOND as f64).round() as Micros
+}
+
+fn seconds(micros: Micros) -> f64 {
+    micros as f64 / SECOND as f64
+}

@@ -1,0 +1,270 @@
+//! What a run found, as JSON and as text.
+
+use crate::faults::{FaultLog, Step};
+use crate::measures::{Count, Ends, Kind, Measures, Waits};
+use crate::seconds;
+use crate::usage::Usage;
+use anyhow::{Result, ensure};
+use quorate_check::Verdict;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+/// Of the `raw` section.
+pub const VERSION: u32 = 1;
+
+/// What was run. Parts of one run agree on it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Setting {
+    pub workload: String,
+    pub seed: i64,
+    pub scale: f64,
+    pub duration_s: f64,
+    pub warmup_s: f64,
+    pub nodes: usize,
+    pub replicas: usize,
+    pub shards: u32,
+    pub parts: u32,
+}
+
+/// Everything measured, in a form that adds up.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Raw {
+    pub version: u32,
+    pub setting: Setting,
+    /// The parts that this covers, from 0.
+    pub covers: BTreeSet<u32>,
+    pub start_unix_s: f64,
+    pub threads: usize,
+    pub measures: Measures,
+    pub verdict: Verdict,
+    pub usage: Usage,
+    pub faults: FaultLog,
+}
+
+impl Raw {
+    pub fn merge(mut self, other: Self) -> Result<Self> {
+        let same_start = (self.start_unix_s - other.start_unix_s).abs() < 0.001;
+        ensure!(self.setting == other.setting && same_start, "the reports are of different runs");
+        ensure!(self.covers.is_disjoint(&other.covers), "a part is given twice");
+        self.covers.extend(other.covers);
+        self.threads += other.threads;
+        self.measures.merge(other.measures);
+        self.verdict.merge(other.verdict);
+        self.usage.merge(other.usage);
+        self.faults.steps.extend(other.faults.steps);
+        self.faults.crashes.extend(other.faults.crashes);
+        Ok(self)
+    }
+}
+
+type ByKind<T> = BTreeMap<Kind, T>;
+
+#[derive(Serialize)]
+pub struct Report<'a> {
+    #[serde(flatten)]
+    setting: &'a Setting,
+    start_unix_s: f64,
+    offered_per_s: f64,
+    decisions_per_s: f64,
+    /// Null unless the bench could see a node's process.
+    decisions_per_core_s: Option<f64>,
+    node_cores: f64,
+    nodes_measured: usize,
+    max_node_rss_mib: Option<f64>,
+    p50_ms: ByKind<f64>,
+    p99_ms: ByKind<f64>,
+    max_ms: ByKind<f64>,
+    measured: ByKind<u64>,
+    storm_p99_ms: Option<ByKind<f64>>,
+    decisions: Decisions,
+    proposals: Proposals,
+    rounds: Vec<Rounds>,
+    pub violations: u64,
+    pub unanswered: u64,
+    faults_injected: usize,
+    verdict: &'a Verdict,
+    counts: &'a BTreeMap<Count, u64>,
+    failures: &'a BTreeMap<String, u64>,
+    faults: &'a [Step],
+    crashes: &'a [String],
+    generator: Generator,
+    timeline: Timeline,
+    /// Only while parts are missing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    raw: Option<&'a Raw>,
+}
+
+#[derive(Serialize)]
+struct Decisions {
+    approved: u64,
+    rejected: u64,
+    expired: u64,
+    refused: u64,
+}
+
+#[derive(Serialize)]
+struct Proposals {
+    executed: u64,
+    rejected: u64,
+    stale: u64,
+    expired: u64,
+    refused: u64,
+}
+
+/// How many rounds ended in one way.
+#[derive(Serialize)]
+struct Rounds {
+    rounds: u64,
+    #[serde(flatten)]
+    each: Proposals,
+}
+
+#[derive(Serialize)]
+struct Generator {
+    threads: usize,
+    cores: f64,
+    rss_mib: f64,
+    lag_p99_ms: f64,
+    lag_max_ms: f64,
+}
+
+/// One entry for each second of the workload.
+#[derive(Serialize)]
+struct Timeline {
+    offered: Vec<u64>,
+    decisions: Vec<u64>,
+    p99_ms: Vec<f64>,
+    max_ms: Vec<f64>,
+}
+
+impl From<Ends> for Proposals {
+    fn from(Ends { passed, rejected, stale, expired, refused }: Ends) -> Self {
+        Self { executed: passed, rejected, stale, expired, refused }
+    }
+}
+
+impl<'a> From<&'a Raw> for Report<'a> {
+    fn from(raw: &'a Raw) -> Self {
+        let Raw { setting, measures, usage, verdict, faults, .. } = raw;
+        let window_s = seconds(measures.window.end.saturating_sub(measures.window.start));
+        let finished = measures.total(Count::Finished) as f64;
+        let node_cpu_s = usage.nodes.values().fold(0.0, |sum, node| sum + node.cpu_s);
+        let quantile = |waits: &[Waits], quantile| {
+            Kind::ALL.into_iter().zip(waits.iter().map(|it| it.quantile_ms(quantile))).collect()
+        };
+        let (mut proposals, mut rounds) = (Ends::default(), BTreeMap::<Ends, u64>::new());
+        for round in &measures.rounds {
+            proposals.merge(round);
+            *rounds.entry(*round).or_default() += 1;
+        }
+        let Ends { passed: approved, rejected, expired, refused, .. } = measures.decisions;
+        let stormed = measures.storm_waits.iter().any(|waits| waits.count() > 0);
+        let each_second = || measures.seconds.iter();
+        Self {
+            setting,
+            start_unix_s: raw.start_unix_s,
+            offered_per_s: tidy(measures.total(Count::Offered) as f64 / window_s),
+            decisions_per_s: tidy(finished / window_s),
+            decisions_per_core_s: (node_cpu_s > 0.0).then(|| tidy(finished / node_cpu_s)),
+            node_cores: tidy(node_cpu_s / window_s),
+            nodes_measured: usage.nodes.len(),
+            max_node_rss_mib: usage.nodes.values().map(|it| tidy(it.rss_mib)).reduce(f64::max),
+            p50_ms: quantile(&measures.waits, 0.5),
+            p99_ms: quantile(&measures.waits, 0.99),
+            max_ms: quantile(&measures.waits, 1.0),
+            measured: Kind::ALL.into_iter().zip(measures.waits.iter().map(Waits::count)).collect(),
+            storm_p99_ms: stormed.then(|| quantile(&measures.storm_waits, 0.99)),
+            decisions: Decisions { approved, rejected, expired, refused },
+            proposals: proposals.into(),
+            rounds: rounds
+                .into_iter()
+                .map(|(it, rounds)| Rounds { rounds, each: it.into() })
+                .collect(),
+            violations: verdict.violations,
+            unanswered: measures.total(Count::Unanswered),
+            faults_injected: faults.steps.iter().filter(|step| step.is_fault).count(),
+            verdict,
+            counts: &measures.counts,
+            failures: &measures.failures,
+            faults: &faults.steps,
+            crashes: &faults.crashes,
+            generator: Generator {
+                threads: raw.threads,
+                cores: tidy(usage.generator.cpu_s / window_s),
+                rss_mib: tidy(usage.generator.rss_mib),
+                lag_p99_ms: measures.lag.quantile_ms(0.99),
+                lag_max_ms: measures.lag.quantile_ms(1.0),
+            },
+            timeline: Timeline {
+                offered: each_second().map(|second| second.offered).collect(),
+                decisions: each_second().map(|second| second.finished).collect(),
+                p99_ms: each_second().map(|second| second.waits.quantile_ms(0.99)).collect(),
+                max_ms: each_second().map(|second| second.waits.quantile_ms(1.0)).collect(),
+            },
+            raw: (raw.covers.len() < setting.parts as usize).then_some(raw),
+        }
+    }
+}
+
+fn tidy(value: f64) -> f64 {
+    (value * 100.0).round() / 100.0
+}
+
+impl fmt::Display for Proposals {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { executed, rejected, stale, expired, refused } = self;
+        write!(f, "{executed} executed, {rejected} rejected, {stale} stale, ")?;
+        write!(f, "{expired} expired, {refused} refused")
+    }
+}
+
+impl fmt::Display for Report<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Setting { workload, scale, duration_s, nodes, replicas, shards, .. } = self.setting;
+        write!(f, "{workload} at scale {scale} for {duration_s} s: ")?;
+        writeln!(f, "{nodes} nodes, {shards} shards of {replicas} replicas\n")?;
+        self.write_waits(f)?;
+        let (offered, finished) = (self.offered_per_s, self.decisions_per_s);
+        writeln!(f, "\nrate        {finished:.0} decisions/s finished, {offered:.0} offered")?;
+        if let (Some(per_core), Some(rss)) = (self.decisions_per_core_s, self.max_node_rss_mib) {
+            let (cores, measured) = (self.node_cores, self.nodes_measured);
+            write!(f, "nodes       {per_core:.0} decisions per core-second; ")?;
+            writeln!(f, "{measured} nodes used {cores} cores, and at most {rss:.0} MiB each")?;
+        }
+        let Generator { threads, cores, lag_p99_ms, lag_max_ms, .. } = self.generator;
+        write!(f, "generator   {cores} cores in {threads} threads; ")?;
+        writeln!(f, "late by {lag_p99_ms:.1} ms at p99, {lag_max_ms:.1} ms at most")?;
+        let Decisions { approved, rejected, expired, refused } = self.decisions;
+        write!(f, "decisions   {approved} approved, {rejected} rejected, ")?;
+        writeln!(f, "{expired} expired, {refused} refused\nproposals   {}", self.proposals)?;
+        for Rounds { rounds, each } in &self.rounds {
+            writeln!(f, "{rounds:>11} rounds with {each}")?;
+        }
+        if !self.failures.is_empty() {
+            let each: Vec<_> =
+                self.failures.iter().map(|(code, n)| format!("{n} {code}")).collect();
+            writeln!(f, "failures    {}", each.join(", "))?;
+        }
+        for crash in self.crashes {
+            writeln!(f, "CRASH       {crash}")?;
+        }
+        writeln!(f, "faults      {}\nunanswered  {}", self.faults_injected, self.unanswered)?;
+        write!(f, "check       {}", self.verdict)
+    }
+}
+
+impl Report<'_> {
+    fn write_waits(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let columns = [("p50", &self.p50_ms), ("p99", &self.p99_ms), ("max", &self.max_ms)];
+        let storm = self.storm_p99_ms.as_ref().map(|column| ("storm p99", column));
+        let columns: Vec<_> = columns.into_iter().chain(storm).collect();
+        write!(f, "{:10}{:>12}", "wait, ms", "count")?;
+        columns.iter().try_for_each(|(title, _)| write!(f, "{title:>11}"))?;
+        for (kind, count) in self.measured.iter().filter(|(_, count)| **count > 0) {
+            write!(f, "\n{:10}{count:>12}", format!("{kind:?}").to_lowercase())?;
+            columns.iter().try_for_each(|(_, column)| write!(f, "{:>11.1}", column[kind]))?;
+        }
+        writeln!(f)
+    }
+}

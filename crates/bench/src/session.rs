@@ -1,0 +1,156 @@
+//! One run: the lanes, the faults, the meter and the history file, kept in step.
+
+use crate::driver::drive;
+use crate::faults::{FaultLog, Injector};
+use crate::lane::{Lane, Plan, Recorder};
+use crate::measures::Measures;
+use crate::target::Target;
+use crate::usage::{Meter, Usage};
+use crate::{MILLISECOND, Micros, SECOND, micros, seconds};
+use anyhow::{Context, Result, bail, ensure};
+use quorate_check::file::{Chunk, Writer};
+use quorate_check::record::Header;
+use quorate_check::{Verdict, judge};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::thread::{self, ScopedJoinHandle};
+use std::time::{Duration, Instant, SystemTime};
+use std::{fs::File, io::BufWriter};
+
+/// Chunks of history that may wait for the disk before the lanes do.
+const HISTORY_BACKLOG: usize = 1024;
+const POLL: Micros = 10 * MILLISECOND;
+
+/// A steady clock, and the wall time at which it read zero.
+pub struct Clock {
+    pub origin: Instant,
+    pub origin_unix_us: u64,
+}
+
+impl Clock {
+    pub fn new() -> Result<Self> {
+        let (origin, wall) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?);
+        Ok(Self { origin, origin_unix_us: wall.as_micros() as u64 })
+    }
+
+    pub fn now(&self) -> Micros {
+        self.origin.elapsed().as_micros() as Micros
+    }
+
+    /// Returns at `time`, or sooner so that the caller can look around.
+    pub fn nap(&self, time: Micros) {
+        thread::sleep(Duration::from_micros(time.saturating_sub(self.now()).min(POLL)));
+    }
+}
+
+pub struct Session<'a> {
+    pub plan: &'a Plan,
+    pub target: &'a Target,
+    pub clock: &'a Clock,
+    pub header: Header,
+    /// The committees of each lane.
+    pub lanes: Vec<Vec<u32>>,
+    pub start_unix_us: Option<u64>,
+}
+
+pub struct Results {
+    pub measures: Measures,
+    pub verdict: Verdict,
+    pub usage: Usage,
+    pub faults: FaultLog,
+}
+
+impl Session<'_> {
+    pub fn run(&self, injector: Option<&mut Injector>, history: Option<File>) -> Result<Results> {
+        let cues = &self.plan.cues;
+        let (chunks, backlog) = sync_channel(HISTORY_BACKLOG);
+        let chunks = history.is_some().then_some(chunks);
+        thread::scope(|scope| {
+            let writer = history.map(|file| scope.spawn(|| self.guard(self.write(file, backlog))));
+            let lanes: Vec<_> = (0..)
+                .zip(&self.lanes)
+                .map(|(number, committees)| {
+                    let recorder = Recorder::new(number, self.header.clone(), chunks.clone());
+                    scope.spawn(move || {
+                        let mut lane = Lane::new(self.plan, number, committees, recorder);
+                        self.guard(drive(&mut lane, &self.target.file, self.clock, &cues.abort))?;
+                        anyhow::Ok(lane.finish())
+                    })
+                })
+                .collect();
+            drop(chunks);
+
+            let start = self.guard(self.await_start())?;
+            let faults = scope.spawn(move || {
+                let log = injector.map(|it| self.guard(it.run(self.plan, self.clock, start)));
+                cues.healed.get_or_init(|| self.clock.now());
+                log.transpose()
+            });
+            let usage = self.meter(start, || lanes.iter().all(|lane| lane.is_finished()));
+
+            let (mut measures, mut findings) = (Measures::new(&self.plan.layout.workload), vec![]);
+            for lane in lanes {
+                let (measured, found) = join(lane)?;
+                measures.merge(measured);
+                findings.push(found);
+            }
+            let faults = join(faults)?.unwrap_or_default();
+            writer.map(join).transpose()?;
+            ensure!(!cues.abort.load(SeqCst), "interrupted");
+            Ok(Results { measures, verdict: judge(findings, 0), usage, faults })
+        })
+    }
+
+    /// A thread that fails stops the others.
+    fn guard<T>(&self, result: Result<T>) -> Result<T> {
+        result.inspect_err(|_| self.plan.cues.abort.store(true, SeqCst))
+    }
+
+    fn write(&self, file: File, chunks: Receiver<(u16, Chunk)>) -> Result<()> {
+        let write = || {
+            let mut writer = Writer::new(BufWriter::new(file), &self.header)?;
+            chunks.into_iter().try_for_each(|(lane, chunk)| writer.write(lane, &chunk))?;
+            writer.finish()
+        };
+        write().context("cannot write the history")
+    }
+
+    /// Sets time 0 once every committee exists.
+    fn await_start(&self) -> Result<Micros> {
+        let cues = &self.plan.cues;
+        while cues.ready.load(SeqCst) < self.lanes.len() && !cues.abort.load(SeqCst) {
+            self.clock.nap(Micros::MAX);
+        }
+        let now = self.clock.now();
+        let start = match self.start_unix_us.map(|it| it.saturating_sub(self.clock.origin_unix_us))
+        {
+            None => (now + 50 * MILLISECOND).next_multiple_of(MILLISECOND),
+            Some(start) if start >= now || cues.abort.load(SeqCst) => start,
+            Some(_) => bail!("--start-at passed during the {:.1} s of setting up", seconds(now)),
+        };
+        Ok(*cues.start.get_or_init(|| start))
+    }
+
+    /// Samples until `done`, and exactly at both ends of the measured window.
+    fn meter(&self, start: Micros, done: impl Fn() -> bool) -> Usage {
+        let (workload, local) = (&self.plan.layout.workload, self.target.local.as_ref());
+        let (from, to) = (start + micros(workload.warmup_s), start + micros(workload.duration_s));
+        let nodes = local.map_or(0, |local| local.ids().len() as u64);
+        let period = SECOND / 10 + nodes * MILLISECOND;
+        let (mut meter, mut last, mut next) = (Meter::default(), 0, 0);
+        while !done() {
+            if self.clock.now() >= next {
+                meter.sample(local, last >= from && next <= to);
+                last = next;
+                let edge = [from, to].into_iter().find(|&edge| edge > last);
+                next = (self.clock.now() + period).min(edge.unwrap_or(Micros::MAX));
+            }
+            self.clock.nap(next);
+        }
+        meter.usage
+    }
+}
+
+fn join<T>(thread: ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}

@@ -1,0 +1,86 @@
+//! The cluster under test: one that the bench makes and removes, or one that is already there.
+
+use anyhow::{Context, Result};
+use quorate_client::{Client, ClusterFile, Options};
+use quorate_cluster::{LocalCluster, LocalOptions};
+use quorate_rules::reply::{FleetView, NetworkView};
+use std::path::{Path, PathBuf};
+use std::{env, fs, time::Duration};
+use tempfile::TempDir;
+
+pub struct Target {
+    pub file: ClusterFile,
+    /// The nodes on this machine, if the cluster file lies among them.
+    pub local: Option<LocalCluster>,
+    /// Present if the bench made the cluster.
+    scratch: Option<TempDir>,
+    /// Where the nodes' logs are copied at the end.
+    pub keep_logs: Option<PathBuf>,
+}
+
+impl Target {
+    /// Starts nothing yet.
+    pub fn found(options: &LocalOptions) -> Result<Self> {
+        // /tmp is often in memory, where an fsync costs nothing.
+        let parent = env::var_os("TMPDIR").filter(|dir| !dir.is_empty());
+        let parent = parent.map_or("/var/tmp".into(), PathBuf::from);
+        let scratch = tempfile::Builder::new().prefix("quorate-bench-").tempdir_in(&parent);
+        let scratch = scratch.with_context(|| {
+            format!("cannot make a directory in {}; set TMPDIR", parent.display())
+        })?;
+        let local = LocalCluster::found(&env::current_exe()?, scratch.path(), options)?;
+        let file = ClusterFile::load(local.cluster_file())?;
+        Ok(Self { file, local: Some(local), scratch: Some(scratch), keep_logs: None })
+    }
+
+    pub fn open(path: &Path) -> Result<Self> {
+        let file = ClusterFile::load(path)?;
+        let path = path.canonicalize()?;
+        let local = LocalCluster::open(&env::current_exe()?, path.parent().unwrap_or(&path)).ok();
+        let local = local.filter(|local| local.cluster_file() == path);
+        Ok(Self { file, local, scratch: None, keep_logs: None })
+    }
+
+    pub fn is_scratch(&self) -> bool {
+        self.scratch.is_some()
+    }
+
+    pub fn network(&self, patience: Duration) -> Result<NetworkView> {
+        self.ask(patience, async |client| client.network().await).context("no node answers")
+    }
+
+    pub fn fleet(&self, patience: Duration) -> Result<FleetView> {
+        self.ask(patience, async |client| client.fleet().await)
+    }
+
+    fn ask<T>(
+        &self,
+        deadline: Duration,
+        question: impl AsyncFnOnce(Client) -> Result<T, quorate_rules::Failure>,
+    ) -> Result<T> {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            Ok(question(Client::new(&self.file, Options { deadline, ..Options::default() })?)
+                .await?)
+        })
+    }
+
+    fn close(&self, local: &LocalCluster) -> Result<()> {
+        if self.is_scratch() {
+            local.down()?;
+        }
+        let Some(dir) = &self.keep_logs else { return Ok(()) };
+        fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+        for node in local.status().into_iter().filter(|node| node.log.exists()) {
+            fs::copy(&node.log, dir.join(format!("node{}.log", node.id)))?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Target {
+    fn drop(&mut self) {
+        if let Some(Err(why)) = self.local.as_ref().map(|local| self.close(local)) {
+            eprintln!("cannot clean up: {why:#}");
+        }
+    }
+}

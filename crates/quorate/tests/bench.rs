@@ -1,0 +1,150 @@
+//! The bench and the checker, against real node processes.
+
+use serde_json::{Value, json};
+use std::path::Path;
+use std::process::{Command, Output};
+use std::sync::Mutex;
+use tempfile::TempDir;
+
+const WORKLOADS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
+
+/// Two cores carry one cluster at a time.
+static MACHINE: Mutex<()> = Mutex::new(());
+
+/// Runs in `dir`, which is also where a scratch cluster goes. `@` stands for the workloads' folder.
+fn quorate(dir: &Path, line: &str) -> Output {
+    let words = line.split_whitespace().map(|word| word.replace('@', &format!("{WORKLOADS}/")));
+    let mut command = Command::new(env!("CARGO_BIN_EXE_quorate"));
+    command.args(words).current_dir(dir).env("TMPDIR", dir).output().unwrap()
+}
+
+#[track_caller]
+fn succeed(dir: &Path, line: &str) -> Vec<u8> {
+    let Output { status, stdout, stderr } = quorate(dir, line);
+    let (out, err) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
+    assert!(status.success(), "quorate {line}: {status}\n{err}\n{out}");
+    stdout
+}
+
+#[track_caller]
+fn complain(dir: &Path, line: &str, complaint: &str) {
+    let output = quorate(dir, line);
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && stderr.contains(complaint), "quorate {line}: {stderr}");
+}
+
+/// The report of a run that broke no promise and left nothing unanswered.
+#[track_caller]
+fn clean(dir: &Path, line: &str) -> Value {
+    let report: Value =
+        serde_json::from_slice(&succeed(dir, &format!("bench {line} --json"))).unwrap();
+    assert_eq!((&report["violations"], &report["unanswered"]), (&json!(0), &json!(0)));
+    report
+}
+
+fn alone(test: impl FnOnce(&Path)) {
+    let _turn = MACHINE.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
+    test(TempDir::new().unwrap().path());
+}
+
+#[test]
+fn smoke_runs_clean_and_leaves_only_its_history() {
+    alone(|dir| {
+        let report = clean(dir, "@smoke.toml --nodes 5 --history h");
+        for kind in ["open", "vote", "outcome", "read", "rotation"] {
+            assert!(report["p99_ms"][kind].as_f64() > Some(0.0), "no {kind} in {report}");
+        }
+        for figure in
+            ["offered_per_s", "decisions_per_s", "decisions_per_core_s", "max_node_rss_mib"]
+        {
+            assert!(report[figure].as_f64() > Some(0.0), "no {figure} in {report}");
+        }
+        for count in ["probes", "events", "read_back", "proofs"] {
+            assert!(report["counts"][count].as_u64() > Some(0), "no {count} in {report}");
+        }
+        let verdict: Value = serde_json::from_slice(&succeed(dir, "check h --json")).unwrap();
+        assert_eq!(verdict, report["verdict"]);
+        assert_eq!(std::fs::read_dir(dir).unwrap().count(), 1);
+    });
+}
+
+#[test]
+fn each_pile_up_has_one_winner() {
+    alone(|dir| {
+        let report = clean(dir, "@pileup.toml --nodes 5 --scale 0.2");
+        let each = json!({"rounds": 3, "executed": 1, "stale": 39, "rejected": 0, "expired": 0, "refused": 0});
+        assert_eq!(report["rounds"], json!([each]));
+    });
+}
+
+#[test]
+fn random_faults_cost_only_time() {
+    alone(|dir| {
+        let report = clean(dir, "@smoke.toml --nodes 5 --duration 26 --faults all --fault-seed 1");
+        assert!(report["faults_injected"].as_u64() >= Some(4), "{}", report["faults"]);
+    });
+}
+
+#[test]
+fn killing_two_nodes_and_then_all_loses_nothing() {
+    alone(|dir| {
+        let script = "2:kill-leader,2:kill-leader,4:heal,7:kill-all,8:heal";
+        let report =
+            clean(dir, &format!("@smoke.toml --nodes 5 --duration 10 --fault-at {script}"));
+        assert_eq!(report["faults_injected"], 3);
+    });
+}
+
+struct Cluster<'a>(&'a Path);
+
+impl Drop for Cluster<'_> {
+    fn drop(&mut self) {
+        quorate(self.0, "cluster down --dir net");
+    }
+}
+
+#[test]
+fn a_standing_cluster_takes_a_second_run_in_two_parts() {
+    alone(|dir| {
+        let _cluster = Cluster(dir);
+        succeed(dir, "cluster up --dir net --nodes 3 --replicas 3");
+        let smoke = "@smoke.toml --cluster net/cluster.toml --duration 3";
+        let whole = clean(dir, &format!("{smoke} --history whole"));
+        complain(dir, &format!("bench {smoke} --seed 2"), "--prefix");
+
+        let start = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + 6;
+        std::thread::scope(|scope| {
+            for part in 0..2 {
+                scope.spawn(move || {
+                    let line =
+                        format!("{smoke} --part {part}/2 --start-at {start} --history h{part}");
+                    std::fs::write(dir.join(format!("r{part}")), clean(dir, &line).to_string())
+                        .unwrap();
+                });
+            }
+        });
+        let merged = clean(dir, "--merge r0 r1");
+        assert_eq!(merged["offered_per_s"], whole["offered_per_s"]);
+        succeed(dir, "check whole h0 h1 --skew-ms 5");
+        complain(dir, "bench --merge r0 r0", "given twice");
+    });
+}
+
+#[test]
+fn bad_input_is_named_before_anything_starts() {
+    let dir = TempDir::new().unwrap();
+    std::fs::write(dir.path().join("typo.toml"), "comittees = 3").unwrap();
+    for (line, complaint) in [
+        ("bench typo.toml --nodes 5", "unknown field `comittees`"),
+        ("bench absent.toml --nodes 5", "cannot read the workload absent.toml"),
+        ("bench @smoke.toml", "--nodes"),
+        ("bench @smoke.toml --nodes 5 --scale 0", "--scale"),
+        ("bench @smoke.toml --nodes 5 --prefix C", "--prefix"),
+        ("bench @smoke.toml --nodes 5 --fault-at 1:kill-99", "node 99"),
+        ("bench @smoke.toml --nodes 5 --fault-at 9:heal", "after the workload"),
+        ("check typo.toml", "not a history"),
+    ] {
+        complain(dir.path(), line, complaint);
+    }
+    assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 1);
+}
