@@ -80,6 +80,7 @@ It starts from a founded group. A leader appends beyond its first entry only whi
 |---|---|---|---|---|---|
 | 3 | 2 | 1 | 2 | 786,556 | safe; this size runs with the tests |
 | 3 | 2 | 2 | 3 | 26,785,385 | safe |
+| 3 | 3 | 1 | 2 | 50,290,743 | safe |
 | 5 | 1 | 2 | 2 | 6,289,062 | safe |
 | 3 | 1 | 4 | 4 | 8,006,746 | safe |
 | 3 | 2 | 3 | 4 | | did not fit in 24 GB |

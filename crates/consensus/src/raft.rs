@@ -75,6 +75,9 @@ impl Raft {
     /// one, or a witnessed one. An older version than the last is ignored. A replica with neither this
     /// nor a log never stands, and a leader or candidate under an older membership steps down.
     ///
+    /// It must equal the committed membership of its version, learners included. A log that differs
+    /// is taken to have diverged.
+    ///
     /// # Panics
     /// If the membership is not [valid](Membership::is_valid).
     pub fn set_known_membership(&mut self, membership: Membership) {
