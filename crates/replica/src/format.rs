@@ -9,7 +9,7 @@ const VERSION: u8 = 1;
 pub(crate) fn encode(value: &impl Serialize, to: &mut Vec<u8>) {
     to.clear();
     to.push(VERSION);
-    postcard::to_io(value, to).expect("stored values serialise");
+    *to = postcard::to_extend(value, std::mem::take(to)).expect("stored values serialise");
 }
 
 /// Returns the value and the bytes that follow it.

@@ -30,7 +30,7 @@ pub struct FrameError(#[from] postcard::Error);
 impl Frame {
     /// Appends the frame to `to`.
     pub fn encode(&self, to: &mut Vec<u8>) {
-        postcard::to_io(self, to).expect("frames serialise");
+        *to = postcard::to_extend(self, std::mem::take(to)).expect("frames serialise");
     }
 
     pub fn decode(bytes: Bytes) -> Result<Self, FrameError> {

@@ -32,6 +32,8 @@ pub(crate) struct Host {
     pub outbox: Outbox,
     /// Requests that a shard gave back because it stopped leading. The router finds them a new way.
     pub returned: Vec<Pending>,
+    /// What is left of this step's allowance for answers that scan or read the disk.
+    pub effort_left: u32,
     /// Set before a planned stop.
     pub handing_over: bool,
 }

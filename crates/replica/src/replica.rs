@@ -23,6 +23,9 @@ const HOUSEKEEPING_MS: u64 = 100;
 /// What one step applies, over all shards, beyond one batch each.
 const APPLY_BYTES_PER_STEP: usize = 1 << 20;
 
+/// What one step spends on costly reads, so that an audit or a flood of them does not stall the node.
+const EFFORT_PER_STEP: u32 = 16;
+
 /// One node. See the [crate documentation](crate).
 pub struct Replica {
     host: Host,
@@ -36,6 +39,7 @@ pub struct Replica {
     map_changed: bool,
     housekeeping_at: u64,
     jobs_out: usize,
+    steps: usize,
     /// Once set, nothing more is done. It is reported when the last job has come back.
     stop: Option<Stop>,
 }
@@ -94,6 +98,7 @@ impl Replica {
                 peers: Default::default(),
                 outbox: Default::default(),
                 returned: Vec::new(),
+                effort_left: 0,
                 handing_over: false,
             },
             shards: Shards::new(),
@@ -104,6 +109,7 @@ impl Replica {
             map_changed: true,
             housekeeping_at: 0,
             jobs_out: 0,
+            steps: 0,
             stop: None,
         };
         // Later lineages have higher ids. What a rebuild left behind stays on disk, unopened.
@@ -297,7 +303,14 @@ impl Replica {
         }
         self.router.advance(&mut self.host, &mut self.shards);
         let mut budget = APPLY_BYTES_PER_STEP;
-        for shard in self.shards.values_mut() {
+        self.host.effort_left = EFFORT_PER_STEP;
+        // Shards take turns to go first, so that none can use up the step's allowances every time.
+        self.steps += 1;
+        let first = self.steps % self.shards.len().max(1);
+        for shard in self.shards.values_mut().skip(first) {
+            shard.advance(&mut self.host, &mut budget)?;
+        }
+        for shard in self.shards.values_mut().take(first) {
             shard.advance(&mut self.host, &mut budget)?;
         }
         self.has_input = !self.host.returned.is_empty();

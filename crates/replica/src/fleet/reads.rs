@@ -9,9 +9,6 @@ use quorate_rules::reply::{CommitteeView, Committees};
 use quorate_rules::{Answer, MAX_PAGE_SEATS, Name, Refusal, Reply, Request, ShardId, Unknown};
 use quorate_witness::View;
 
-/// Epochs without their signatures are small, so a page of them may hold more seats than others.
-const LIST_SEATS: usize = 4 * MAX_PAGE_SEATS;
-
 pub(super) fn answer(
     host: &Host,
     request: &Request,
@@ -74,7 +71,7 @@ fn list(
     names.sort_unstable_by_key(|(name, _)| *name);
     let (mut page, mut seats) = (Committees { epochs: Vec::new(), next: None, unreachable }, 0);
     for (name, view) in names {
-        if page.epochs.len() == limit as usize || seats >= LIST_SEATS {
+        if page.epochs.len() == limit as usize || seats >= MAX_PAGE_SEATS {
             page.next = page.epochs.last().map(|last| last.committee());
             break;
         }

@@ -23,6 +23,8 @@ use std::collections::VecDeque;
 
 /// Requests that may wait to be sealed. Past this, only governance is taken.
 const MAX_QUEUED: usize = 50_000;
+/// Costly reads that may wait their turn.
+const MAX_COSTLY: usize = 2000;
 /// An entry is closed at about this size.
 const FULL_ENTRY_BYTES: usize = 256 << 10;
 
@@ -37,6 +39,8 @@ pub(super) struct Leader {
     /// Restarted witnesses that wait for the next barrier.
     confirmations: Vec<Token>,
     sealed: VecDeque<Sealed>,
+    /// Requests that have passed their barrier, and wait for a step with effort to spare.
+    costly: VecDeque<Pending>,
     waiters: Waiters,
     mover: Mover,
     /// The last entry that carried a command or a checkpoint of the leader's own.
@@ -82,6 +86,7 @@ impl Leader {
             queue: VecDeque::new(),
             confirmations: Vec::new(),
             sealed: VecDeque::new(),
+            costly: VecDeque::new(),
             waiters: Waiters::new(&core.book),
             mover: Mover::new(host),
             chores_at: 0,
@@ -162,6 +167,9 @@ impl Leader {
         }
         self.release(host, core)?;
         self.seal(host, core);
+        if !self.costly.is_empty() {
+            self.wake_at = host.clock();
+        }
         Ok(())
     }
 
@@ -181,6 +189,18 @@ impl Leader {
         let Some(gate) = &mut self.gate else { return Ok(()) };
         let (book, now) = (&core.book, host.clock());
         let woken = self.waiters.wake(now, book);
+        for requests in &mut passed {
+            self.costly.extend(requests.extract_if(.., |it| book.effort(&it.request) > 0));
+        }
+        for excess in self.costly.drain(MAX_COSTLY.min(self.costly.len())..) {
+            host.reply(excess.caller, Err(Unknown::Busy.into()));
+        }
+        let mut turns = Vec::new();
+        while let Some(next) = self.costly.pop_front_if(|_| host.effort_left > 0) {
+            host.effort_left = host.effort_left.saturating_sub(book.effort(&next.request));
+            turns.push(next);
+        }
+        passed.extend((!turns.is_empty()).then_some(turns));
         if passed.is_empty() && woken.is_empty() {
             return Ok(());
         }
@@ -293,6 +313,9 @@ impl Leader {
             Unknown::TimedOut
         };
         self.refuse(host, why.clone(), |pending| pending.caller.until <= now);
+        while let Some(late) = self.costly.pop_front_if(|pending| pending.caller.until <= now) {
+            host.reply(late.caller, Err(Unknown::Busy.into()));
+        }
         for sealed in &mut self.sealed {
             for late in sealed.requests.extract_if(.., |pending| pending.caller.until <= now) {
                 host.reply(late.caller, Err(why.clone().into()));
@@ -307,7 +330,8 @@ impl Leader {
     /// Every request is safe to repeat, so those without an answer simply start again.
     fn stop_serving(&mut self, host: &mut Host, core: &Core) {
         host.returned.extend(self.sealed.drain(..).flat_map(|sealed| sealed.requests));
-        host.returned.extend(self.queue.drain(..).chain(self.waiters.drain()));
+        host.returned
+            .extend(self.queue.drain(..).chain(self.costly.drain(..)).chain(self.waiters.drain()));
         self.confirmations.clear();
         if let Some(mut gate) = self.gate.take() {
             gate.expire(host, core.group.shard, u64::MAX);

@@ -86,6 +86,22 @@ impl Book {
         Some(Gated { answer: standing.transpose()?, reveals })
     }
 
+    /// Roughly what an answer costs, in reads of the disk. It is 0 for one that is a lookup in memory.
+    pub fn effort(&self, request: &Request) -> u32 {
+        let may_be_archived =
+            |id: &Id| id.submit_by_ms() <= self.state.time_ms && !self.serials.contains_key(id);
+        match request {
+            Request::Vote(Vote { id, .. }) | Request::Item { id, .. } => may_be_archived(id).into(),
+            Request::Open(open) => (open.body.terms.submit_by_ms <= self.state.time_ms).into(),
+            Request::Certificate { .. } | Request::History { .. } | Request::Chain { .. } => 4,
+            Request::Pending { .. } => 2,
+            Request::Events { after: Some(after), .. } => {
+                (self.state.events.saturating_sub(after.sequence) > 1000).into()
+            }
+            _ => 0,
+        }
+    }
+
     pub fn answer_events(&self, topic: &Topic, after: Option<Cursor>) -> Gated {
         let exists = topic.committee().map_or(Ok(0), |name| self.slot_of(name));
         let events = exists.and_then(|_| self.events(topic, after));
