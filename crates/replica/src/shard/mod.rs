@@ -90,6 +90,13 @@ impl Core {
         host.peers.median_time(host.now, members.filter(|node| *node != host.id()))
     }
 
+    /// Trimming would take away what such a follower is copying, and it might never catch up.
+    fn is_refilling_a_follower(&self, host: &Host) -> bool {
+        let is_live = |heard_at: Option<u64>| heard_at.is_some_and(|at| host.clock() <= at + 1000);
+        let followers = self.raft.status().followers;
+        followers.iter().any(|it| !it.sure && is_live(it.heard_at) && !host.disk_is_low(it.id))
+    }
+
     fn wants_checkpoint(&self, host: &Host) -> bool {
         let (Checkpointed { bytes, at, logged_since }, tuning) =
             (&self.checkpointed, &host.settings.tuning);
@@ -361,7 +368,9 @@ impl Shard {
             self.addressed_at = host.clock();
             leader.keep_house(host, &mut self.core, moves);
         }
-        if let Some(retention_ms) = host.settings.retention_ms {
+        if let Some(retention_ms) = host.settings.retention_ms
+            && !self.core.is_refilling_a_follower(host)
+        {
             let before = self.core.time(host).saturating_sub(retention_ms);
             host.disk.store.trim(self.core.group.id(), before)?;
         }

@@ -14,18 +14,17 @@ fn five() -> Script {
 /// TiKV 964. The leader wakes with requests queued, and still believes that it leads.
 #[test]
 fn a_paused_leader_neither_reads_nor_captures_its_old_epoch() {
-    let mut script = five();
-    let (leader, other) = (script.replicas(0)[0], script.replicas(0)[1]);
-    let (open, _) = script.decision(other);
-    script.world.isolate(&[leader]);
-    script.world.machine(leader).paused_until = script.world.now() + 20_000;
-    script.rotate(other);
-    script.world.submit(leader, 1, open);
-    let read = script.reading();
-    assert!(matches!(script.world.call(leader, read), Err(Failure::Unknown(_))));
-    assert!(matches!(script.world.advance(u64::MAX)[..], [(1, Err(Failure::Unknown(_)))]));
-    script.world.cuts.clear();
-    assert_eq!(script.read(leader).0, 2);
+    for reads in [true, false] {
+        let mut script = five();
+        let (leader, other) = (script.replicas(0)[0], script.replicas(0)[1]);
+        let request = if reads { script.reading() } else { script.decision(other).0 };
+        script.world.isolate(&[leader]);
+        script.world.machine(leader).paused_until = script.world.now() + 20_000;
+        script.rotate(other);
+        assert!(matches!(script.world.call(leader, request), Err(Failure::Unknown(_))));
+        script.world.cuts.clear();
+        assert_eq!(script.read(leader).0, 2);
+    }
 }
 
 /// etcd 18424.
