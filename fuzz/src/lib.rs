@@ -1,0 +1,263 @@
+//! A small network with some history. It gives the targets valid inputs to mutate, and a state in which
+//! mutated ones do something.
+
+use quorate_crypto::{BulkVerifier, PublicKey, SecretKey};
+use quorate_rules::book::{Batch, Book, LogIndex, Past, Slot};
+use quorate_rules::fleet::{Charter, Node, Order, SignedOrder};
+use quorate_rules::proof::Receipt;
+use quorate_rules::*;
+use serde::{Serialize, de::DeserializeOwned};
+use std::sync::{Arc, LazyLock};
+
+pub const NOW: Millis = 1_800_000_000_000;
+pub const NODES: NodeId = 3;
+
+pub static VERIFIER: LazyLock<Arc<BulkVerifier>> = LazyLock::new(Arc::default);
+pub static STORY: LazyLock<Story> = LazyLock::new(Story::new);
+static KEYS: LazyLock<Vec<SecretKey>> =
+    LazyLock::new(|| (0..8).map(|seed| SecretKey::from_seed([seed; 32])).collect());
+
+pub fn node_key(id: NodeId) -> &'static SecretKey {
+    &KEYS[4 + id as usize]
+}
+
+fn node(id: NodeId) -> Node {
+    let (peer_address, client_address) = (format!("host{id}:1"), format!("host{id}:2"));
+    Node { id, key: node_key(id).public_key(), peer_address, client_address, zone: "z".into() }
+}
+
+fn config(operators: std::ops::Range<usize>, threshold: Weight) -> Config {
+    let member =
+        |n| Member::voter(format!("op{n}").parse().unwrap(), KEYS[..4][n as usize].public_key());
+    Config::new(operators.map(|n| member(n as u8)).collect(), threshold)
+}
+
+pub struct Story {
+    pub charter: Arc<Charter>,
+    /// The epoch that the decisions captured.
+    pub first: Epoch,
+    /// In order. They leave one decision approved, one open, and one rotation that lacks a vote.
+    pub past: Vec<Request>,
+    /// Requests of every kind that would then succeed.
+    pub next: Vec<Request>,
+}
+
+impl Story {
+    fn new() -> Self {
+        let (limits, fleet, nodes) =
+            (Limits::default(), config(0..1, 1), (0..NODES).map(node).collect());
+        let charter =
+            Charter { nonce: Nonce::ZERO, shards: 1, replicas: NODES, limits, fleet, nodes };
+        let epoch = |name: &str| {
+            Epoch::first(charter.network(), name.parse().unwrap(), config(0..3, 2)).unwrap()
+        };
+        let found = |name| Request::Found(Arc::new(Link::found(epoch(name), &KEYS[..3])));
+        let (first, author) = (epoch("vault"), &KEYS[0]);
+        let (committee, key) = (first.committee(), author.public_key());
+        let terms = |n| Terms {
+            generation: 0,
+            nonce: Nonce([n; 16]),
+            submit_by_ms: NOW + 1000,
+            deadline_ms: NOW + 9000,
+        };
+        let open = |n| Open {
+            committee,
+            genesis: first.genesis(),
+            opener: key,
+            terms: terms(n),
+            payload: Payload(vec![n; 8].into()),
+        };
+        let proposal = |n| Proposal {
+            next: Arc::new(first.successor(config(0..4, 2)).unwrap()),
+            proposer: key,
+            terms: terms(n),
+        };
+        let vote = |subject, id, by: usize| {
+            Request::Vote(Vote::sign(subject, &first, id, Choice::Approve, &KEYS[by]))
+        };
+        let order = |order| {
+            let epoch_hash = charter.fleet_genesis().hash();
+            let mut signed =
+                SignedOrder { order, epoch_hash, deadline_ms: NOW + 9000, approvals: Vec::new() };
+            signed.approvals.push(Endorsement::new(author, &signed.message()));
+            Request::Order(Arc::new(signed))
+        };
+        let (approved, pending, rotation) = (open(1).id(), open(2).id(), proposal(1).id());
+        let past = vec![
+            found("vault"),
+            Request::Open(Box::new(open(1).sign(author))),
+            vote(Subject::Decision, approved, 0),
+            vote(Subject::Decision, approved, 1),
+            Request::Open(Box::new(open(2).sign(author))),
+            vote(Subject::Decision, pending, 0),
+            Request::Propose(Box::new(proposal(1).sign(author))),
+            vote(Subject::Proposal, rotation, 0),
+            vote(Subject::Proposal, rotation, 1),
+        ];
+        let (topic, limit) = (Topic::Committee(committee), 10);
+        let next = vec![
+            found("other"),
+            Request::Open(Box::new(open(3).sign(author))),
+            Request::Propose(Box::new(proposal(2).sign(author))),
+            vote(Subject::Decision, pending, 1),
+            vote(Subject::Proposal, rotation, 3),
+            order(Order::ChangeRoster {
+                from_version: charter.roster().version(),
+                put: vec![node(NODES)],
+                remove: vec![0],
+            }),
+            order(Order::WriteOff { nodes: vec![0] }),
+            Request::Committee { committee },
+            Request::Chain { committee, from: 1, limit },
+            Request::Item { committee, subject: Subject::Proposal, id: rotation, wait_ms: 1 },
+            Request::Item { committee, subject: Subject::Decision, id: pending, wait_ms: 1 },
+            Request::Certificate { committee, id: approved },
+            Request::Pending {
+                topic: Topic::Inbox { key, shard: 0 },
+                after: Some(approved),
+                limit,
+            },
+            Request::History { committee, after: None, limit },
+            Request::Events {
+                topic,
+                after: Some(Cursor { generation: 0, sequence: 1 }),
+                wait_ms: 1,
+            },
+            Request::Committees { key: Some(key), after: None, limit },
+            Request::Network,
+            Request::Fleet,
+        ];
+        Self { charter: Arc::new(charter), first, past, next }
+    }
+}
+
+/// A book with its log.
+pub struct Shard {
+    pub book: Book,
+    pub log: Vec<Batch>,
+}
+
+impl Shard {
+    /// The shard after the story's past.
+    pub fn after_story() -> Self {
+        static SAVED: LazyLock<(Vec<u8>, Vec<Batch>)> = LazyLock::new(|| {
+            let mut shard = Shard::empty();
+            STORY.past.iter().for_each(|request| drop(shard.serve(request).unwrap().unwrap()));
+            (shard.checkpoint(), shard.log)
+        });
+        let mut shard = Self { log: SAVED.1.clone(), ..Self::empty() };
+        shard.book.restore(&SAVED.0).unwrap();
+        shard
+    }
+
+    pub fn empty() -> Self {
+        let charter = &STORY.charter;
+        Self { book: Book::new(charter, &charter.roster(), 0, VERIFIER.clone()), log: Vec::new() }
+    }
+
+    pub fn serve(&mut self, request: &Request) -> Option<Answer> {
+        if let Some(command) = self.book.prepare(request, NOW) {
+            self.apply(Batch { time_ms: NOW, checkpoint: false, commands: vec![command] });
+        }
+        self.book.answer(request, NOW, self).map(|gated| gated.answer)
+    }
+
+    pub fn apply(&mut self, batch: Batch) {
+        self.log.push(batch.clone());
+        self.book.apply(self.log.len() as LogIndex, batch);
+    }
+
+    pub fn checkpoint(&mut self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.book.checkpoint(&mut bytes, |_, _, _| {});
+        bytes
+    }
+
+    /// Lets everything expire, and requires that the state can be saved and loaded.
+    pub fn wind_down(mut self) {
+        self.apply(Batch { time_ms: 2 * NOW, ..Batch::default() });
+        let saved = self.checkpoint();
+        self.book.restore(&saved).expect("a book reads its own checkpoint");
+    }
+}
+
+impl Past for Shard {
+    fn archived(&self, _: Slot, _: &Id) -> Result<Option<Vec<u8>>, Failure> {
+        Ok(None)
+    }
+
+    fn archived_after(&self, _: Slot, _: Option<&Id>, _: usize) -> Result<Vec<Vec<u8>>, Failure> {
+        Ok(Vec::new())
+    }
+
+    fn link(&self, committee: Name, number: EpochNumber) -> Result<Option<Arc<Link>>, Failure> {
+        let links = self.book.ledger().records_after(0).filter_map(|record| match record {
+            ledger::Record::Link(link) => Some(link),
+            _ => None,
+        });
+        let named = |link: &&Arc<Link>| {
+            (link.epoch().committee(), link.epoch().number()) == (committee, number)
+        };
+        Ok(links.into_iter().find(named).cloned())
+    }
+
+    fn batch(&self, index: LogIndex) -> Result<Batch, Failure> {
+        Ok(self.log[index as usize - 1].clone())
+    }
+
+    fn receipt(&self, message: &[u8]) -> Receipt {
+        Endorsement::new(node_key(0), message)
+    }
+}
+
+/// Signs a mutated request again, as a member who meant it would.
+fn sign_again(request: &mut Request) -> Option<()> {
+    let secret = |key: &PublicKey| KEYS.iter().find(|secret| secret.public_key() == *key);
+    let endorse = |endorsements: &mut [Endorsement], message: &[u8]| {
+        endorsements
+            .iter_mut()
+            .try_for_each(|by| secret(&by.key).map(|key| *by = Endorsement::new(key, message)))
+    };
+    match request {
+        Request::Vote(vote) => vote.signature = secret(&vote.voter)?.sign(&vote.message()),
+        Request::Open(open) => {
+            open.signature = secret(&open.body.opener)?.sign(&open.body.message())
+        }
+        Request::Propose(it) => it.signature = secret(&it.body.proposer)?.sign(&it.body.message()),
+        Request::Found(link) => {
+            if let Link::Genesis { epoch, founders } = Arc::make_mut(link) {
+                endorse(founders, &epoch.founding_message())?;
+            }
+        }
+        Request::Order(order) => {
+            let message = order.message();
+            endorse(&mut Arc::make_mut(order).approvals, &message)?;
+        }
+        _ => {}
+    }
+    Some(())
+}
+
+pub fn is_admitted(request: &Request) -> bool {
+    admit(vec![request.clone()], &VERIFIER).all(|verdict| verdict.is_ok())
+}
+
+/// Takes a client's request as far as a node would: as it is, or failing that, properly signed.
+pub fn submit(mut request: Request) {
+    let admitted =
+        is_admitted(&request) || sign_again(&mut request).is_some_and(|()| is_admitted(&request));
+    if admitted && request.route(1) == Route::Shard(0) {
+        let mut shard = Shard::after_story();
+        shard.serve(&request);
+        shard.wind_down();
+    }
+}
+
+/// Decodes postcard, and requires that what was accepted can be passed on to a peer unchanged.
+pub fn decode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let value = postcard::from_bytes(bytes).ok()?;
+    let encoded = postcard::to_stdvec(&value).expect("what was decoded encodes");
+    let again: T = postcard::from_bytes(&encoded).expect("what was encoded decodes");
+    assert_eq!(postcard::to_stdvec(&again).unwrap(), encoded);
+    Some(value)
+}

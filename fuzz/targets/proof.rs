@@ -1,0 +1,48 @@
+//! Chains and certificates. The fuzzer cannot sign, so whatever verifies must say what the story says.
+
+#![no_main]
+
+use quorate_fuzz::{STORY, Shard, VERIFIER, decode};
+use quorate_rules::proof::{Certificate, Chain, Trust};
+use quorate_rules::{Epoch, Reply};
+use std::sync::{Arc, LazyLock};
+
+struct Truth {
+    trust: Trust,
+    epochs: Vec<Arc<Epoch>>,
+    certificate: Box<Certificate>,
+}
+
+static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
+    let (mut shard, mut epochs, mut found) = (Shard::after_story(), Vec::new(), None);
+    for request in &STORY.next {
+        match shard.serve(request) {
+            Some(Ok(Reply::Chain(chain))) => {
+                epochs.extend(chain.links.iter().map(|link| link.epoch().clone()))
+            }
+            Some(Ok(Reply::Certificate(certificate))) => found = Some(certificate),
+            _ => {}
+        }
+    }
+    Truth { trust: STORY.charter.trust(), epochs, certificate: found.unwrap() }
+});
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let Truth { trust, epochs, certificate: real } = &*TRUTH;
+    if let Some(chain) = decode::<Chain>(input) {
+        for trusted in [None, Some(&STORY.first)] {
+            if chain.verify(trust, trusted).is_ok() {
+                assert!(chain.links.iter().all(|link| epochs.contains(link.epoch())));
+            }
+        }
+    }
+    if let Some(claim) = decode::<Certificate>(input)
+        && let Ok(outcome) = claim.verify(trust, &STORY.first, &VERIFIER)
+    {
+        assert_eq!(
+            (&claim.open, claim.opened_ms, outcome),
+            (&real.open, real.opened_ms, real.outcome)
+        );
+        assert!(real.approvals.iter().all(|approval| claim.approvals.contains(approval)));
+    }
+});

@@ -1,0 +1,35 @@
+//! What a shard reads from its own disk or its leader: entries, their batches, and checkpoints.
+
+#![no_main]
+
+use quorate_consensus::{Entry, Summary};
+use quorate_fuzz::{Shard, decode, is_admitted};
+use quorate_rules::Request;
+use quorate_rules::book::{Batch, Command};
+
+/// A replica stops on purpose if its log holds a forged rotation, so those are left out.
+fn could_be_logged(command: &Command) -> bool {
+    match command.clone() {
+        Command::Propose(proposal) => is_admitted(&Request::Propose(proposal)),
+        Command::VoteOnProposal(vote) => is_admitted(&Request::Vote(*vote)),
+        Command::Found(link) => is_admitted(&Request::Found(link)),
+        _ => true,
+    }
+}
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let Some((kind, bytes)) = input.split_first() else { return };
+    match kind {
+        0 => drop(decode::<Entry>(bytes)),
+        1 => drop(decode::<Summary>(bytes)),
+        2 => drop(Shard::empty().book.restore(bytes)),
+        _ => {
+            if let Some(mut batch) = decode::<Batch>(bytes) {
+                batch.commands.retain(could_be_logged);
+                let mut shard = Shard::after_story();
+                shard.apply(batch);
+                shard.wind_down();
+            }
+        }
+    }
+});
