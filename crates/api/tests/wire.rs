@@ -1,0 +1,381 @@
+//! Every request and response survives its protobuf form, and no bytes make the decoder panic.
+
+use bytes::BytesMut;
+use proptest::prelude::*;
+use prost::Message;
+use quorate_api::*;
+use quorate_crypto::{Hash, PublicKey, Signature};
+use quorate_rules::fleet::{Node, Order, SignedOrder};
+use quorate_rules::proof::{Certificate, Chain};
+use quorate_rules::reply::*;
+use quorate_rules::*;
+use rand::distr::{Distribution, StandardUniform};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::{cell::RefCell, sync::Arc};
+
+/// Well-formed values with random fields. Their signatures are noise.
+struct Samples(RefCell<StdRng>);
+
+impl Samples {
+    fn new(seed: u64) -> Self {
+        Self(StdRng::seed_from_u64(seed).into())
+    }
+
+    fn any<T>(&self) -> T
+    where
+        StandardUniform: Distribution<T>,
+    {
+        self.0.borrow_mut().random()
+    }
+
+    fn one_of<T: Copy>(&self, choices: &[T]) -> T {
+        choices[usize::from(self.any::<u8>()) % choices.len()]
+    }
+
+    fn maybe<T>(&self, value: T) -> Option<T> {
+        self.any::<bool>().then_some(value)
+    }
+
+    fn some<T>(&self, each: impl Fn(&Self) -> T) -> Vec<T> {
+        (0..self.any::<u8>() % 4).map(|_| each(self)).collect()
+    }
+
+    fn hash(&self) -> Hash {
+        Hash(self.any())
+    }
+    fn id(&self) -> Id {
+        Id(self.any())
+    }
+    fn name(&self) -> Name {
+        format!("n{}", self.any::<u64>()).parse().unwrap()
+    }
+    fn text(&self) -> String {
+        self.some(Self::any::<char>).into_iter().collect()
+    }
+    fn cursor(&self) -> Cursor {
+        Cursor { generation: self.any(), sequence: self.any() }
+    }
+    fn subject(&self) -> Subject {
+        self.one_of(&[Subject::Decision, Subject::Proposal])
+    }
+    fn choice(&self) -> Choice {
+        self.one_of(&[Choice::Approve, Choice::Reject, Choice::Withdraw])
+    }
+
+    fn outcome(&self) -> Outcome {
+        use Outcome::*;
+        self.one_of(&[Open, Approved, Rejected, Withdrawn, Expired, Executed, Stale])
+    }
+
+    fn key(&self) -> PublicKey {
+        let prefix = self.one_of(&[&[][..], &[2], &[3]]);
+        PublicKey::from_bytes(&[prefix, &self.hash().0].concat()).unwrap()
+    }
+
+    fn endorsement(&self) -> Endorsement {
+        Endorsement { key: self.key(), signature: Signature(self.any()) }
+    }
+
+    fn signed<T>(&self, body: T) -> Signed<T> {
+        Signed { body, signature: Signature(self.any()) }
+    }
+
+    fn epoch(&self) -> Arc<Epoch> {
+        let mut members = self.some(|it| Member {
+            name: it.name(),
+            key: it.key(),
+            weight: it.any(),
+            may_open: true,
+        });
+        members.push(Member { may_open: self.any(), ..Member::voter(self.name(), self.key()) });
+        let config = Config { frozen: self.any(), ..Config::new(members, 1) };
+        let first = Epoch::first(self.hash(), self.name(), config.clone()).unwrap();
+        Arc::new(if self.any() { first } else { first.successor(config).unwrap() })
+    }
+
+    fn terms(&self) -> Terms {
+        Terms {
+            generation: self.any(),
+            nonce: Nonce(self.any()),
+            submit_by_ms: self.any(),
+            deadline_ms: self.any(),
+        }
+    }
+
+    fn open(&self) -> Signed<Open> {
+        let payload = Payload(self.some(Self::any::<u8>).into());
+        self.signed(Open {
+            committee: self.name(),
+            genesis: self.hash(),
+            opener: self.key(),
+            terms: self.terms(),
+            payload,
+        })
+    }
+
+    fn proposal(&self) -> Signed<Proposal> {
+        self.signed(Proposal { next: self.epoch(), proposer: self.key(), terms: self.terms() })
+    }
+
+    fn link(&self) -> Arc<Link> {
+        let signers = self.some(Self::endorsement);
+        Arc::new(match self.any() {
+            true => Link::Genesis { epoch: self.epoch(), founders: signers },
+            false => Link::Rotation { proposal: self.proposal(), approvals: signers },
+        })
+    }
+
+    fn node(&self) -> Node {
+        Node {
+            id: self.any(),
+            key: self.key(),
+            peer_address: self.text(),
+            client_address: self.text(),
+            zone: self.text(),
+        }
+    }
+
+    fn tally(&self) -> Tally {
+        let [approvals, rejections, threshold] = self.any();
+        Tally { epoch: self.any(), outcome: self.outcome(), approvals, rejections, threshold }
+    }
+
+    fn requests(&self) -> Vec<Request> {
+        let (committee, id, subject) = (self.name(), self.id(), self.subject());
+        let [limit, wait_ms, shard, lineage] = self.any();
+        let topic =
+            self.one_of(&[Topic::Committee(committee), Topic::Inbox { key: self.key(), shard }]);
+        let Endorsement { key: voter, signature } = self.endorsement();
+        let order = |order| {
+            let approvals = self.some(Self::endorsement);
+            Request::Order(Arc::new(SignedOrder {
+                order,
+                epoch_hash: self.hash(),
+                deadline_ms: self.any(),
+                approvals,
+            }))
+        };
+        let (put, nodes) = (self.some(Self::node), || self.some(Self::any));
+        vec![
+            Request::Vote(Vote {
+                committee,
+                subject,
+                id,
+                epoch_hash: self.hash(),
+                choice: self.choice(),
+                voter,
+                signature,
+            }),
+            Request::Open(self.open().into()),
+            Request::Propose(self.proposal().into()),
+            Request::Found(self.link()),
+            order(Order::ChangeRoster { from_version: self.any(), put, remove: nodes() }),
+            order(Order::WriteOff { nodes: nodes() }),
+            order(Order::Rebuild { shard, lineage, replicas: nodes() }),
+            Request::Committee { committee },
+            Request::Chain { committee, from: self.any(), limit },
+            Request::Item { committee, subject, id, wait_ms },
+            Request::Certificate { committee, id },
+            Request::Pending { topic, after: self.maybe(id), limit },
+            Request::History { committee, after: self.maybe(id), limit },
+            Request::Events { topic, after: self.maybe(self.cursor()), wait_ms },
+            Request::Committees { key: self.maybe(voter), after: self.maybe(committee), limit },
+            Request::Network,
+            Request::Fleet,
+        ]
+    }
+
+    fn casts(&self) -> Vec<Cast> {
+        self.some(|it| Cast { voter: it.name(), key: it.key(), choice: it.choice() })
+    }
+
+    fn decision_view(&self) -> DecisionView {
+        let ([opened_ms, deadline_ms], committee, opener) = (self.any(), self.name(), self.name());
+        let (id, epoch_hash, tally, votes) = (self.id(), self.hash(), self.tally(), self.casts());
+        DecisionView { committee, id, epoch_hash, tally, opener, opened_ms, deadline_ms, votes }
+    }
+
+    fn proposal_view(&self) -> ProposalView {
+        let [old_weight, old_needed, new_weight, new_needed, consents_missing] = self.any();
+        let tally = JointTally { old_weight, old_needed, new_weight, new_needed, consents_missing };
+        let (id, proposal, outcome) = (self.id(), self.proposal(), self.outcome());
+        ProposalView { id, proposal, outcome, tally, votes: self.casts() }
+    }
+
+    fn event(&self) -> Event {
+        let item = Change::Item { subject: self.subject(), id: self.id(), outcome: self.outcome() };
+        let (change, cursor) = (self.one_of(&[Change::EpochActivated, item]), self.cursor());
+        Event { cursor, committee: self.name(), epoch: self.any(), epoch_hash: self.hash(), change }
+    }
+
+    fn network(&self) -> NetworkView {
+        NetworkView {
+            network: self.hash(),
+            limits: Limits { max_life_ms: self.any(), ..Limits::default() },
+            replicas: self.any(),
+            roster_version: self.any(),
+            next_node: self.any(),
+            nodes: self.some(Self::node),
+            written_off: self.some(Self::any),
+            shards: self.some(|it| ShardView { lineage: it.any(), replicas: it.some(Self::any) }),
+        }
+    }
+
+    fn report(&self) -> NodeReport {
+        let replica = |it: &Self| {
+            let ([sure, leads], [term, applied]) = (it.any(), it.any());
+            ReplicaReport {
+                sure,
+                leads,
+                term,
+                applied,
+                waiting_for: it.some(Self::any),
+                ..Default::default()
+            }
+        };
+        NodeReport { node: self.any(), replicas: self.some(replica), ..Default::default() }
+    }
+
+    fn replies(&self) -> Vec<Reply> {
+        let (cursor, receipt) = (self.cursor(), self.endorsement());
+        let certificate = Certificate {
+            open: self.open(),
+            epoch: self.epoch(),
+            opened_ms: self.any(),
+            outcome: self.outcome(),
+            approvals: self.some(Self::endorsement),
+            rejections: self.some(Self::endorsement),
+            withdrawal: self.maybe(self.endorsement()),
+            receipt,
+        };
+        let (decisions, proposals) =
+            (self.some(Self::decision_view), self.some(Self::proposal_view));
+        let (epochs, unreachable) = (self.some(Self::epoch), self.some(Self::any));
+        let (network, reports, down) =
+            (self.network(), self.some(Self::report), self.some(Self::any));
+        vec![
+            Reply::Voted(self.tally()),
+            Reply::Opened(Opened { epoch_hash: self.hash(), tally: self.tally() }),
+            Reply::Committee(CommitteeView { epoch: self.epoch(), generation: self.any() }),
+            Reply::Decision(self.decision_view().into()),
+            Reply::Proposal(self.proposal_view().into()),
+            Reply::Chain(Chain { links: self.some(Self::link), receipt, live: self.any() }.into()),
+            Reply::Certificate(certificate.into()),
+            Reply::Items(
+                Items { decisions, proposals, next: self.maybe(self.id()), cursor }.into(),
+            ),
+            Reply::Events(Events { events: self.some(Self::event), cursor }.into()),
+            Reply::Committees(
+                Committees { epochs, next: self.maybe(self.name()), unreachable }.into(),
+            ),
+            Reply::Network(self.network().into()),
+            Reply::Fleet(
+                FleetView { network, reports, down, order_epoch: self.maybe(self.epoch()) }.into(),
+            ),
+            Reply::Ordered { roster_version: self.any() },
+        ]
+    }
+
+    fn failures(&self) -> Vec<Failure> {
+        use {Refusal::*, Unknown::*};
+        let ([epoch, live, number], [node, shard]) = (self.any(), self.any());
+        let refusals = [
+            Invalid { reason: self.text() },
+            BadSignature,
+            NoSuchCommittee,
+            NoSuchItem,
+            NameTaken { genesis: self.hash() },
+            Stale { named: epoch, live },
+            WrongParent { live },
+            WrongEpoch { epoch },
+            WrongGeneration { current: self.any() },
+            NotAnOpener { epoch },
+            NotAVoter { epoch },
+            NotTheAuthor,
+            AlreadyVoted { choice: self.choice() },
+            DecisionEnded { tally: self.tally() },
+            ProposalEnded { outcome: self.outcome() },
+            Interrupted,
+            Frozen { epoch },
+            TooLate { now_ms: number },
+            TooFarAhead { field: self.text(), latest_ms: number },
+            LimitReached { name: self.text(), limit: number },
+            CursorExpired,
+            PastRetention,
+            OrderRefused { reason: self.text() },
+        ];
+        let unknowns = [
+            Busy,
+            DiskFull { node },
+            NoLeader { shard },
+            WaitingForReplicas { shard, nodes: self.some(Self::any) },
+            WaitingForWitnesses { shard },
+            TimedOut,
+            Disconnected { reason: self.text() },
+        ];
+        refusals.map(Failure::from).into_iter().chain(unknowns.map(Failure::from)).collect()
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig {
+        rng_seed: proptest::test_runner::RngSeed::Fixed(1),
+        failure_persistence: None,
+        ..ProptestConfig::default()
+    })]
+
+    #[test]
+    fn requests_round_trip(seed: u64) {
+        for request in Samples::new(seed).requests() {
+            let encoded = encode_request(&request, &mut BytesMut::new())?;
+            prop_assert_eq!(decode_request(encoded)?, request);
+        }
+    }
+
+    #[test]
+    fn responses_round_trip(seed: u64, served_by: u32) {
+        let samples = Samples::new(seed);
+        let failures = samples.failures().into_iter().map(Err);
+        for answer in samples.replies().into_iter().map(Ok).chain(failures) {
+            let response = Response { answer, served_by };
+            let wire = pb::Response::decode(&response.to_wire().encode_to_vec()[..])?;
+            prop_assert_eq!(Response::from_wire(wire)?, response);
+        }
+    }
+
+    #[test]
+    fn damaged_requests_are_invalid_or_whole(seed: u64, place: prop::sample::Index, byte: u8) {
+        for request in Samples::new(seed).requests() {
+            let mut bytes = encode_request(&request, &mut BytesMut::new())?.to_vec();
+            *place.get_mut(&mut bytes) = byte;
+            match decode_request(bytes.into()) {
+                Ok(other) => {
+                    let again = encode_request(&other, &mut BytesMut::new())?;
+                    prop_assert_eq!(decode_request(again)?, other);
+                }
+                Err(refusal) => prop_assert_eq!(code(&refusal.into()), "invalid"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_malformed_field_is_named() {
+    let mut wire: pb::SignedOpen = Samples::new(0).open().to_wire();
+    wire.body.as_mut().unwrap().terms.as_mut().unwrap().nonce.truncate(3);
+    let why = Signed::<Open>::from_wire(wire).unwrap_err().to_string();
+    assert!(why.starts_with("body.terms.nonce: expected 16 bytes"), "{why}");
+}
+
+#[test]
+fn codes_are_the_names_of_the_cases_and_only_unknowns_invite_a_retry() {
+    for failure in Samples::new(0).failures() {
+        let (tagged, unknown) =
+            (serde_json::json!(failure), matches!(failure, Failure::Unknown(_)));
+        let case = &tagged[if unknown { "unknown" } else { "refused" }];
+        assert!(case == code(&failure) || case.get(code(&failure)).is_some(), "{failure:?}");
+        assert_eq!(http_status(&failure) == 503, unknown);
+        assert_eq!(grpc_code(&failure) == tonic::Code::Unavailable, unknown);
+        assert_eq!(exit_code(&failure) == 6, unknown);
+    }
+}

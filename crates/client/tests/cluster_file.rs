@@ -1,0 +1,48 @@
+//! `cluster.toml` as people write it.
+
+use quorate_client::{Client, ClusterFile, ConfigError, Options};
+use quorate_crypto::{Hash, SecretKey};
+use tempfile::TempDir;
+
+fn text(extra: &str) -> String {
+    let (hash, key) = (Hash::ZERO, SecretKey::from_seed([1; 32]).public_key());
+    let head =
+        format!("version = 1\nnetwork = \"{hash}\"\nfleet_genesis = \" {hash} \"\n{extra}\n");
+    format!("{head}[[nodes]]\nid = 0\nkey = \"{key}\"\naddress = \" node0.example:7400\"\n")
+}
+
+fn load(directory: &TempDir, text: &str) -> Result<ClusterFile, ConfigError> {
+    let path = directory.path().join("cluster.toml");
+    std::fs::write(&path, text).unwrap();
+    ClusterFile::load(path)
+}
+
+#[tokio::test]
+async fn a_file_from_another_system_loads_and_keeps_its_relative_paths() {
+    let directory = TempDir::new().unwrap();
+    std::fs::write(directory.path().join("token"), "\u{feff}0123456789abcdef\r\n").unwrap();
+    let edited = format!("\u{feff}{}", text("token_file = \"token\"").replace('\n', " \r\n"));
+    let file = load(&directory, &edited).unwrap();
+    assert_eq!(file.nodes[0].address, "node0.example:7400");
+    assert!(file.to_toml().contains("token_file = \"token\""));
+    assert_eq!(load(&directory, &file.to_toml()).unwrap(), file);
+    assert!(Client::new(&file, Options::default()).is_ok());
+}
+
+#[tokio::test]
+async fn errors_name_the_cause_and_never_the_token() {
+    let directory = TempDir::new().unwrap();
+    for (text, cause) in [
+        (text("tokn = \"secret\""), "line 4: unknown field `tokn`"),
+        (text("").replace("version = 1", "version = 2"), "has version 2"),
+        (text("").replace(":7400", ""), "node 0 is not host:port"),
+        (text("token = \"secret\"\ntoken_file = \"token\""), "both `token` and `token_file`"),
+        (text("token_file = \"absent\""), "absent"),
+        (text("ca_file = \"cluster.toml\""), "holds no PEM certificate"),
+    ] {
+        let client =
+            load(&directory, &text).and_then(|file| Client::new(&file, Options::default()));
+        let message = client.err().unwrap().to_string();
+        assert!(message.contains(cause) && !message.contains("secret"), "{message}");
+    }
+}

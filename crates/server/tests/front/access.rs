@@ -1,0 +1,116 @@
+use crate::fixtures::*;
+use crate::mock::*;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use quorate_client::{Client, ClusterFile, Options};
+use quorate_rules::{Failure, Refusal};
+use quorate_server::{Security, SetupError, Tls};
+use serde_json::json;
+use std::{net::Ipv4Addr, time::Duration};
+
+const TOKEN: &str = "0123456789abcdef";
+
+fn certificate() -> Tls {
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    Tls { certificate_pem: made.cert.pem(), key_pem: made.signing_key.serialize_pem() }
+}
+
+async fn exposed(tls: Option<Tls>, token: Option<&str>) -> Result<TestNode, SetupError> {
+    let security = Security { tls, token: token.map(String::from) };
+    TestNode::with(Setup { ip: Ipv4Addr::UNSPECIFIED, security, ..Setup::default() }).await
+}
+
+async fn try_vote(file: &ClusterFile, deadline: Duration) -> Result<(), Failure> {
+    let client = Client::new(file, Options { deadline, ..Options::default() }).unwrap();
+    client.vote(vote()).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_listener_off_loopback_needs_tls_and_a_sound_token() {
+    let tls = || Some(certificate());
+    assert!(matches!(exposed(None, None).await, Err(SetupError::Exposed(_))));
+    assert!(matches!(exposed(tls(), None).await, Err(SetupError::Exposed(_))));
+    assert!(matches!(exposed(None, Some(TOKEN)).await, Err(SetupError::Exposed(_))));
+    assert!(matches!(exposed(tls(), Some("short")).await, Err(SetupError::WeakToken)));
+    let mismatched = Tls { key_pem: certificate().key_pem, ..certificate() };
+    assert!(matches!(exposed(Some(mismatched), Some(TOKEN)).await, Err(SetupError::Tls(_))));
+}
+
+#[tokio::test]
+async fn a_client_off_loopback_needs_the_token_and_checks_the_certificate() {
+    let tls = certificate();
+    let node = exposed(Some(tls.clone()), Some(TOKEN)).await.unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let authority = directory.path().join("ca.pem");
+    std::fs::write(&authority, tls.certificate_pem).unwrap();
+    let mut file = cluster_file([node.address]);
+    file.ca_file = Some(authority.clone());
+    let long = Duration::from_secs(60);
+
+    for token in [None, Some("fedcba9876543210".into())] {
+        file.token = token;
+        let Err(Failure::Refused(Refusal::Invalid { reason })) = try_vote(&file, long).await else {
+            panic!("the vote was not refused");
+        };
+        assert!(reason.contains("needs its token"), "{reason}");
+    }
+    assert_eq!(node.mock.seen(), []);
+    file.token = Some(TOKEN.into());
+    assert_eq!(try_vote(&file, long).await, Ok(()));
+
+    std::fs::write(&authority, certificate().certificate_pem).unwrap();
+    assert!(matches!(try_vote(&file, Duration::from_millis(300)).await, Err(Failure::Unknown(_))));
+    assert_eq!(node.mock.seen().len(), 1);
+}
+
+#[tokio::test]
+async fn without_the_token_http_tells_only_up_and_ready() {
+    let security = Security { tls: None, token: Some(format!("{TOKEN}\r\n")) };
+    let node = TestNode::with(Setup { security, ..Setup::default() }).await.unwrap();
+    for path in ["/", "/metrics", "/openapi.json", "/v1/fleet", "/healthz/../v1/fleet"] {
+        let page = node.get(path).await;
+        assert_eq!(page.failure(), (401, "unauthenticated".into()));
+        assert!(page.head.contains("www-authenticate: Basic"));
+    }
+    assert_eq!(node.get("/healthz").await.body + &node.get("/readyz").await.body, "up\nready\n");
+    let basic = |pair: String| format!("Basic {}", BASE64_STANDARD.encode(pair));
+    for (credential, status) in [
+        (format!("Bearer {TOKEN}"), 200),
+        (basic(format!("anyone:{TOKEN}")), 200),
+        (basic(format!("{TOKEN}:")), 401),
+        (format!("Bearer {TOKEN}0"), 401),
+        ("Bearer ".into(), 401),
+    ] {
+        let headers = ["Host: quorate.example", &format!("Authorization: {credential}")];
+        assert_eq!(node.http("GET /v1/fleet", &headers, "").await.status, status, "{credential}");
+    }
+}
+
+#[tokio::test]
+async fn a_web_page_cannot_borrow_loopback() {
+    let node = TestNode::start().await;
+    for host in ["rebound.example", "localhost.example:80", "127.0.0.1.example"] {
+        let page = node.http("GET /v1/fleet", &[&format!("Host: {host}")], "").await;
+        assert_eq!(page.failure(), (403, "foreign_origin".into()));
+    }
+    let body = json!(vote()).to_string();
+    let post = async |host: &str, origin: &str, kind: &str| {
+        let headers =
+            [format!("Host: {host}"), format!("Origin: {origin}"), format!("Content-Type: {kind}")];
+        node.http("POST /v1/votes", &headers.each_ref().map(String::as_str), &body).await.status
+    };
+    assert_eq!(post("localhost:1", "https://page.example", "application/json").await, 403);
+    assert_eq!(post("localhost:1", "http://localhost:2", "application/json").await, 403);
+    assert_eq!(post("localhost:1", "null", "application/json").await, 403);
+    assert_eq!(post("localhost:1", "http://localhost:1", "text/plain").await, 415);
+    assert_eq!(node.mock.seen(), []);
+    assert_eq!(post("[::1]:1", "http://[::1]:1", "application/json; charset=utf-8").await, 200);
+}
+
+#[tokio::test]
+async fn a_node_of_another_network_gives_no_answer() {
+    let node = TestNode::start().await;
+    let mut file = cluster_file([node.address]);
+    file.network.0[0] ^= 1;
+    assert!(matches!(try_vote(&file, Duration::from_millis(300)).await, Err(Failure::Unknown(_))));
+    assert_eq!(node.mock.seen(), []);
+}

@@ -1,0 +1,333 @@
+//! Routing and failover. A faulty node here never answers, so an answer shows that the client left it.
+
+use crate::fixtures::*;
+use crate::mock::*;
+use quorate_client::*;
+use quorate_rules::fleet::Node;
+use quorate_rules::proof::{Chain, ProofError};
+use quorate_rules::reply::*;
+use quorate_rules::*;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+const DEADLINE: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Path {
+    Clear,
+    /// Bytes go nowhere, as to a paused process.
+    Frozen,
+    /// Connections close, as to a killed one.
+    Cut,
+}
+
+/// Stands between the client and a node.
+async fn relay(to: SocketAddr) -> (SocketAddr, watch::Sender<Path>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, (path, state)) = (listener.local_addr().unwrap(), watch::channel(Path::Clear));
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut state = state.clone();
+            tokio::spawn(async move {
+                let mut far = TcpStream::connect(to).await?;
+                tokio::select! {
+                    biased;
+                    _ = state.wait_for(|path| *path != Path::Clear) => {}
+                    copied = tokio::io::copy_bidirectional(&mut near, &mut far) => return copied.map(drop),
+                }
+                drop(state.wait_for(|path| *path != Path::Frozen).await);
+                Ok(())
+            });
+        }
+    });
+    (address, path)
+}
+
+/// Nodes that count every vote as themselves, unless `leader` names the one that they forward to.
+struct Cluster {
+    nodes: Vec<TestNode>,
+    paths: Vec<watch::Sender<Path>>,
+    file: ClusterFile,
+    map: NetworkView,
+}
+
+impl Cluster {
+    async fn of(size: u32) -> Self {
+        let (mut nodes, mut relays) = (Vec::new(), Vec::new());
+        for _ in 0..size {
+            let node = TestNode::start().await;
+            relays.push(relay(node.address).await);
+            nodes.push(node);
+        }
+        let (addresses, paths): (Vec<_>, _) = relays.into_iter().unzip();
+        let file = cluster_file(addresses);
+        let listed = |NodeEntry { id, key, address }| Node {
+            id,
+            key,
+            peer_address: String::new(),
+            client_address: address,
+            zone: String::new(),
+        };
+        let map = NetworkView {
+            network: NETWORK,
+            limits: Limits::default(),
+            replicas: size,
+            roster_version: 0,
+            next_node: size,
+            nodes: file.nodes.iter().cloned().map(listed).collect(),
+            written_off: Vec::new(),
+            shards: vec![ShardView { lineage: 0, replicas: (0..size).collect() }],
+        };
+        let cluster = Self { nodes, paths, file, map };
+        (0..size).for_each(|id| cluster.script(id, move |_| Some(counted(id))));
+        cluster
+    }
+
+    /// The node still gives out the map.
+    fn script(&self, id: NodeId, script: impl Fn(&Request) -> Option<Response> + Send + 'static) {
+        let map = Response { answer: Ok(Reply::Network(self.map.clone().into())), served_by: id };
+        let mock = &self.nodes[id as usize].mock;
+        mock.script(
+            move |request| {
+                if *request == Request::Network { Some(map.clone()) } else { script(request) }
+            },
+        );
+    }
+
+    fn answer(&self, script: impl Fn(&Request) -> Option<Answer> + Send + 'static) {
+        self.script(0, move |request| {
+            script(request).map(|answer| Response { answer, served_by: 0 })
+        });
+    }
+
+    /// A client that has the map, and mistakes no slow test machine for a stalled node.
+    async fn client(&self) -> Client {
+        self.client_with(Options { patience: DEADLINE, ..Options::default() }).await
+    }
+
+    async fn client_with(&self, options: Options) -> Client {
+        let client = Client::new(&self.file, Options { deadline: DEADLINE, ..options }).unwrap();
+        client.network().await.unwrap();
+        client
+    }
+
+    fn seen(&self) -> Vec<usize> {
+        self.nodes.iter().map(|node| node.mock.seen().len()).collect()
+    }
+}
+
+async fn server_of_vote(client: &Client) -> NodeId {
+    let Response { answer, served_by } = client.call(Request::Vote(vote())).await;
+    assert_eq!(answer, Ok(Reply::Voted(TALLY)));
+    served_by
+}
+
+fn votes(count: u64) -> impl Iterator<Item = Submission> {
+    let request = Request::Vote(vote());
+    (0..count).map(move |tag| Submission { tag, request: request.clone(), via: None })
+}
+
+async fn gather(answers: &mut BulkReceiver, count: usize) -> Vec<Finished> {
+    let mut all = Vec::new();
+    while all.len() < count {
+        all.extend(answers.recv().await);
+    }
+    all.sort_by_key(|finished| finished.tag);
+    all
+}
+
+#[tokio::test]
+async fn requests_follow_the_leader_unless_a_node_is_chosen() {
+    let cluster = Cluster::of(3).await;
+    (0..3).for_each(|id| cluster.script(id, |_| Some(counted(2))));
+    let client = cluster.client().await;
+    for _ in 0..5 {
+        server_of_vote(&client).await;
+    }
+    assert_eq!(cluster.seen(), [1, 0, 4]);
+    server_of_vote(&client.via(1)).await;
+    assert_eq!(cluster.seen(), [1, 1, 4]);
+}
+
+#[tokio::test]
+async fn a_killed_leader_is_left_and_used_again_once_it_is_back() {
+    let cluster = Cluster::of(2).await;
+    cluster.script(0, |_| None);
+    let client = cluster.client().await.via(0);
+    let kill = async {
+        cluster.nodes[0].mock.until_seen(1).await;
+        cluster.paths[0].send_replace(Path::Cut);
+    };
+    assert_eq!(tokio::join!(server_of_vote(&client), kill).0, 1);
+
+    cluster.script(0, |_| Some(counted(0)));
+    cluster.paths[0].send_replace(Path::Clear);
+    while server_of_vote(&client).await != 0 {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_paused_node_is_left_even_by_a_wait() {
+    let cluster = Cluster::of(2).await;
+    cluster.script(0, |_| None);
+    let client = cluster.client_with(Options::default()).await.via(0);
+    cluster.paths[0].send_replace(Path::Frozen);
+    assert_eq!(client.call(wait()).await, counted(1));
+}
+
+#[tokio::test]
+async fn a_node_that_is_alive_but_cut_off_from_its_peers_is_left() {
+    let cluster = Cluster::of(2).await;
+    cluster.script(0, |_| None);
+    assert_eq!(server_of_vote(&cluster.client_with(Options::default()).await).await, 1);
+}
+
+#[tokio::test]
+async fn a_client_outlives_every_node_in_its_file() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.file.nodes.truncate(1);
+    let client = cluster.client().await;
+    cluster.paths[0].send_replace(Path::Cut);
+    assert_ne!(server_of_vote(&client).await, 0);
+}
+
+#[tokio::test]
+async fn unknowns_are_retried_and_refusals_are_not() {
+    let cluster = Cluster::of(1).await;
+    let tries = AtomicU32::new(0);
+    cluster.answer(move |_| {
+        Some(Err(match tries.fetch_add(1, SeqCst) {
+            0 => Unknown::Busy.into(),
+            1 => Unknown::NoLeader { shard: 0 }.into(),
+            _ => Refusal::NoSuchItem.into(),
+        }))
+    });
+    assert_eq!(cluster.client().await.vote(vote()).await, Err(Refusal::NoSuchItem.into()));
+    assert_eq!(cluster.seen(), [3]);
+}
+
+#[tokio::test]
+async fn the_deadline_ends_a_request_with_its_most_telling_obstacle() {
+    let cluster = Cluster::of(1).await;
+    let waiting = Unknown::WaitingForReplicas { shard: 0, nodes: vec![3] };
+    let first = std::sync::Mutex::new(Some(waiting.clone()));
+    cluster.answer(move |_| {
+        Some(Err(first.lock().unwrap().take().unwrap_or(Unknown::TimedOut).into()))
+    });
+    let client = cluster.client().await;
+    let call = tokio::spawn(async move { client.vote(vote()).await });
+    cluster.nodes[0].mock.until_seen(2).await;
+    tokio::time::pause();
+    assert_eq!(call.await.unwrap(), Err(waiting.into()));
+}
+
+#[tokio::test]
+async fn each_bulk_submission_is_answered_once_across_a_failover() {
+    let cluster = Cluster::of(2).await;
+    let tries = AtomicU32::new(0);
+    cluster.script(0, move |_| tries.fetch_add(1, SeqCst).is_multiple_of(2).then(|| counted(0)));
+    let (sender, mut answers) = cluster.client().await.bulk();
+    sender.submit(votes(900));
+    cluster.nodes[0].mock.until_seen(600).await;
+    cluster.paths[0].send_replace(Path::Cut);
+    let all = gather(&mut answers, 900).await;
+    assert!(all.iter().map(|finished| finished.tag).eq(0..900));
+    assert!(all.iter().all(|finished| finished.answer.is_ok()));
+    assert!(all.iter().any(|finished| (finished.attempts, finished.entry) == (2, Some(1))));
+}
+
+#[tokio::test]
+async fn a_hot_shard_is_spread_over_its_replicas() {
+    let cluster = Cluster::of(3).await;
+    (0..3).for_each(|id| cluster.script(id, |_| Some(counted(0))));
+    let (sender, mut answers) = cluster.client().await.bulk();
+    sender.submit(votes(6000));
+    gather(&mut answers, 6000).await;
+    let seen = cluster.seen();
+    assert!(seen[0] <= 3001 && seen.iter().all(|count| *count >= 1400), "{seen:?}");
+}
+
+#[tokio::test]
+async fn a_full_client_and_an_oversized_request_answer_at_once() {
+    let cluster = Cluster::of(1).await;
+    cluster.script(0, |_| None);
+    let client = cluster.client_with(Options { max_pending: 3, ..Options::default() }).await;
+    let oversized = client.open(open(quorate_api::MAX_REQUEST_BYTES)).await;
+    assert!(matches!(oversized, Err(Failure::Refused(Refusal::Invalid { .. }))));
+    let (sender, mut answers) = client.bulk();
+    sender.submit(votes(4));
+    let shed = answers.recv().await.remove(0);
+    assert_eq!((shed.tag, shed.answer, shed.attempts), (3, Err(Unknown::Busy.into()), 0));
+}
+
+/// Serves `links` in pages of two.
+fn serve_chain(cluster: &Cluster, links: Vec<Arc<Link>>, receipt_seed: u8) {
+    cluster.answer(move |request| {
+        let Request::Chain { from, .. } = request else { return None };
+        let page: Vec<_> = links.iter().skip(*from as usize - 1).take(2).cloned().collect();
+        let receipt =
+            Endorsement::new(&key(receipt_seed), &Chain::receipt_message(page.last()?.epoch()));
+        Some(Ok(Reply::Chain(Chain { links: page, receipt, live: links.len() as u64 }.into())))
+    });
+}
+
+#[tokio::test]
+async fn a_chain_is_joined_from_pages_and_verified() {
+    let cluster = Cluster::of(1).await;
+    let client = cluster.client().await;
+    let first = Link::found(genesis(), [&key(1)]);
+    let links = std::iter::successors(Some(first), |link| Some(rotation(link.epoch())));
+    let mut links: Vec<_> = links.take(5).map(Arc::new).collect();
+    serve_chain(&cluster, links.clone(), 100);
+    assert_eq!(client.chain(treasury(), None).await.unwrap().links, links);
+    assert_eq!(client.chain(treasury(), Some(links[1].epoch())).await.unwrap().links, links[2..]);
+    let other = client.chain("other".parse().unwrap(), None).await;
+    assert!(matches!(other, Err(ChainError::Proof(_))));
+
+    serve_chain(&cluster, links.clone(), 99);
+    assert_eq!(client.chain(treasury(), None).await, Err(ProofError::Receipt.into()));
+    links[2] =
+        Link::Rotation { proposal: proposal(links[1].epoch()), approvals: Vec::new() }.into();
+    serve_chain(&cluster, links, 100);
+    let unapproved = ProofError::Link(3, LinkError::NotApproved);
+    assert_eq!(client.chain(treasury(), None).await, Err(unapproved.into()));
+}
+
+#[tokio::test]
+async fn a_watch_follows_every_shard_and_resumes_from_a_saved_position() {
+    let mut cluster = Cluster::of(1).await;
+    cluster.map.shards = vec![cluster.map.shards[0].clone(); 2];
+    // Each shard has three events after the list, and gives them out one at a time.
+    cluster.answer(|request| match *request {
+        Request::Pending { .. } => {
+            let cursor = Cursor { generation: 0, sequence: 0 };
+            Some(Ok(Reply::Items(
+                Items { decisions: Vec::new(), proposals: Vec::new(), next: None, cursor }.into(),
+            )))
+        }
+        Request::Events { topic: Topic::Inbox { shard, .. }, after: Some(after), .. }
+            if after.sequence < 3 =>
+        {
+            let cursor = Cursor { sequence: after.sequence + 1, ..after };
+            let (epoch, change) = (shard.into(), Change::EpochActivated);
+            let event = Event { cursor, committee: treasury(), epoch, epoch_hash: NETWORK, change };
+            Some(Ok(Reply::Events(Events { events: vec![event], cursor }.into())))
+        }
+        _ => None,
+    });
+    let client = cluster.client().await;
+    let mut position = client.inbox(key(1).public_key()).await.unwrap().position;
+    let mut seen = Vec::new();
+    while seen.len() < 6 {
+        let mut watch = client.watch(position);
+        seen.extend(
+            watch.next().await.unwrap().iter().map(|event| (event.epoch, event.cursor.sequence)),
+        );
+        position = serde_json::from_value(serde_json::json!(watch.position())).unwrap();
+    }
+    seen.sort_by_key(|(shard, _)| *shard);
+    assert_eq!(seen, [(0, 1), (0, 2), (0, 3), (1, 1), (1, 2), (1, 3)]);
+}

@@ -1,0 +1,9 @@
+//! The server and the client, against backends that answer as each test tells them to.
+
+mod access;
+mod client;
+mod fixtures;
+mod grpc;
+mod http;
+mod mock;
+mod overload;

@@ -1,0 +1,106 @@
+use crate::fixtures::*;
+use crate::mock::*;
+use quorate_rules::reply::Committees;
+use quorate_rules::*;
+use quorate_server::ServerLimits;
+use std::iter::repeat_n;
+use tonic::Code;
+
+async fn holding_at_most(in_flight: u32) -> TestNode {
+    let node =
+        TestNode::limited(ServerLimits { in_flight, waiting: 2, ..Default::default() }).await;
+    node.mock.hold();
+    node
+}
+
+/// Sends `count` copies on a stream of their own, and returns how many were not shed.
+async fn admitted(node: &TestNode, request: Request, count: usize) -> usize {
+    let mut stream = node.exchange().await.unwrap();
+    let before = node.mock.seen().len();
+    // What is shed is answered in order, so the malformed one's answer comes last.
+    stream.send(0, repeat_n(encoded(&request), count).chain([Default::default()]));
+    let codes = stream.codes(1).await;
+    let busy = codes.values().filter(|code| **code == "busy").count();
+    assert_eq!(codes.len(), busy + 1, "{codes:?}");
+    node.mock.until_seen(before + count - busy).await;
+    count - busy
+}
+
+#[tokio::test]
+async fn opens_are_shed_first_and_governance_last() {
+    let node = holding_at_most(40).await;
+    assert_eq!(admitted(&node, Request::Open(open(0).into()), 50).await, 10);
+    assert_eq!(admitted(&node, Request::Vote(vote()), 50).await, 20);
+    assert_eq!(admitted(&node, read(), 50).await, 0);
+    assert_eq!(admitted(&node, Request::Vote(forged_vote()), 50).await, 0, "shed unverified");
+    assert_eq!(admitted(&node, Request::Propose(proposal(&genesis()).into()), 50).await, 10);
+    assert_eq!(admitted(&node, wait(), 50).await, 2, "waits are counted apart");
+
+    node.mock.release();
+    assert_eq!(admitted(&node, Request::Open(open(0).into()), 50).await, 10);
+}
+
+#[tokio::test]
+async fn one_stream_cannot_take_all_the_room() {
+    let node = holding_at_most(40).await;
+    assert_eq!(admitted(&node, read(), 50).await, 20);
+    assert_eq!(admitted(&node, read(), 50).await, 10);
+}
+
+#[tokio::test]
+async fn large_payloads_count_by_their_size() {
+    let node = holding_at_most(400).await;
+    assert_eq!(admitted(&node, Request::Open(open(MAX_PAYLOAD_BYTES).into()), 10).await, 2);
+}
+
+#[tokio::test]
+async fn a_backend_that_starts_afresh_frees_its_room_and_ends_its_streams() {
+    let node = holding_at_most(40).await;
+    let mut stream = node.exchange().await.unwrap();
+    stream.send(0, repeat_n(encoded(&read()), 20));
+    node.mock.until_seen(20).await;
+    node.mock.responder.abandon();
+    assert_eq!(stream.responses.message().await.unwrap_err().code(), Code::Unavailable);
+    node.mock.release();
+    assert_eq!(admitted(&node, Request::Open(open(0).into()), 50).await, 10);
+}
+
+#[tokio::test]
+async fn a_client_that_stops_reading_is_not_read_from_and_holds_nobody_up() {
+    const SENT: u32 = 2000;
+    let node = TestNode::start().await;
+    let page =
+        Committees { epochs: vec![genesis().into(); 1000], next: None, unreachable: Vec::new() };
+    node.mock.always(Ok(Reply::Committees(page.into())));
+    let deaf = node.exchange().await.unwrap();
+    let mut other = node.exchange().await.unwrap();
+    for tag in 0..SENT {
+        deaf.send(tag, [encoded(&Request::Fleet)]);
+        if tag.is_multiple_of(20) {
+            other.send(tag, [encoded(&read())]);
+            assert_eq!(other.codes(1).await, [(tag, "done")].into());
+        }
+    }
+    let taken = node.mock.seen().iter().filter(|request| **request == Request::Fleet).count();
+    assert!(taken < SENT as usize / 4, "{taken} requests were read");
+}
+
+#[tokio::test]
+async fn streams_and_body_bytes_have_a_ceiling() {
+    let node =
+        TestNode::limited(ServerLimits { streams: 1, body_bytes: 10, ..Default::default() }).await;
+    let _first = node.exchange().await.unwrap();
+    assert_eq!(node.exchange().await.err().unwrap().code(), Code::Unavailable);
+    assert_eq!(node.post("/v1/batch", "[]").await.status, 200);
+    assert_eq!(node.post("/v1/batch", "[          ]").await.failure(), (503, "busy".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_connection_loses_its_place() {
+    use tokio::io::AsyncReadExt;
+    let node = TestNode::limited(ServerLimits { connections: 1, ..Default::default() }).await;
+    let mut silent = tokio::net::TcpStream::connect(node.address).await.unwrap();
+    assert_eq!(silent.read(&mut [0]).await.unwrap(), 0);
+    tokio::time::resume();
+    assert_eq!(node.get("/healthz").await.status, 200);
+}
