@@ -36,6 +36,7 @@ fn main() {
         settle(world);
     });
     world.run(30_000);
+    world.hosts.iter_mut().for_each(|host| host.peers.clear());
     measure(&mut world, "idle", |world| world.run(10_000));
     measure(&mut world, "one rotation", |world| _ = world.rotate_and_wait(0));
     world.run(20_000);
@@ -72,7 +73,10 @@ fn main() {
     (0..survivors.start).for_each(|node| world.stop(node));
     measure(&mut world, "half cut off, all read one", |world| read(world, survivors.clone(), 1));
     measure(&mut world, "the same again", |world| read(world, survivors.clone(), 1));
-    println!("peers ever sent to, before the faults: mean {}, most {most}", sum / nodes as usize);
+    println!(
+        "peers sent to after boot and before the faults: mean {}, most {most}",
+        sum / nodes as usize
+    );
 }
 
 /// Checking every witness is slow, so this looks only now and then.

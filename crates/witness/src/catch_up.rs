@@ -6,7 +6,7 @@
 //! leave a sure majority without it. Only the leader's whole published ledger will do, confirmed by
 //! a ReadIndex round that began after this start.
 //!
-//! This module finds that leader. The question goes along the overlay to the shard's first replica,
+//! This module finds that leader. The question goes along the overlay to the shard's planned leader,
 //! or the live node nearest to it, and from there to all the replicas.
 
 use std::collections::BTreeSet;
@@ -15,7 +15,6 @@ use quorate_rules::{NodeId, ShardId};
 
 use crate::fleet::Fleet;
 use crate::ledger::Ledgers;
-use crate::message::Topic;
 use crate::relay::peers::Peers;
 use crate::relay::questions::Route;
 
@@ -27,15 +26,13 @@ pub(crate) fn route(
     shard: ShardId,
 ) -> Route {
     let overlay = fleet.newest_overlay();
-    let replicas = possible_leaders(fleet, ledgers, shard);
-    let target = replicas.iter().find_map(|&node| overlay.position(node));
-    match target.and_then(|target| peers.towards(now, overlay, target)) {
-        Some(next) => Route::Peers(vec![next], Topic::Head(shard)),
-        None => {
-            let live = replicas.into_iter().filter(|&node| peers.is_usable(now, node));
-            Route::Peers(live.collect(), Topic::Leader(shard))
-        }
+    // By the roster alone, because nodes with different ledgers would route to each other.
+    let target = overlay.position(fleet.newest().planned(shard)[0]).unwrap_or_default();
+    if let Some(next) = peers.towards(now, overlay, target) {
+        return Route::Next(next);
     }
+    let replicas = possible_leaders(fleet, ledgers, shard).into_iter();
+    Route::Replicas(replicas.filter(|&node| peers.is_usable(now, node)).collect())
 }
 
 /// The shard's replicas, and those of the placement before: a placement is witnessed before it

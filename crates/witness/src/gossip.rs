@@ -4,7 +4,7 @@
 //! Once a second a node sends one neighbour a fingerprint of what it knows. That is all the traffic
 //! of an idle fleet. Gossip never makes a witness sure, since its neighbours may be as stale as it is.
 
-use quorate_rules::NodeId;
+use quorate_rules::{NodeId, ShardId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use xxhash_rust::xxh3::xxh3_64;
@@ -17,7 +17,7 @@ use crate::message::Body;
 const GOSSIP_MS: u64 = 1_000;
 
 pub(crate) struct Gossip {
-    /// Current nodes, for a node that has not yet read the roster that admits it.
+    /// Current nodes, for a node that knows only a roster that is long out of date.
     contacts: Vec<NodeId>,
     pub next_round: u64,
 }
@@ -35,9 +35,11 @@ impl Gossip {
         cx.peers.age();
         let overlay = cx.fleet.newest_overlay().clone();
         let is_outsider = overlay.my_position().is_none();
-        let contact = self.contacts.choose(&mut cx.rng).copied().filter(|_| is_outsider);
         let branch = overlay.branches(overlay.everyone()).choose(&mut cx.rng).copied();
         let neighbour = branch.and_then(|branch| cx.peers.pick(cx.now, &overlay, branch));
+        // After a wipe, every node of the roster that this one knows may have left.
+        let is_lost = is_outsider || neighbour.is_none();
+        let contact = self.contacts.choose(&mut cx.rng).copied().filter(|_| is_lost);
         for partner in contact.into_iter().chain(neighbour) {
             let summary = Body::Summary { fingerprint: fingerprint(cx) };
             // Members leave it to waves to find the dead. An outsider has no waves yet.
@@ -58,15 +60,16 @@ pub(crate) fn handle_summary(cx: &mut Context, from: NodeId, theirs: u64) {
 pub(crate) fn handle_inventory(
     cx: &mut Context,
     from: NodeId,
-    witnessed: &[Rank],
+    ledgers: &[[Rank; 2]],
     orders: &[u64],
     is_reply: bool,
 ) -> Result<(), Error> {
     let mut is_behind = orders.iter().any(|id| !cx.fleet.orders().contains_key(id));
-    for (shard, &theirs) in cx.ledgers.shards().zip(witnessed) {
-        let mine = cx.ledgers.get(shard).witnessed.rank();
-        is_behind |= theirs > mine;
-        if mine > theirs {
+    for (shard, theirs) in cx.ledgers.shards().zip(ledgers) {
+        let mine = ranks(cx, shard);
+        let outranks = |a: &[Rank; 2], b: &[Rank; 2]| a[0] > b[0] || a[1] > b[1];
+        is_behind |= outranks(theirs, &mine);
+        if outranks(&mine, theirs) {
             // No records: most often the peer has them, and lacks only the news that they passed.
             cx.peers.send(from, Body::Offer(cx.ledgers.offer(shard, u64::MAX)?.into()));
         }
@@ -83,14 +86,16 @@ pub(crate) fn handle_inventory(
 
 pub(crate) fn inventory(cx: &Context, is_reply: bool) -> Body {
     Body::Inventory {
-        witnessed: cx
-            .ledgers
-            .shards()
-            .map(|shard| cx.ledgers.get(shard).witnessed.rank())
-            .collect(),
+        ledgers: cx.ledgers.shards().map(|shard| ranks(cx, shard)).collect(),
         orders: cx.fleet.orders().keys().copied().collect(),
         is_reply,
     }
+}
+
+/// What is only accepted spreads too: it may name the replicas that restarted witnesses must ask.
+fn ranks(cx: &Context, shard: ShardId) -> [Rank; 2] {
+    let ledger = cx.ledgers.get(shard);
+    [ledger.accepted.rank(), ledger.witnessed.rank()]
 }
 
 fn fingerprint(cx: &Context) -> u64 {

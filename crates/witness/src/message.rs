@@ -54,13 +54,14 @@ pub(crate) enum Body {
     /// News that nobody asked for.
     Offer(Box<Offer>),
 
-    /// A hash of everything the sender knows to be witnessed, and of its detached orders.
+    /// A hash of the sender's inventory.
     Summary {
         fingerprint: u64,
     },
-    /// The same in detail, after summaries differed. The receiver offers what the sender lacks.
+    /// What the sender has accepted and knows to be witnessed of each ledger, and its detached
+    /// orders. The receiver offers what is missing.
     Inventory {
-        witnessed: Vec<Rank>,
+        ledgers: Vec<[Rank; 2]>,
         orders: Vec<u64>,
         is_reply: bool,
     },

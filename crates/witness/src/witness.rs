@@ -35,7 +35,7 @@ pub struct Setup {
     pub shards: u32,
     /// The charter's roster.
     pub founding: Arc<Roster>,
-    /// Nodes to learn from while this one is in no roster that it knows.
+    /// Nodes to learn from while this one is in no roster that it knows, or cannot reach that roster.
     pub contacts: Vec<NodeId>,
 }
 
@@ -255,8 +255,11 @@ impl Witness {
         let branches = overlay.branches(overlay.everyone());
         let mut greeted: BTreeSet<NodeId> =
             branches.into_iter().filter_map(|branch| overlay.candidates(branch).next()).collect();
-        let cells = ledgers.shards().map(|shard| catch_up::possible_leaders(fleet, ledgers, shard));
-        greeted.extend(cells.filter(|cell| cell.contains(&peers.me)).map(|cell| cell[0]));
+        let is_mine = |&shard: &ShardId| {
+            catch_up::possible_leaders(fleet, ledgers, shard).contains(&peers.me)
+        };
+        greeted
+            .extend(ledgers.shards().filter(is_mine).map(|shard| fleet.newest().planned(shard)[0]));
         greeted.into_iter().for_each(|node| peers.send(node, Body::Hello));
     }
 

@@ -56,6 +56,12 @@ pub(crate) struct Changes {
     pub look_again: bool,
 }
 
+impl Changes {
+    pub fn is_empty(&self) -> bool {
+        self.lost.is_empty() && !self.look_again
+    }
+}
+
 impl Peers {
     pub fn new(me: NodeId, start: u64) -> Self {
         Self {

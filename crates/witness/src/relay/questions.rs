@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 
 use quorate_rules::NodeId;
 
+use super::agenda::Agenda;
 use super::peers::{Changes, Peers};
 use crate::ledger::Stamp;
 use crate::message::{Body, Ticket, Topic};
@@ -20,9 +21,11 @@ use crate::message::{Body, Ticket, Topic};
 const MISSED_RETRIES: u64 = 2;
 
 /// Where a topic is sent.
+#[derive(PartialEq)]
 pub(crate) enum Route {
-    /// These nodes are asked about this topic.
-    Peers(Vec<NodeId>, Topic),
+    Next(NodeId),
+    /// The last hop towards a shard's leader.
+    Replicas(Vec<NodeId>),
     /// This node has to find the answer itself.
     Here,
 }
@@ -46,26 +49,27 @@ struct Open {
 
 struct Round {
     serial: u64,
-    asked: Vec<NodeId>,
-    /// Whether the question stopped here, so that a peer coming back may change its route.
-    is_last_hop: bool,
+    route: Route,
     retry_at: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct Questions {
     open: BTreeMap<Topic, Open>,
+    agenda: Agenda<Topic>,
 }
 
 impl Questions {
     /// Asks on this node's own behalf, until answered or withdrawn.
     pub fn ask(&mut self, topic: Topic, since: u64) {
         self.open.entry(topic).or_default().own_since = Some(since);
+        self.agenda.wake(topic);
     }
 
     pub fn withdraw(&mut self, topic: Topic) {
         if let Some(open) = self.open.get_mut(&topic) {
             open.own_since = None;
+            self.agenda.wake(topic);
         }
     }
 
@@ -77,6 +81,7 @@ impl Questions {
     pub fn hurry(&mut self, topic: Topic) {
         if let Some(open) = self.open.get_mut(&topic) {
             open.round = None;
+            self.agenda.wake(topic);
         }
     }
 
@@ -98,6 +103,7 @@ impl Questions {
                 waiters.remove(middle);
             }
             waiters.push(Waiter { node, ticket, since, expires });
+            self.agenda.wake(topic);
         }
     }
 
@@ -111,6 +117,7 @@ impl Questions {
         if open.round.take_if(|round| round.serial <= serial).is_some() {
             open.retries = 0;
         }
+        self.agenda.wake(topic);
     }
 
     /// Sends the questions that are due, one message per peer. Returns the serial of this round and
@@ -122,47 +129,41 @@ impl Questions {
         changes: &Changes,
         mut route: impl FnMut(&mut Peers, Topic) -> Route,
     ) -> (u64, Vec<Topic>) {
+        self.reroute(changes);
         let ticket = peers.issue_ticket();
         let mut batches: BTreeMap<NodeId, Vec<Topic>> = BTreeMap::new();
         let mut here = Vec::new();
-        self.open.retain(|&topic, open| {
+        for topic in self.agenda.take_due(now) {
+            let open = self.open.get_mut(&topic).expect("a topic is closed only here");
             open.waiters.retain(|waiter| now < waiter.expires);
             if open.waiters.is_empty() && open.own_since.is_none() {
-                return false;
+                self.open.remove(&topic);
+                continue;
             }
-            let is_due = open.round.as_ref().is_none_or(|round| {
-                now >= round.retry_at || round.asked.iter().any(|node| changes.lost.contains(node))
-            });
-            let may_move = changes.look_again && open.round.as_ref().is_some_and(|r| r.is_last_hop);
-            if !is_due && !may_move {
-                return true;
+            if open.round.take_if(|round| now >= round.retry_at).is_some() {
+                open.retries += 1;
             }
-            let (asked, sent_as) = match route(peers, topic) {
-                Route::Peers(nodes, sent_as) => (nodes, Some(sent_as)),
-                Route::Here => (Vec::new(), None),
-            };
-            if !is_due && open.round.as_ref().is_some_and(|round| round.asked == asked) {
-                return true;
-            }
-            match sent_as {
-                Some(topic) => {
-                    asked.iter().for_each(|&to| batches.entry(to).or_default().push(topic))
+            let may_move =
+                changes.look_again && open.round.as_ref().is_some_and(Round::is_last_hop);
+            if open.round.is_none() || may_move {
+                let route = route(peers, topic);
+                if open.round.as_ref().is_none_or(|round| round.route != route) {
+                    match route {
+                        Route::Next(to) => batches.entry(to).or_default().push(topic),
+                        Route::Replicas(ref replicas) => {
+                            let topic = Topic::Leader(topic.shard());
+                            replicas
+                                .iter()
+                                .for_each(|&to| batches.entry(to).or_default().push(topic));
+                        }
+                        Route::Here => here.push(topic),
+                    }
+                    let retry_at = now + retry_interval(peers, topic, open.retries);
+                    open.round = Some(Round { serial: ticket.serial, route, retry_at });
                 }
-                None => here.push(topic),
             }
-            open.retries += u32::from(open.round.as_ref().is_some_and(|r| now >= r.retry_at));
-            let wait = match topic {
-                // Asking the host costs no packet.
-                Topic::Leader(_) => peers.patience(),
-                // A client is waiting, and will soon give up.
-                Topic::Read(_) => peers.backoff(0),
-                Topic::Head(_) => peers.backoff(open.retries),
-            };
-            let is_last_hop = sent_as != Some(topic);
-            open.round =
-                Some(Round { serial: ticket.serial, asked, is_last_hop, retry_at: now + wait });
-            true
-        });
+            open.round.iter().for_each(|round| self.agenda.set(topic, round.retry_at));
+        }
         for (to, topics) in batches {
             peers.request(now, to, Body::Question { ticket, topics });
         }
@@ -170,6 +171,40 @@ impl Questions {
     }
 
     pub fn next_deadline(&self) -> Option<u64> {
-        self.open.values().filter_map(|open| Some(open.round.as_ref()?.retry_at)).min()
+        self.agenda.next_deadline()
+    }
+
+    fn reroute(&mut self, changes: &Changes) {
+        if changes.is_empty() {
+            return;
+        }
+        for (&topic, open) in &mut self.open {
+            let is_lost = |round: &mut Round| match &round.route {
+                Route::Next(node) => changes.lost.contains(node),
+                Route::Replicas(nodes) => nodes.iter().any(|node| changes.lost.contains(node)),
+                Route::Here => false,
+            };
+            open.round.take_if(is_lost);
+            if open.round.as_ref().is_none_or(|round| changes.look_again && round.is_last_hop()) {
+                self.agenda.wake(topic);
+            }
+        }
+    }
+}
+
+impl Round {
+    /// Whether a peer that comes back could change its route.
+    fn is_last_hop(&self) -> bool {
+        !matches!(self.route, Route::Next(_))
+    }
+}
+
+fn retry_interval(peers: &Peers, topic: Topic, retries: u32) -> u64 {
+    match topic {
+        // Asking the host costs no packet.
+        Topic::Leader(_) => peers.patience(),
+        // A client is waiting, and will soon give up.
+        Topic::Read(_) => peers.backoff(0),
+        Topic::Head(_) => peers.backoff(retries),
     }
 }

@@ -9,11 +9,12 @@
 //! A wave stays parked at each node for a while. A node that starts or heals in that time is
 //! reached from its neighbour, without the origin asking the whole fleet again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use quorate_rules::NodeId;
 
+use super::agenda::Agenda;
 use super::overlay::{Block, Branch, Overlay};
 use super::peers::{Changes, Peers};
 use crate::message::{Ask, Body, Delegation, Ticket};
@@ -77,8 +78,7 @@ struct Wave {
     own: Own,
     branches: Vec<(Branch, Progress)>,
     tally: Tally,
-    /// Whether the tally or a branch changed since the wave was last advanced.
-    changed: bool,
+    /// Whether the tally has grown since it was last reported.
     grew: bool,
     lifetime: u64,
     deadline: u64,
@@ -86,7 +86,10 @@ struct Wave {
 
 #[derive(Default)]
 pub(crate) struct Waves {
-    running: BTreeMap<WaveId, Wave>,
+    running: BTreeMap<WaveId, Box<Wave>>,
+    agenda: Agenda<WaveId>,
+    /// The waves that wait for this node's own answer.
+    owed: BTreeSet<WaveId>,
 }
 
 impl Waves {
@@ -100,14 +103,13 @@ impl Waves {
     ) -> WaveId {
         let (role, block) = (Role::Origin { retries: 0 }, overlay.everyone());
         let wave = Wave::new(now, role, (roster, overlay), ask, block, peers.backoff(0));
-        let id = peers.issue_ticket().serial;
-        self.running.insert(id, wave);
-        id
+        self.add(peers, wave)
     }
 
     pub fn release(&mut self, id: WaveId) {
         if let Some(wave) = self.running.get_mut(&id) {
             wave.role = Role::Released;
+            self.agenda.wake(id);
         }
     }
 
@@ -135,14 +137,14 @@ impl Waves {
                 Upstream { parent, ticket, reports: 0, told_settled: false, report_at: None };
             let role = Role::Relay(upstream);
             let wave = Wave::new(now, role, (roster, overlay), ask, block, lifetime);
-            self.running.insert(peers.issue_ticket().serial, wave);
+            self.add(peers, wave);
         }
     }
 
     pub fn handle_report(&mut self, from: NodeId, id: WaveId, tally: Tally, settled: bool) {
         let Some(wave) = self.running.get_mut(&id) else { return };
         wave.grew |= wave.tally.merge(tally);
-        wave.changed = true;
+        self.agenda.wake(id);
         let position = wave.overlay.position(from);
         for (branch, progress) in &mut wave.branches {
             if settled && position.is_some_and(|position| branch.block.contains(position)) {
@@ -152,7 +154,10 @@ impl Waves {
     }
 
     pub fn reroute(&mut self, changes: &Changes) {
-        for wave in self.running.values_mut() {
+        if changes.is_empty() {
+            return;
+        }
+        for (&id, wave) in &mut self.running {
             for (_, progress) in &mut wave.branches {
                 let stale = match progress {
                     Progress::Delegated(node) => changes.lost.contains(node),
@@ -161,38 +166,49 @@ impl Waves {
                 };
                 if stale {
                     *progress = Progress::Unassigned;
-                    wave.changed = true;
+                    self.agenda.wake(id);
                 }
             }
         }
     }
 
     pub fn advance(&mut self, now: u64, peers: &mut Peers, respondent: &mut impl Respondent) {
-        self.running.retain(|&id, wave| {
-            if now >= wave.deadline && !wave.repeat(now, peers) {
-                return false;
+        self.owed.retain(|&id| {
+            let Some(wave) = self.running.get_mut(&id) else { return false };
+            let has_answered = wave.answer(respondent);
+            if has_answered {
+                self.agenda.wake(id);
             }
-            wave.answer(respondent);
-            if std::mem::take(&mut wave.changed) {
+            !has_answered
+        });
+        for id in self.agenda.take_due(now) {
+            let wave = self.running.get_mut(&id).expect("a wave ends only here");
+            let is_live = now < wave.deadline || wave.repeat(now, peers);
+            if is_live {
+                if !wave.answer(respondent) {
+                    self.owed.insert(id);
+                }
                 wave.delegate(now, peers, id);
                 wave.schedule_report(now, peers);
+                wave.report(now, peers);
             }
-            wave.report(now, peers);
-            !wave.is_finished()
-        });
-    }
-
-    /// Whether a wave was launched since the last [`Waves::advance`].
-    pub fn has_unsent(&self) -> bool {
-        self.running.values().next_back().is_some_and(|wave| wave.changed)
+            if is_live && !wave.is_finished() {
+                self.agenda.set(id, wave.next_deadline());
+            } else {
+                self.running.remove(&id);
+            }
+        }
     }
 
     pub fn next_deadline(&self) -> Option<u64> {
-        let due = |wave: &Wave| match wave.role {
-            Role::Relay(Upstream { report_at: Some(at), .. }) => at.min(wave.deadline),
-            _ => wave.deadline,
-        };
-        self.running.values().map(due).min()
+        self.agenda.next_deadline()
+    }
+
+    fn add(&mut self, peers: &mut Peers, wave: Wave) -> WaveId {
+        let id = peers.issue_ticket().serial;
+        self.running.insert(id, wave.into());
+        self.agenda.wake(id);
+        id
     }
 }
 
@@ -215,7 +231,6 @@ impl Wave {
             own: Own::Unanswered,
             branches: branches.map(|branch| (branch, Progress::Unassigned)).collect(),
             tally: Tally::default(),
-            changed: true,
             grew: false,
             lifetime,
             deadline: now.saturating_add(lifetime),
@@ -230,29 +245,36 @@ impl Wave {
         self.deadline = now + self.lifetime;
         self.branches.iter_mut().for_each(|(_, progress)| *progress = Progress::Unassigned);
         self.own = Own::Unanswered;
-        self.changed = true;
         if self.ask.answers_go_stale() {
             self.tally = Tally::default();
         }
         true
     }
 
-    fn answer(&mut self, respondent: &mut impl Respondent) {
-        if let Own::Unanswered = self.own {
-            let Some(position) = self.overlay.my_position() else {
-                self.own = Own::Done;
-                return;
-            };
-            if let Some((answer, write)) = respondent.answer(&self.ask, position) {
-                self.own = Own::Syncing { answer, write };
-            }
+    /// Says whether this node's part is done.
+    fn answer(&mut self, respondent: &mut impl Respondent) -> bool {
+        let Some(position) = self.overlay.my_position() else {
+            self.own = Own::Done;
+            return true;
+        };
+        if let Own::Unanswered = self.own
+            && let Some((answer, write)) = respondent.answer(&self.ask, position)
+        {
+            self.own = Own::Syncing { answer, write };
         }
         if let Own::Syncing { answer, write } = &mut self.own
             && respondent.is_durable(*write)
         {
             self.grew |= self.tally.merge(std::mem::take(answer));
             self.own = Own::Done;
-            self.changed = true;
+        }
+        matches!(self.own, Own::Done)
+    }
+
+    fn next_deadline(&self) -> u64 {
+        match self.role {
+            Role::Relay(Upstream { report_at: Some(at), .. }) => at.min(self.deadline),
+            _ => self.deadline,
         }
     }
 

@@ -113,8 +113,8 @@ impl Witness {
             Body::Piece(offer) => fetch::handle_piece(cx, from, &offer)?,
             Body::Offer(offer) => cx.learn(from, &offer)?,
             Body::Summary { fingerprint } => gossip::handle_summary(cx, from, fingerprint),
-            Body::Inventory { witnessed, orders, is_reply } => {
-                gossip::handle_inventory(cx, from, &witnessed, &orders, is_reply)?;
+            Body::Inventory { ledgers, orders, is_reply } => {
+                gossip::handle_inventory(cx, from, &ledgers, &orders, is_reply)?;
             }
             Body::Order(order) => drop(cx.learn_order(&order)),
         }
@@ -192,7 +192,6 @@ impl Witness {
         fetch::advance(&mut self.cx, &changes);
         self.follow_ledgers()?;
 
-        self.has_input |= self.cx.waves.has_unsent();
         self.deadline = self.earliest_deadline();
         Ok(())
     }
@@ -220,7 +219,7 @@ impl Witness {
                 Topic::Leader(_) => Route::Here,
                 Topic::Read(_) => {
                     match peers.towards(*now, fleet.newest_overlay(), READER_POSITION) {
-                        Some(next) => Route::Peers(vec![next], topic),
+                        Some(next) => Route::Next(next),
                         None => Route::Here,
                     }
                 }
