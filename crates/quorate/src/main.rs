@@ -1,6 +1,28 @@
-//! The `quorate` binary.
+//! The `quorate` binary: the node, the tools that run clusters, and the command line for signers.
+//!
+//! The signers' commands believe the service only about what is pending. Whatever they sign is a
+//! [`signing::Signable`], which is rebuilt from its parts, checked against an epoch that descends
+//! from a pinned genesis ([`verified`]), and shown before a key touches it.
 
-use clap::{CommandFactory, Parser, Subcommand};
+mod commands;
+mod describe;
+mod edits;
+mod exit;
+mod files;
+mod pins;
+mod profiles;
+mod session;
+mod signing;
+mod terminal;
+mod verified;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser};
+use commands::{
+    audit, committee, decision, demo, fleet, inbox, key, offline, profile, rotation, signer,
+    verify, watch,
+};
+use session::{Options, Session};
 use std::process::ExitCode;
 
 #[global_allocator]
@@ -8,17 +30,39 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Signing committees that replace their members and change their thresholds by vote
 #[derive(Parser)]
-#[command(name = "quorate", version)]
-struct Cli {
-    #[command(subcommand)]
-    command: Command,
-}
-
-#[derive(Subcommand)]
+#[command(name = "quorate", version, after_help = exit::HELP)]
 enum Command {
-    /// Found, start, stop and grow clusters
+    /// Watch five real nodes carry a committee through a rotation and a crash
+    Demo(demo::Args),
+    /// Make and show keys, and replace one in every committee
+    Key(Group<key::Command>),
+    /// Found committees, and read their epochs
+    Committee(Group<committee::Command>),
+    /// Open decisions, vote on them and fetch their certificates
+    Decision(Group<decision::Command>),
+    /// Change a committee's members and thresholds by vote
+    Rotation(Group<rotation::Command>),
+    /// List what awaits a key, across all committees
+    Inbox(Single<inbox::Args>),
+    /// Follow the events of a committee, or of a key's inbox
+    Watch(Single<watch::Args>),
+    /// Vote on each decision in the inbox as a policy program says
+    Signer(Single<signer::Args>),
+    /// Review a file made with --out and add a signature, offline
+    Sign(Single<offline::Sign>),
+    /// Send signed files to the cluster
+    Submit(Single<offline::Submit>),
+    /// Export a committee's history with its proofs
+    Audit(Group<audit::Command>),
+    /// Check chains, certificates and audit exports, offline
+    Verify(Single<verify::Args>),
+    /// See the health of the nodes, and vote them in and out
+    Fleet(Group<fleet::Command>),
+    /// Save a cluster and a key under a name
+    Profile(Group<profile::Command>),
+    /// Start and stop a local cluster, or found one on several machines
     Cluster(quorate_cluster::Args),
-    /// Run a node
+    /// Run one node
     Node(quorate_node::Args),
     /// Play a workload against a cluster and check every answer
     Bench(Box<quorate_bench::Args>),
@@ -28,15 +72,76 @@ enum Command {
     Completions { shell: clap_complete::Shell },
 }
 
-fn main() -> anyhow::Result<ExitCode> {
-    match Cli::parse().command {
-        Command::Cluster(args) => quorate_cluster::run(args)?,
-        Command::Node(args) => quorate_node::run(args)?,
-        Command::Bench(args) => return quorate_bench::run(*args),
-        Command::Check(args) => return quorate_check::run(args),
-        Command::Completions { shell } => {
-            clap_complete::generate(shell, &mut Cli::command(), "quorate", &mut std::io::stdout());
+// The common options sit on each command, since `node`, `cluster` and `bench` have their own.
+#[derive(clap::Args)]
+struct Group<C: clap::Subcommand> {
+    #[command(subcommand)]
+    command: C,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(clap::Args)]
+struct Single<A: clap::Args> {
+    #[command(flatten)]
+    args: A,
+    #[command(flatten)]
+    options: Options,
+}
+
+fn main() -> ExitCode {
+    match Command::parse() {
+        Command::Demo(args) => exit::report(block_on(demo::run(args)), false),
+        Command::Key(it) => in_session(it.options, it.command, key::run),
+        Command::Committee(it) => in_session(it.options, it.command, committee::run),
+        Command::Decision(it) => in_session(it.options, it.command, decision::run),
+        Command::Rotation(it) => in_session(it.options, it.command, rotation::run),
+        Command::Inbox(it) => in_session(it.options, it.args, inbox::run),
+        Command::Watch(it) => in_session(it.options, it.args, watch::run),
+        Command::Signer(it) => in_session(it.options, it.args, signer::run),
+        Command::Sign(it) => in_session(it.options, it.args, offline::sign),
+        Command::Submit(it) => in_session(it.options, it.args, offline::submit),
+        Command::Audit(it) => in_session(it.options, it.command, audit::run),
+        Command::Verify(it) => in_session(it.options, it.args, verify::run),
+        Command::Fleet(it) => in_session(it.options, it.command, fleet::run),
+        Command::Profile(it) => in_session(it.options, it.command, profile::run),
+        Command::Cluster(args) => exit::report(quorate_cluster::run(args), false),
+        Command::Node(args) => exit::report(quorate_node::run(args), false),
+        Command::Bench(args) => {
+            quorate_bench::run(*args).unwrap_or_else(|why| exit::report(Err(why), false))
         }
+        Command::Check(args) => {
+            quorate_check::run(args).unwrap_or_else(|why| exit::report(Err(why), false))
+        }
+        Command::Completions { shell } => exit::report(print_completions(shell), false),
     }
-    Ok(ExitCode::SUCCESS)
+}
+
+fn in_session<A>(
+    options: Options,
+    args: A,
+    command: impl AsyncFnOnce(&Session, A) -> Result<()>,
+) -> ExitCode {
+    let json = options.json;
+    exit::report(block_on(async { command(&Session::new(options)?, args).await }), json)
+}
+
+/// The command runs on this thread, so it may block on a person while workers keep its connections alive.
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let result = runtime.block_on(command);
+    runtime.shutdown_background();
+    result
+}
+
+fn print_completions(shell: clap_complete::Shell) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Command::command(), "quorate", &mut script);
+    terminal::print_trusted(&script)
+}
+
+#[test]
+fn the_arguments_are_consistent() {
+    Command::command().debug_assert();
 }

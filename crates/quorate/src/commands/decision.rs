@@ -1,0 +1,262 @@
+//! `quorate decision`.
+
+use super::{Ballot, List, Target, Wait, print_done, succeeded};
+use crate::describe::{self, fields, holder, moment, short};
+use crate::exit::{failure, usage};
+use crate::session::Session;
+use crate::signing::{Act, MINUTE_MS, Offline, Signable};
+use crate::{edits, files, terminal};
+use anyhow::{Context, Result};
+use quorate_crypto::PublicKey;
+use quorate_rules::proof::Certificate;
+use quorate_rules::reply::{Cast, DecisionView, Outcome, Tally};
+use quorate_rules::{
+    Choice, Endorsement, MAX_PAYLOAD_BYTES, Millis, Name, Payload, Refusal, Subject,
+};
+use serde_json::{Value, json};
+use std::io::Read;
+use std::{fs::File, io, path::PathBuf};
+
+const USUAL_LIFE_MS: Millis = 24 * 60 * MINUTE_MS;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Open a decision, to be judged by the epoch that is live when it opens
+    Open(Open),
+    /// Verify and show a decision, its payload and its votes
+    Show(Target),
+    /// Vote for a decision; votes are final
+    Approve(Ballot),
+    /// Vote against a decision; votes are final
+    Reject(Ballot),
+    /// End a decision that you opened
+    Withdraw(Ballot),
+    /// Wait for the outcome; the exit code is 0 only for a verified approval
+    Wait(Wait),
+    /// List a committee's open decisions
+    List {
+        #[command(flatten)]
+        list: List,
+        /// Only those that this public key voted on
+        #[arg(long, value_name = "KEY", value_parser = quorate_keys::read_public_key)]
+        voted_by: Option<PublicKey>,
+    },
+    /// Print the proof of a decision, as JSON
+    Certificate {
+        #[command(flatten)]
+        target: Target,
+        /// Write it to a file, for `quorate verify`
+        #[arg(long, value_name = "FILE", value_parser = files::new_path)]
+        out: Option<PathBuf>,
+    },
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(group(clap::ArgGroup::new("payload").required(true)))]
+pub struct Open {
+    #[arg(value_parser = edits::name)]
+    committee: Name,
+    /// The payload, as text
+    #[arg(group = "payload")]
+    text: Option<String>,
+    /// The payload is these exact bytes; `-` is standard input
+    #[arg(long, group = "payload")]
+    file: Option<PathBuf>,
+    /// The payload, in hex
+    #[arg(long, group = "payload")]
+    hex: Option<String>,
+    /// How long it stays open [default: 1d, or as long as the epoch allows]
+    #[arg(long, value_name = "DURATION", value_parser = edits::millis)]
+    life: Option<Millis>,
+    /// Also vote for it; opening is not a vote
+    #[arg(long, conflicts_with = "out")]
+    approve: bool,
+    #[command(flatten)]
+    offline: Offline,
+}
+
+pub async fn run(session: &Session, command: Command) -> Result<()> {
+    match command {
+        Command::Open(args) => open(session, args).await,
+        Command::Show(target) => {
+            let certificate = fetch(session, &target).await?;
+            session.print(&to_json(&certificate), || show(&certificate))
+        }
+        Command::Approve(ballot) => vote(session, ballot, Choice::Approve).await,
+        Command::Reject(ballot) => vote(session, ballot, Choice::Reject).await,
+        Command::Withdraw(ballot) => vote(session, ballot, Choice::Withdraw).await,
+        Command::Wait(wait) => {
+            let (committee, id) =
+                (wait.target.committee, wait.target.resolve(session, Subject::Decision).await?);
+            wait.bound(session.client()?.wait_decision(committee, id)).await?;
+            let certificate = session.decision(committee, id).await?;
+            session.print(&to_json(&certificate), || headline(&certificate))?;
+            succeeded(certificate.outcome)
+        }
+        Command::List { list, voted_by } => {
+            let mut decisions = Vec::new();
+            let wanted = |view: &DecisionView| {
+                voted_by.is_none_or(|key| view.votes.iter().any(|cast| cast.key == key))
+            };
+            list.pages(session, |page| decisions.extend(page.decisions.into_iter().filter(wanted)))
+                .await?;
+            decisions.sort_by_key(|view| view.opened_ms);
+            session.print(&Listed { decisions: &decisions }, || table(&decisions))
+        }
+        Command::Certificate { target, out } => {
+            let certificate = fetch(session, &target).await?;
+            let Some(path) = out else { return terminal::print_json(&certificate) };
+            files::write_json(&path, &certificate)?;
+            session.print(&json!({"file": path, "outcome": certificate.outcome}), || {
+                format!("wrote {}: {}", path.display(), headline(&certificate))
+            })
+        }
+    }
+}
+
+#[derive(serde::Serialize)]
+struct Listed<'a> {
+    decisions: &'a [DecisionView],
+}
+
+async fn fetch(session: &Session, target: &Target) -> Result<Certificate> {
+    session.decision(target.committee, target.resolve(session, Subject::Decision).await?).await
+}
+
+impl Open {
+    fn payload(&self) -> Result<Payload> {
+        let mut bytes = self.text.clone().unwrap_or_default().into_bytes();
+        if let Some(digits) = &self.hex {
+            let digits = digits.trim();
+            bytes = hex::decode(digits.strip_prefix("0x").unwrap_or(digits))
+                .map_err(usage)
+                .context("--hex")?;
+        }
+        if let Some(path) = &self.file {
+            let mut read = || {
+                let source: Box<dyn Read> =
+                    if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
+                source.take(MAX_PAYLOAD_BYTES as u64 + 1).read_to_end(&mut bytes)
+            };
+            read().with_context(|| path.display().to_string())?;
+        }
+        if bytes.len() > MAX_PAYLOAD_BYTES {
+            return Err(usage(format!(
+                "a payload is at most {MAX_PAYLOAD_BYTES} bytes; decide on its hash instead"
+            )));
+        }
+        Ok(Payload(bytes.into()))
+    }
+}
+
+async fn open(session: &Session, args: Open) -> Result<()> {
+    let payload = args.payload()?;
+    let view = session.live(args.committee).await?;
+    if view.epoch.config().frozen {
+        return Err(failure(Refusal::Frozen { epoch: view.epoch.number() }).context(args.committee));
+    }
+    let terms = args.offline.terms(&view, args.life, USUAL_LIFE_MS)?;
+    let item = Signable::new(view.epoch, Act::Open { terms, payload });
+    print_done(session, session.start(item, "", args.approve, &args.offline).await?)
+}
+
+async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
+    let certificate = fetch(session, &ballot.target).await?;
+    let cast = votes(&certificate);
+    if certificate.outcome != Outcome::Open && !session.repeats(&cast, choice, &ballot.offline)? {
+        return Err(failure(Refusal::DecisionEnded { tally: tally(&certificate) }));
+    }
+    let item =
+        Signable::new(certificate.epoch, Act::VoteOnDecision { choice, open: certificate.open });
+    print_done(session, session.carry_out_one(item, "", &ballot.offline).await?)
+}
+
+fn tally(certificate: &Certificate) -> Tally {
+    let epoch = &certificate.epoch;
+    let weight = |votes: &[Endorsement]| epoch.weight_among(votes.iter().map(|by| &by.key));
+    Tally {
+        epoch: epoch.number(),
+        outcome: certificate.outcome,
+        approvals: weight(&certificate.approvals),
+        rejections: weight(&certificate.rejections),
+        threshold: epoch.config().threshold,
+    }
+}
+
+pub fn votes(certificate: &Certificate) -> Vec<Cast> {
+    let by_choice = [
+        (Choice::Approve, certificate.approvals.as_slice()),
+        (Choice::Reject, &certificate.rejections),
+        (Choice::Withdraw, certificate.withdrawal.as_slice()),
+    ];
+    let cast =
+        |choice, key| Some(Cast { voter: certificate.epoch.member(&key)?.name, key, choice });
+    by_choice
+        .into_iter()
+        .flat_map(|(choice, all)| all.iter().filter_map(move |by| cast(choice, by.key)))
+        .collect()
+}
+
+/// What `show` prints, and what a signer's policy reads.
+pub fn to_json(certificate: &Certificate) -> Value {
+    let (open, epoch) = (&certificate.open.body, &*certificate.epoch);
+    let mut json = json!({
+        "committee": open.committee, "genesis": open.genesis, "id": open.id(), "epoch_hash": epoch.hash(),
+        "opener": holder(&open.opener, [epoch]), "opener_key": open.opener,
+        "opened_ms": certificate.opened_ms, "deadline_ms": open.terms.deadline_ms,
+        "payload": open.payload, "payload_text": str::from_utf8(&open.payload.0).ok(),
+        "votes": votes(certificate),
+    });
+    if let (Value::Object(json), Value::Object(tally)) = (&mut json, json!(tally(certificate))) {
+        json.extend(tally);
+    }
+    json
+}
+
+pub fn headline(certificate: &Certificate) -> String {
+    let open = &certificate.open.body;
+    format!(
+        "{} decision {} is {}",
+        open.committee,
+        short(open.id()),
+        describe::tally(&tally(certificate))
+    )
+}
+
+pub fn show(certificate: &Certificate) -> String {
+    let (open, epoch, cast) = (&certificate.open.body, &*certificate.epoch, votes(certificate));
+    let mut facts = vec![
+        ("id", open.id().to_string()),
+        (
+            "opened",
+            format!("{} by {}", moment(certificate.opened_ms), holder(&open.opener, [epoch])),
+        ),
+        ("votes", describe::votes(&cast)),
+    ];
+    if certificate.outcome == Outcome::Open {
+        let silent = epoch
+            .members()
+            .iter()
+            .filter(|it| it.weight > 0 && cast.iter().all(|cast| cast.key != it.key));
+        facts.push(("may vote", describe::list(silent.map(|member| member.name))));
+        facts.push(("expires", moment(open.terms.deadline_ms)));
+    }
+    format!("{}\n{}{}", headline(certificate), fields(facts), describe::payload(&open.payload))
+}
+
+fn table(decisions: &[DecisionView]) -> String {
+    let row = |view: &DecisionView| {
+        [
+            short(view.id),
+            view.tally.outcome.to_string(),
+            view.tally.epoch.to_string(),
+            format!("{} of {}", view.tally.approvals, view.tally.threshold),
+            describe::time(view.opened_ms),
+            view.opener.to_string(),
+            describe::votes(&view.votes),
+        ]
+    };
+    let headings = ["DECISION", "OUTCOME", "EPOCH", "APPROVALS", "OPENED", "BY", "VOTES"];
+    terminal::listing(headings, decisions.iter().map(row), "no decisions")
+}

@@ -1,0 +1,258 @@
+//! `quorate fleet`: the health of the nodes, and the orders of the fleet committee.
+
+mod health;
+mod rebuild;
+mod trust;
+
+use crate::describe::list;
+use crate::exit::{failure, usage};
+use crate::session::{IN_FLIGHT, Session, now_ms};
+use crate::signing::{Act, Offline, Signable};
+use crate::{edits, files, terminal};
+use anyhow::Result;
+use futures_util::{StreamExt, stream};
+use quorate_crypto::PublicKey;
+use quorate_rules::fleet::{Node, Order};
+use quorate_rules::reply::{FleetView, NetworkView};
+use quorate_rules::{Epoch, Millis, Name, NodeId, Refusal, Request, ShardId, Unknown};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
+
+/// How long a node gets to show that it is alive.
+const PROBE_TIME: Duration = Duration::from_secs(2);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show what is down, unsure, short of replicas, moving or waiting, and for whom
+    Status {
+        /// Wait up to this long for every shard to serve; exit with code 6 if one does not
+        #[arg(long, value_name = "DURATION", value_parser = edits::duration)]
+        wait: Option<Duration>,
+    },
+    /// List the roster
+    Nodes,
+    /// Order nodes to join
+    Add {
+        /// JSON lists of nodes, from `quorate cluster prepare`
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Order nodes to leave; their replicas move first
+    Remove {
+        #[arg(required = true, value_delimiter = ',')]
+        nodes: Vec<NodeId>,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Order a node's key replaced
+    Rekey {
+        node: NodeId,
+        /// The node's new public key
+        #[arg(value_parser = quorate_keys::read_public_key)]
+        new: PublicKey,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Declare nodes and their disks gone for good, so that shards stop waiting for them
+    WriteOff {
+        #[arg(required = true, value_delimiter = ',')]
+        nodes: Vec<NodeId>,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Restart shards that lost most of their replicas: epochs are kept, decisions are lost
+    Rebuild {
+        #[arg(required_unless_present = "lost", value_delimiter = ',')]
+        shards: Vec<ShardId>,
+        /// Every shard that has a majority of its replicas written off
+        #[arg(long, conflicts_with = "shards")]
+        lost: bool,
+        #[command(flatten)]
+        how: How,
+    },
+    /// Bring the nodes and keys in cluster.toml up to date with the roster
+    Trust {
+        /// Also drop nodes that have left or were written off; their receipts stop verifying
+        #[arg(long)]
+        prune: bool,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct How {
+    /// How long the order may be submitted
+    #[arg(long, default_value = "6h", value_name = "DURATION", value_parser = edits::millis)]
+    life: Millis,
+    #[command(flatten)]
+    offline: Offline,
+}
+
+pub async fn run(session: &Session, command: Command) -> Result<()> {
+    let client = session.client()?;
+    match command {
+        Command::Status { wait } => health::run(session, wait).await,
+        Command::Nodes => nodes(session, &client.network().await?),
+        Command::Add { files, how } => {
+            let lists: Vec<Vec<Node>> =
+                files.iter().map(|path| files::read_json(path)).collect::<Result<_>>()?;
+            let (network, put) = (client.network().await?, lists.concat());
+            if let Some(node) = put.iter().find(|node| node.id < network.next_node) {
+                let (id, next) = (node.id, network.next_node);
+                return Err(usage(format!("the number {id} is taken; new nodes start at {next}")));
+            }
+            change_roster(session, &network, put, Vec::new(), &how).await
+        }
+        Command::Remove { nodes, how } => {
+            let network = client.network().await?;
+            change_roster(session, &network, Vec::new(), in_roster(&network, nodes)?, &how).await
+        }
+        Command::Rekey { node, new, how } => {
+            let network = client.network().await?;
+            let node = Node { key: new, ..find(&network, node)?.clone() };
+            change_roster(session, &network, vec![node], Vec::new(), &how).await
+        }
+        Command::WriteOff { nodes, how } => {
+            let fleet = client.fleet().await?;
+            let nodes = in_roster(&fleet.network, nodes)?;
+            session.refuse_if_answering(&fleet, &nodes).await?;
+            let warning = write_off_warning(&fleet.network, &nodes);
+            let orders = vec![Order::WriteOff { nodes }];
+            give(session, order_epoch(session, &fleet)?, orders, &warning, &how).await
+        }
+        Command::Rebuild { shards, how, .. } => {
+            let fleet = client.fleet().await?;
+            let orders = rebuild::plan(&fleet, &shards)?;
+            if orders.is_empty() {
+                return session
+                    .print(&serde_json::json!({"results": []}), || "no shard is lost".into());
+            }
+            give(session, order_epoch(session, &fleet)?, orders, "", &how).await
+        }
+        Command::Trust { prune } => trust::run(session, prune).await,
+    }
+}
+
+fn nodes(session: &Session, network: &NetworkView) -> Result<()> {
+    let row = |node: &Node| {
+        let gone = if network.written_off.contains(&node.id) { " (written off)" } else { "" };
+        let Node { id, key, peer_address, client_address, zone } = node.clone();
+        [format!("{id}{gone}"), zone, client_address, peer_address, key.to_string()]
+    };
+    let headings = ["NODE", "ZONE", "CLIENTS", "PEERS", "KEY"];
+    session.print(network, || terminal::listing(headings, network.nodes.iter().map(row), ""))
+}
+
+fn find(network: &NetworkView, id: NodeId) -> Result<&Node> {
+    let node = network.nodes.iter().find(|node| node.id == id);
+    node.ok_or_else(|| usage(format!("node {id} is not in the roster")))
+}
+
+/// Sorted, and each named once.
+fn in_roster(network: &NetworkView, nodes: Vec<NodeId>) -> Result<Vec<NodeId>> {
+    BTreeSet::from_iter(nodes).into_iter().map(|id| Ok(find(network, id)?.id)).collect()
+}
+
+async fn change_roster(
+    session: &Session,
+    network: &NetworkView,
+    put: Vec<Node>,
+    remove: Vec<NodeId>,
+    how: &How,
+) -> Result<()> {
+    let order = Order::ChangeRoster { from_version: network.roster_version, put, remove };
+    give(session, session.live(Name::fleet()).await?.epoch, vec![order], "", how).await
+}
+
+/// The fleet committee's chain may be unreadable just when it is needed, so this epoch is checked
+/// as one in a file is: by its genesis. An order signed for a false epoch is of no use to anyone.
+fn order_epoch(session: &Session, fleet: &FleetView) -> Result<Arc<Epoch>> {
+    let epoch = fleet.order_epoch.clone().ok_or_else(|| {
+        let shard = Name::fleet().shard(fleet.network.shards.len() as u32);
+        failure(Unknown::WaitingForWitnesses { shard })
+            .context("an order needs most nodes to be up")
+    })?;
+    session.check_name(&epoch, Name::fleet())?;
+    session.pins.check(&epoch, None)?;
+    Ok(epoch)
+}
+
+async fn give(
+    session: &Session,
+    fleet: Arc<Epoch>,
+    orders: Vec<Order>,
+    warnings: &str,
+    how: &How,
+) -> Result<()> {
+    let deadline_ms = now_ms() + how.life;
+    let items = orders
+        .into_iter()
+        .map(|order| Signable::new(fleet.clone(), Act::Order { order, deadline_ms }));
+    match session.carry_out(items.collect(), warnings, &how.offline).await? {
+        Some(results) => session.print_results(results),
+        None => Ok(()),
+    }
+}
+
+/// Whether `gone` holds so many of a shard's replicas that the rest cannot vouch for its log.
+fn is_lost(replicas: &[NodeId], gone: impl Fn(&NodeId) -> bool) -> bool {
+    replicas.iter().filter(|node| gone(node)).count() * 2 > replicas.len()
+}
+
+fn write_off_warning(network: &NetworkView, nodes: &[NodeId]) -> String {
+    let gone: BTreeSet<_> = network.written_off.iter().chain(nodes).collect();
+    let (mut lost, mut bare) = (Vec::new(), Vec::new());
+    for (shard, view) in network.shards.iter().enumerate() {
+        let left = view.replicas.iter().filter(|node| !gone.contains(node)).count();
+        if !view.replicas.iter().any(|node| nodes.contains(node)) {
+            continue;
+        } else if is_lost(&view.replicas, |node| gone.contains(node)) {
+            lost.push(shard);
+        } else if left == view.replicas.len() / 2 + 1 {
+            bare.push(shard);
+        }
+    }
+    let mut text = String::new();
+    if !lost.is_empty() {
+        text += &format!(
+            "WARNING: shards {} lose their majority. They will need `quorate fleet rebuild`, which loses their decisions.\n",
+            list(lost)
+        );
+    }
+    if !bare.is_empty() {
+        text += &format!(
+            "WARNING: shards {} keep a bare majority. If one more of their disks is lost or old, decisions may be too.\n",
+            list(bare)
+        );
+    }
+    text
+}
+
+impl Session {
+    /// A write-off must be true: a shard that is only cut off would go on beside its rebuilt self.
+    /// The fleet may not hear a node that we can, or the other way round, so both are asked.
+    pub async fn refuse_if_answering(&self, fleet: &FleetView, nodes: &[NodeId]) -> Result<()> {
+        let client = self.client()?;
+        let _progress = terminal::progress("making sure that the nodes are down", None);
+        let reported = |node: &NodeId| fleet.reports.iter().any(|report| report.node == *node);
+        let probe = async |node: &NodeId| {
+            // The client turns to another node when this one is silent, so look at who answered.
+            let response = client.via(*node).with_deadline(PROBE_TIME).call(Request::Network).await;
+            let alive = reported(node) || (response.answer.is_ok() && response.served_by == *node);
+            alive.then_some(*node)
+        };
+        let alive: Vec<_> = stream::iter(nodes)
+            .map(probe)
+            .buffered(4 * IN_FLIGHT)
+            .filter_map(async |it| it)
+            .collect()
+            .await;
+        if alive.is_empty() {
+            return Ok(());
+        }
+        Err(failure(Refusal::order(format!(
+            "nodes {} still answer; stop them for good first, or use `quorate fleet remove`",
+            list(alive)
+        ))))
+    }
+}

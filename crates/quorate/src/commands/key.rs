@@ -1,0 +1,71 @@
+//! `quorate key`.
+
+use super::replace;
+use crate::exit::usage;
+use crate::session::{self, Session};
+use anyhow::Result;
+use quorate_crypto::{Algorithm, SecretKey};
+use serde_json::json;
+use std::path::PathBuf;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make a private key, such as alice.key, and its public half, alice.pub
+    Generate {
+        file: PathBuf,
+        /// ed25519 or p256
+        #[arg(long, default_value = "ed25519")]
+        algorithm: Algorithm,
+        /// Protect it with a passphrase
+        #[arg(long)]
+        encrypt: bool,
+    },
+    /// Print the public half of a key in any form [default: your own]
+    Show {
+        #[arg(value_name = "KEY")]
+        spec: Option<String>,
+    },
+    /// Propose, or approve, swapping a key in every committee that holds it
+    ///
+    /// Every member runs this same command, and so does the holder of the new key, to consent. It
+    /// approves only proposals whose one change is this swap, and proposes where there is none.
+    Replace(replace::Args),
+}
+
+pub async fn run(session: &Session, command: Command) -> Result<()> {
+    match command {
+        Command::Generate { file, algorithm, encrypt } => {
+            let passphrase = encrypt.then(new_passphrase).transpose()?;
+            let key = SecretKey::generate(algorithm);
+            let public = quorate_keys::write_secret_key(&file, &key, passphrase.as_deref())?;
+            session.print(
+                &json!({"key": key.public_key(), "file": file, "public_file": public}),
+                || {
+                    format!(
+                        "{}\nkeep {} secret, and hand out {}",
+                        key.public_key(),
+                        file.display(),
+                        public.display()
+                    )
+                },
+            )
+        }
+        Command::Show { spec } => {
+            let key =
+                spec.map_or_else(|| session.public_key(), |spec| session::public_key(&spec))?;
+            session.print(&json!({"key": key}), || key.to_string())
+        }
+        Command::Replace(args) => replace::run(session, args).await,
+    }
+}
+
+fn new_passphrase() -> Result<String> {
+    let passphrase = session::passphrase("New passphrase: ")?;
+    if passphrase.is_empty() {
+        return Err(usage("the passphrase is empty"));
+    }
+    if passphrase != session::passphrase("The same again: ")? {
+        return Err(usage("the passphrases differ"));
+    }
+    Ok(passphrase)
+}

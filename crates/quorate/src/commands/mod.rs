@@ -1,0 +1,130 @@
+//! One module for each command, with its arguments and its `run`.
+
+pub mod audit;
+pub mod committee;
+pub mod decision;
+pub mod demo;
+pub mod fleet;
+pub mod inbox;
+pub mod key;
+pub mod offline;
+pub mod profile;
+mod replace;
+pub mod rotation;
+pub mod signer;
+pub mod verify;
+pub mod watch;
+
+use crate::exit::Stop;
+use crate::session::Session;
+use crate::signing::{Done, Offline};
+use crate::verified::IdPrefix;
+use crate::{edits, terminal};
+use anyhow::Result;
+use quorate_rules::reply::{Items, Outcome};
+use quorate_rules::{Id, MAX_PAGE, Name, Subject, Topic};
+use std::time::Duration;
+
+/// One decision or proposal.
+#[derive(clap::Args)]
+pub struct Target {
+    #[arg(value_parser = edits::name)]
+    committee: Name,
+    /// The id, or its first digits
+    id: IdPrefix,
+}
+
+impl Target {
+    async fn resolve(&self, session: &Session, subject: Subject) -> Result<Id> {
+        session.resolve(self.committee, subject, &self.id).await
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Ballot {
+    #[command(flatten)]
+    target: Target,
+    #[command(flatten)]
+    offline: Offline,
+}
+
+#[derive(clap::Args)]
+pub struct Wait {
+    #[command(flatten)]
+    target: Target,
+    /// Give up after this long, with exit code 6 [default: wait until it ends]
+    #[arg(long, value_name = "DURATION", value_parser = edits::duration)]
+    at_most: Option<Duration>,
+}
+
+impl Wait {
+    async fn bound<T>(
+        &self,
+        wait: impl Future<Output = Result<T, quorate_rules::Failure>>,
+    ) -> Result<T> {
+        let _progress = terminal::progress("waiting for the outcome", None);
+        match tokio::time::timeout(self.at_most.unwrap_or(Duration::MAX), wait).await {
+            Ok(ended) => Ok(ended?),
+            Err(_) => {
+                Err(crate::exit::failure(quorate_rules::Unknown::TimedOut)
+                    .context("it is still open"))
+            }
+        }
+    }
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct List {
+    #[arg(value_parser = edits::name)]
+    committee: Name,
+    /// Include those that have ended
+    #[arg(long)]
+    all: bool,
+}
+
+impl List {
+    /// Hands over a page at a time, so that only what the caller keeps is held.
+    async fn pages(&self, session: &Session, mut take: impl FnMut(Items)) -> Result<()> {
+        let client = session.client()?;
+        if !self.all {
+            take(client.pending(Topic::Committee(self.committee)).await?);
+            return Ok(());
+        }
+        let _progress = terminal::progress("reading the history", None);
+        let mut after = None;
+        loop {
+            let page = client.history(self.committee, after, MAX_PAGE).await?;
+            after = page.next;
+            take(page);
+            if after.is_none() {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Prints the result, unless a file was written in its place.
+fn print_done(session: &Session, done: Option<Done>) -> Result<()> {
+    done.map_or(Ok(()), |done| done.print(session))
+}
+
+fn succeeded(outcome: Outcome) -> Result<()> {
+    match outcome {
+        Outcome::Approved | Outcome::Executed => Ok(()),
+        other => Err(Stop::NotApproved(format!("its outcome is `{other}`")).into()),
+    }
+}
+
+/// Follows a list that was printed in part.
+fn all_reached(unreachable: &[quorate_rules::ShardId]) -> Result<()> {
+    let Some(&shard) = unreachable.first() else { return Ok(()) };
+    Err(Stop::Partly {
+        code: quorate_api::exit_code(&quorate_rules::Unknown::NoLeader { shard }.into()),
+        summary: format!(
+            "this is incomplete: shards {} did not answer",
+            crate::describe::list(unreachable)
+        ),
+    }
+    .into())
+}

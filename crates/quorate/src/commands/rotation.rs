@@ -1,0 +1,224 @@
+//! `quorate rotation`.
+
+use super::{Ballot, List, Target, Wait, print_done, succeeded};
+use crate::describe::{self, count, fields, holder, moment, short};
+use crate::edits::{self, Edits};
+use crate::exit::{failure, unverified, usage};
+use crate::session::Session;
+use crate::signing::{Act, MINUTE_MS, Offline, Signable};
+use crate::terminal;
+use anyhow::Result;
+use quorate_rules::reply::{Outcome, ProposalView};
+use quorate_rules::{Choice, Epoch, JointTally, Member, Millis, Name, Refusal, Subject, Topic};
+use serde_json::json;
+use std::sync::Arc;
+
+pub const USUAL_LIFE_MS: Millis = 3 * 24 * 60 * MINUTE_MS;
+/// Open decisions that a review names for each key that leaves.
+const MOST_NAMED: usize = 20;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Propose the next epoch, as changes to the live one
+    Propose(Box<Propose>),
+    /// Verify and show a proposal, what it changes and who it waits for
+    Show(Target),
+    /// Vote for a proposal; it runs by itself with the deciding vote
+    Approve(Ballot),
+    /// Agree to join, which proves that you hold the key that a proposal adds
+    Consent(Ballot),
+    /// Vote against a proposal, or decline to join
+    Reject(Ballot),
+    /// End a proposal that you made
+    Withdraw(Ballot),
+    /// Wait for the outcome; the exit code is 0 only if the chain holds the proposed epoch
+    Wait(Wait),
+    /// List a committee's pending proposals
+    List(List),
+}
+
+#[derive(clap::Args)]
+pub struct Propose {
+    #[arg(value_parser = edits::name)]
+    committee: Name,
+    #[command(flatten)]
+    edits: Edits,
+    /// Propose although nothing changes, as a drill that shows who still holds their key
+    #[arg(long)]
+    drill: bool,
+    /// How long it stays open [default: 3d, or as long as the epoch allows]
+    #[arg(long, value_name = "DURATION", value_parser = edits::millis)]
+    life: Option<Millis>,
+    /// Also vote for it; proposing is not a vote
+    #[arg(long, conflicts_with = "out")]
+    approve: bool,
+    #[command(flatten)]
+    offline: Offline,
+}
+
+pub async fn run(session: &Session, command: Command) -> Result<()> {
+    match command {
+        Command::Propose(args) => propose(session, &args).await,
+        Command::Show(target) => {
+            let (view, parent) = fetch(session, &target).await?;
+            let mut json = json!(view);
+            json["awaited"] = awaited(&view, &parent).map(|member| json!(member)).collect();
+            session.print(&json, || show(&view, &parent))
+        }
+        Command::Approve(ballot) | Command::Consent(ballot) => {
+            vote(session, ballot, Choice::Approve).await
+        }
+        Command::Reject(ballot) => vote(session, ballot, Choice::Reject).await,
+        Command::Withdraw(ballot) => vote(session, ballot, Choice::Withdraw).await,
+        Command::Wait(wait) => {
+            let (committee, id) =
+                (wait.target.committee, wait.target.resolve(session, Subject::Proposal).await?);
+            wait.bound(session.client()?.wait_proposal(committee, id)).await?;
+            let (view, _) = session.proposal(committee, id).await?;
+            let next = &view.proposal.body.next;
+            if view.outcome == Outcome::Executed
+                && session.epoch(committee, next.number()).await? != *next
+            {
+                return Err(unverified(
+                    "the server says that it was executed, but the chain holds another epoch",
+                ));
+            }
+            session.print(&view, || headline(&view))?;
+            succeeded(view.outcome)
+        }
+        Command::List(list) => {
+            let mut proposals = Vec::new();
+            list.pages(session, |page| proposals.extend(page.proposals)).await?;
+            proposals.sort_by_key(|view| view.proposal.body.next.number());
+            let live = session.client()?.committee(list.committee).await?.epoch;
+            session.print(&Listed { proposals: &proposals }, || table(&proposals, &live))
+        }
+    }
+}
+
+#[derive(serde::Serialize)]
+struct Listed<'a> {
+    proposals: &'a [ProposalView],
+}
+
+async fn fetch(session: &Session, target: &Target) -> Result<(ProposalView, Arc<Epoch>)> {
+    session.proposal(target.committee, target.resolve(session, Subject::Proposal).await?).await
+}
+
+async fn propose(session: &Session, args: &Propose) -> Result<()> {
+    let view = session.live(args.committee).await?;
+    let config = args.edits.apply(view.epoch.config())?;
+    if describe::changes(view.epoch.config(), &config).is_empty() && !args.drill {
+        return Err(usage("this changes nothing; pass --drill if that is what you want"));
+    }
+    let next = Arc::new(view.epoch.successor(config).map_err(usage)?);
+    let warnings = lingering_votes(session, &view.epoch, &next).await?;
+    let terms = args.offline.terms(&view, args.life, USUAL_LIFE_MS)?;
+    let item = Signable::new(view.epoch, Act::Propose { terms, next });
+    print_done(session, session.start(item, &warnings, args.approve, &args.offline).await?)
+}
+
+async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
+    let (view, parent) = fetch(session, &ballot.target).await?;
+    if view.outcome != Outcome::Open && !session.repeats(&view.votes, choice, &ballot.offline)? {
+        return Err(
+            failure(Refusal::ProposalEnded { outcome: view.outcome }).context(headline(&view))
+        );
+    }
+    let warnings = lingering_votes(session, &parent, &view.proposal.body.next).await?;
+    let item = Signable::new(parent, Act::VoteOnProposal { choice, proposal: view.proposal });
+    print_done(session, session.carry_out_one(item, &warnings, &ballot.offline).await?)
+}
+
+/// A decision is judged by the epoch that it captured, so a key that leaves keeps its vote on those now open.
+async fn lingering_votes(session: &Session, old: &Epoch, new: &Epoch) -> Result<String> {
+    let (client, committee) = (session.client()?, old.committee());
+    let leaving: Vec<_> =
+        old.members().iter().filter(|it| it.weight > 0 && new.weight_of(&it.key) == 0).collect();
+    let mut text = String::new();
+    if leaving.is_empty() {
+        return Ok(text);
+    }
+    let shard = committee.shard(client.network().await?.shards.len() as u32);
+    for Member { name, key, .. } in leaving {
+        let mut open = client.pending(Topic::Inbox { key: *key, shard }).await?.decisions;
+        open.retain(|view| view.committee == committee);
+        if open.is_empty() {
+            text += &format!("The key that {name} holds now can vote on no open decision.\n");
+            continue;
+        }
+        let rows = open.iter().take(MOST_NAMED).map(|view| {
+            [
+                short(view.id),
+                describe::tally(&view.tally),
+                format!("expires {}", describe::from_now(view.deadline_ms)),
+            ]
+        });
+        text += &format!(
+            "WARNING: the key that {name} holds now can still vote on {}, also after this rotation:\n{}",
+            count(open.len(), "open decision"),
+            terminal::indent(&terminal::table(rows)),
+        );
+        if open.len() > MOST_NAMED {
+            text += &format!("  ... see `quorate inbox --key {key}`\n");
+        }
+    }
+    Ok(text)
+}
+
+/// Those who have a say and have not voted, while it is open.
+fn awaited<'a>(view: &'a ProposalView, parent: &'a Epoch) -> impl Iterator<Item = &'a Member> {
+    let next = &*view.proposal.body.next;
+    let added = next.members().iter().filter(|member| parent.member(&member.key).is_none());
+    parent.members().iter().chain(added).filter(move |member| {
+        view.outcome == Outcome::Open
+            && JointTally::has_a_say(parent, next, &member.key)
+            && view.votes.iter().all(|cast| cast.key != member.key)
+    })
+}
+
+fn headline(view: &ProposalView) -> String {
+    let committee = view.proposal.body.next.committee();
+    format!("{committee} proposal {} is {}", short(view.id), describe::standing(view))
+}
+
+fn show(view: &ProposalView, parent: &Epoch) -> String {
+    let body = &view.proposal.body;
+    let mut facts = vec![
+        ("id", view.id.to_string()),
+        ("proposer", holder(&body.proposer, [parent])),
+        ("votes", describe::votes(&view.votes)),
+    ];
+    if view.outcome == Outcome::Open {
+        let label = |member: &Member| match parent.member(&member.key) {
+            Some(_) => member.name.to_string(),
+            None => format!("{} (new key, must consent)", member.name),
+        };
+        facts.push(("may vote", describe::list(awaited(view, parent).map(label))));
+        facts.push(("expires", moment(body.terms.deadline_ms)));
+    }
+    format!("{}\n{}{}", headline(view), fields(facts), describe::rotation(parent, &body.next))
+}
+
+fn table(proposals: &[ProposalView], live: &Epoch) -> String {
+    let row = |view: &ProposalView| {
+        let next = &view.proposal.body.next;
+        let change = if next.follows(live) {
+            describe::change_summary(live.config(), next.config())
+        } else {
+            String::new()
+        };
+        [
+            short(view.id),
+            next.number().to_string(),
+            describe::standing(view),
+            describe::votes(&view.votes),
+            change,
+        ]
+    };
+    terminal::listing(
+        ["PROPOSAL", "EPOCH", "STANDING", "VOTES", "CHANGE"],
+        proposals.iter().map(row),
+        "no proposals",
+    )
+}

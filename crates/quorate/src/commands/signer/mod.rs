@@ -1,0 +1,226 @@
+//! `quorate signer`: follows one key's inbox and votes on each decision as a policy program says.
+//!
+//! It keeps nothing on disk, because the service already knows what this key has yet to vote on.
+//! Each shard is listed and then watched from the list's cursor, which leaves no gap; any trouble
+//! starts that shard again from a new list. Seeing a decision twice is harmless: votes are final
+//! and counted once, so two signers may even share a key. It never votes on a rotation.
+
+mod policy;
+
+use super::decision;
+use crate::describe::{self, short};
+use crate::exit::{self, usage};
+use crate::session::{Session, now_ms};
+use crate::signing::{Act, Signable};
+use crate::{edits, terminal};
+use anyhow::Result;
+use futures_util::future::{self, LocalBoxFuture};
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use policy::Policy;
+use quorate_keys::Signer;
+use quorate_rules::reply::{Change, Outcome};
+use quorate_rules::{Failure, Id, Name, Refusal, Reply, Request, ShardId, Subject, Topic};
+use serde_json::json;
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::{sync::Arc, time::Duration};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::sleep;
+
+/// Decisions in hand, which are mostly those waiting to be tried again. Past this, shards wait.
+const MAX_IN_HAND: usize = 100_000;
+const WATCH_WAIT_MS: u32 = 20_000;
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Vote only in this committee; may be repeated [default: all]
+    #[arg(long = "committee", value_name = "NAME", value_parser = edits::name)]
+    committees: Vec<Name>,
+    /// Decisions judged at once
+    #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
+    jobs: u16,
+    /// Judge what is waiting now, and exit
+    #[arg(long)]
+    once: bool,
+    #[command(flatten)]
+    policy: Policy,
+}
+
+type Found = (Name, Id);
+
+struct Daemon<'a> {
+    session: &'a Session,
+    signer: Arc<dyn Signer>,
+    args: Args,
+    jobs: Semaphore,
+}
+
+pub async fn run(session: &Session, args: Args) -> Result<()> {
+    let [signer] = session.signers()? else { return Err(usage("a signer takes one --key")) };
+    let jobs = Semaphore::new(args.jobs.into());
+    let daemon = Daemon { session, signer: signer.clone(), args, jobs };
+    if daemon.args.once {
+        return daemon.run_once().await;
+    }
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    tokio::select! {
+        stopped = daemon.run_for_ever() => stopped.map(|never| match never {}),
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+    }
+}
+
+impl Daemon<'_> {
+    fn covers(&self, committee: Name) -> bool {
+        self.args.committees.is_empty() || self.args.committees.contains(&committee)
+    }
+
+    async fn run_once(&self) -> Result<()> {
+        let inbox = self.session.client()?.inbox(self.signer.public_key()).await?;
+        let found = inbox.decisions.iter().filter(|view| self.covers(view.committee));
+        let results =
+            future::join_all(found.map(|view| self.judge_and_log((view.committee, view.id)))).await;
+        crate::signing::first_failure(results.iter().map(|result| result.as_ref().err()))?;
+        super::all_reached(&inbox.unreachable)
+    }
+
+    async fn run_for_ever(&self) -> Result<Infallible> {
+        let client = self.session.client()?;
+        let shards = loop {
+            match client.network().await {
+                Err(Failure::Unknown(why)) => {
+                    terminal::note(format!("waiting for the cluster: {why}"))
+                }
+                network => break network?.shards.len() as ShardId,
+            }
+            sleep(FIRST_PAUSE).await;
+        };
+        terminal::note(format!("following the inbox of {}", self.signer.public_key()));
+        let (sender, mut found) = mpsc::channel(1024);
+        let followed = |shard: &ShardId| {
+            let committees = &self.args.committees;
+            committees.is_empty() || committees.iter().any(|name| name.shard(shards) == *shard)
+        };
+        let mut followers: FuturesUnordered<_> =
+            (0..shards).filter(followed).map(|shard| self.follow(shard, &sender)).collect();
+        let mut in_hand = HashSet::new();
+        let mut work = FuturesUnordered::<LocalBoxFuture<Id>>::new();
+        loop {
+            tokio::select! {
+                Some(never) = followers.next() => return Ok(never),
+                Some(id) = work.next() => drop(in_hand.remove(&id)),
+                Some(decision @ (committee, id)) = found.recv(), if in_hand.len() < MAX_IN_HAND => {
+                    if self.covers(committee) && in_hand.insert(id) {
+                        work.push(self.settle(decision).map(move |()| id).boxed_local());
+                    }
+                }
+            }
+        }
+    }
+
+    async fn follow(&self, shard: ShardId, found: &mpsc::Sender<Found>) -> Infallible {
+        loop {
+            let Err(why) = self.list_and_watch(shard, found).await;
+            terminal::note(format!("shard {shard}: {why:#}; listing it again"));
+            sleep(FIRST_PAUSE).await;
+        }
+    }
+
+    async fn list_and_watch(
+        &self,
+        shard: ShardId,
+        found: &mpsc::Sender<Found>,
+    ) -> Result<Infallible> {
+        let client = self.session.client()?;
+        let topic = Topic::Inbox { key: self.signer.public_key(), shard };
+        let listed = client.pending(topic).await?;
+        for view in listed.decisions {
+            found.send((view.committee, view.id)).await?;
+        }
+        let mut cursor = listed.cursor;
+        loop {
+            let request = Request::Events { topic, after: Some(cursor), wait_ms: WATCH_WAIT_MS };
+            let Reply::Events(batch) = client.call(request).await.answer? else {
+                anyhow::bail!("the server answered a watch with something else");
+            };
+            for event in batch.events {
+                if let Change::Item { subject: Subject::Decision, id, outcome: Outcome::Open } =
+                    event.change
+                {
+                    found.send((event.committee, id)).await?;
+                }
+            }
+            cursor = batch.cursor;
+        }
+    }
+
+    /// Tries until the decision is judged or has ended. A broken policy is never taken for a vote.
+    async fn settle(&self, decision: Found) {
+        let mut pause = FIRST_PAUSE;
+        while let Err(why) = self.judge_and_log(decision).await {
+            if let Some(Failure::Refused(refusal)) = why.downcast_ref()
+                && !matches!(refusal, Refusal::LimitReached { .. })
+            {
+                return;
+            }
+            sleep(pause).await;
+            pause = LONGEST_PAUSE.min(pause * 2);
+        }
+    }
+
+    async fn judge_and_log(&self, (committee, id): Found) -> Result<()> {
+        let _job = self.jobs.acquire().await?;
+        let result = self.judge(committee, id).await;
+        let mut json = json!({"time_ms": now_ms(), "committee": committee, "id": id});
+        let text = match &result {
+            Ok(None) => return Ok(()),
+            Ok(Some(action)) => {
+                json["action"] = (*action).into();
+                action.to_string()
+            }
+            Err(why) => {
+                json["failure"] = exit::to_json(why);
+                format!("no vote: {why:#}")
+            }
+        };
+        self.session.print(&json, || {
+            format!("{} {committee} {} {text}", describe::time(now_ms()), short(id))
+        })?;
+        result.map(drop)
+    }
+
+    /// What was done, or nothing if the decision no longer needs this key.
+    async fn judge(&self, committee: Name, id: Id) -> Result<Option<&'static str>> {
+        let certificate = self.session.decision(committee, id).await?;
+        let key = self.signer.public_key();
+        let voted = decision::votes(&certificate).iter().any(|cast| cast.key == key);
+        if certificate.outcome != Outcome::Open || voted || certificate.epoch.weight_of(&key) == 0 {
+            return Ok(None);
+        }
+        let Some(choice) = self.args.policy.ask(&decision::to_json(&certificate)).await? else {
+            return Ok(Some("abstain"));
+        };
+        let mut item = Signable::new(
+            certificate.epoch,
+            Act::VoteOnDecision { choice, open: certificate.open },
+        );
+        let signer = self.signer.clone();
+        let item =
+            tokio::task::spawn_blocking(move || item.sign(&*signer).map(|()| item)).await??;
+        match self.session.submit_one(&item).await {
+            Err(why)
+                if matches!(
+                    why.downcast_ref(),
+                    Some(Failure::Refused(Refusal::DecisionEnded { .. }))
+                ) =>
+            {
+                Ok(None)
+            }
+            sent => sent.map(|_| Some(describe::verb(choice))),
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! `quorate verify`: checks proofs against the cluster file and the pins, with no network.
+//!
+//! Every file is a sequence of JSON values, so a chain, a certificate and an audit export all take
+//! one path, and an export of any size is read a value at a time.
+
+use super::audit::Entry;
+use super::{decision, succeeded};
+use crate::describe::{self, count, fields};
+use crate::exit::{unverified, usage};
+use crate::files::{self, parse_json};
+use crate::session::Session;
+use crate::terminal;
+use crate::verified::{contradiction, epoch_in, proof_error};
+use anyhow::{Context, Result};
+use quorate_crypto::{BulkVerifier, Hash, PublicKey};
+use quorate_rules::proof::{Certificate, Chain, Trust};
+use quorate_rules::reply::Outcome;
+use quorate_rules::{Epoch, Id, Millis, Name};
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+use serde_json::{json, value::RawValue};
+use std::collections::{BTreeMap, HashSet};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Audit exports, chains and certificates; a chain comes before its certificates
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+    /// Exit with code 8 unless there is a certificate and every one is an approval
+    #[arg(long)]
+    approved: bool,
+}
+
+/// Tells the kinds of value apart.
+#[derive(Deserialize)]
+struct Shape {
+    links: Option<IgnoredAny>,
+    open: Option<IgnoredAny>,
+}
+
+/// What has been verified about one committee.
+#[derive(Serialize)]
+struct Findings {
+    committee: Name,
+    genesis: Hash,
+    /// Whether the genesis was known beforehand.
+    pinned: bool,
+    epochs: usize,
+    /// Certificates, by outcome.
+    decisions: BTreeMap<String, usize>,
+    /// When the latest decision that each key signed was opened.
+    last_signed_ms: BTreeMap<PublicKey, Millis>,
+    #[serde(skip)]
+    chain: Chain,
+}
+
+struct Verifier<'a> {
+    session: &'a Session,
+    trust: Trust,
+    signatures: BulkVerifier,
+    committees: BTreeMap<Name, Findings>,
+    seen: HashSet<Id>,
+    latest: Option<Certificate>,
+    not_approved: Option<Outcome>,
+    unproven: usize,
+}
+
+pub async fn run(session: &Session, args: Args) -> Result<()> {
+    let mut verifier = Verifier {
+        session,
+        trust: session.cluster()?.trust(),
+        signatures: BulkVerifier::default(),
+        committees: BTreeMap::new(),
+        seen: HashSet::new(),
+        latest: None,
+        not_approved: None,
+        unproven: 0,
+    };
+    for path in &args.files {
+        verifier.read(path).with_context(|| path.display().to_string())?;
+    }
+    let Verifier { committees, seen, latest, unproven, not_approved, .. } = verifier;
+    if args.approved && seen.is_empty() {
+        return Err(usage("--approved needs a certificate, and these files hold none"));
+    }
+    let only = latest.filter(|_| seen.len() == 1);
+    let json = json!({
+        "committees": committees.values().collect::<Vec<_>>(),
+        "decision": only.as_ref().map(decision::to_json),
+        "unproven": unproven,
+    });
+    session.print(&json, || {
+        let mut text: String = committees.values().map(|it| it.describe(only.is_none())).collect();
+        text.extend(only.as_ref().map(decision::show));
+        if unproven > 0 {
+            text += &format!("Listed without proof: {}.", count(unproven, "decision"));
+        }
+        text
+    })?;
+    not_approved.filter(|_| args.approved).map_or(Ok(()), succeeded)
+}
+
+impl Verifier<'_> {
+    fn read(&mut self, path: &Path) -> Result<()> {
+        let progress = terminal::progress("verifying", None);
+        let values = serde_json::Deserializer::from_reader(files::open_text(path)?)
+            .into_iter::<Box<RawValue>>();
+        let (mut read, mut export_began) = (0, None);
+        for value in values {
+            let value =
+                value.map_err(|why| unverified(format!("it is not JSON in UTF-8: {why}")))?;
+            let entry = self.take(value.get()).with_context(|| format!("entry {}", read + 1))?;
+            match entry {
+                Some(Entry::Export { .. }) if export_began.is_none() => export_began = Some(read),
+                Some(Entry::End { lines })
+                    if export_began.is_some_and(|began| read - began == lines) =>
+                {
+                    export_began = None;
+                }
+                Some(Entry::Export { .. } | Entry::End { .. }) => {
+                    return Err(unverified("lines were added to the export, or taken out"));
+                }
+                Some(Entry::Unproven(_)) => self.unproven += 1,
+                Some(Entry::Proposal(_)) | None => {}
+            }
+            read += 1;
+            if read % 1000 == 0 {
+                progress.set_message(format!("verified {}", count(self.seen.len(), "decision")));
+            }
+        }
+        match (export_began, self.committees.is_empty()) {
+            (Some(_), _) => Err(unverified("the export is cut short")),
+            (_, empty) if empty || read == 0 => Err(unverified("it holds no proof")),
+            _ => Ok(()),
+        }
+    }
+
+    /// Verifies a proof, or returns what is not one.
+    fn take(&mut self, json: &str) -> Result<Option<Entry>> {
+        match parse::<Shape>(json)? {
+            Shape { links: Some(_), .. } => self.take_chain(parse(json)?).map(|()| None),
+            Shape { open: Some(_), .. } => self.take_certificate(parse(json)?).map(|()| None),
+            _ => parse(json).map(Some).context("not a chain, a certificate or a line of an export"),
+        }
+    }
+
+    fn take_chain(&mut self, chain: Chain) -> Result<()> {
+        let last = chain.verify(&self.trust, None).map_err(proof_error)?;
+        let (committee, genesis) = (last.committee(), last.genesis());
+        let pin = self.session.pins.get(last.network(), committee)?;
+        let pinned =
+            self.session.pins.check(&last, pin.as_ref())? || genesis == self.trust.fleet_genesis;
+        // An old file may end before the pin, but must not disagree with it.
+        let agrees = |chain: &Chain, known: &Arc<Epoch>| match epoch_in(chain, known.number()) {
+            Some(epoch) if epoch != known => Err(contradiction(epoch, known)),
+            _ => Ok(()),
+        };
+        pin.and_then(|pin| pin.verified).map_or(Ok(()), |known| agrees(&chain, &known))?;
+        if let Some(earlier) = self.committees.get_mut(&committee) {
+            agrees(&earlier.chain, &last)?;
+            agrees(&chain, earlier.last())?;
+            if chain.links.len() > earlier.epochs {
+                (earlier.epochs, earlier.chain) = (chain.links.len(), chain);
+            }
+            return Ok(());
+        }
+        let (decisions, last_signed_ms) = Default::default();
+        let epochs = chain.links.len();
+        self.committees.insert(
+            committee,
+            Findings { committee, genesis, pinned, epochs, decisions, last_signed_ms, chain },
+        );
+        Ok(())
+    }
+
+    fn take_certificate(&mut self, certificate: Certificate) -> Result<()> {
+        let (open, number) = (&certificate.open.body, certificate.epoch.number());
+        let no_chain = || {
+            usage(format!(
+                "give a chain that holds epoch {number} first; `quorate committee history {} --out FILE` writes one",
+                open.committee
+            ))
+        };
+        let findings = self.committees.get_mut(&open.committee).ok_or_else(no_chain)?;
+        let captured = epoch_in(&findings.chain, number).ok_or_else(no_chain)?;
+        let outcome =
+            certificate.verify(&self.trust, captured, &self.signatures).map_err(proof_error)?;
+        if outcome != Outcome::Approved {
+            self.not_approved = Some(outcome);
+        }
+        if self.seen.insert(open.id()) {
+            *findings.decisions.entry(outcome.to_string()).or_default() += 1;
+        }
+        for key in decision::votes(&certificate).iter().map(|cast| cast.key).chain([open.opener]) {
+            let last = findings.last_signed_ms.entry(key).or_default();
+            *last = certificate.opened_ms.max(*last);
+        }
+        self.latest = Some(certificate);
+        Ok(())
+    }
+}
+
+fn parse<T: serde::de::DeserializeOwned>(json: &str) -> Result<T> {
+    parse_json(json).map_err(unverified)
+}
+
+impl Findings {
+    fn last(&self) -> &Arc<Epoch> {
+        self.chain.links[self.epochs - 1].epoch()
+    }
+
+    fn describe(&self, with_signers: bool) -> String {
+        let basis =
+            if self.pinned { "as pinned" } else { "NOT PINNED: compare it, or pass --genesis" };
+        let mut facts = vec![("genesis", format!("{} ({basis})", self.genesis))];
+        let mut signers = String::new();
+        if with_signers && !self.decisions.is_empty() {
+            facts.push((
+                "decisions",
+                describe::list(self.decisions.iter().map(|(outcome, n)| format!("{n} {outcome}"))),
+            ));
+            let last_signed = |key| {
+                self.last_signed_ms.get(key).map_or("none here".into(), |at| describe::time(*at))
+            };
+            let rows =
+                self.last().members().iter().map(|it| [it.name.to_string(), last_signed(&it.key)]);
+            signers =
+                terminal::indent(&terminal::listing(["MEMBER", "LAST DECISION SIGNED"], rows, ""));
+        }
+        format!(
+            "verified {}: {}\n{}{signers}",
+            self.committee,
+            count(self.epochs, "epoch"),
+            fields(facts)
+        )
+    }
+}

@@ -1,0 +1,106 @@
+//! Reading the files that people edit, and writing files whole or not at all.
+
+use anyhow::{Context, Result, anyhow};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use std::fs::{self, Permissions};
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use tempfile::NamedTempFile;
+
+/// The `version` field of each of our files. Reading any other version fails.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Version;
+
+impl Serialize for Version {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_u32(1)
+    }
+}
+
+impl<'de> Deserialize<'de> for Version {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        match u32::deserialize(from)? {
+            1 => Ok(Self),
+            other => Err(de::Error::custom(format!("this program reads version 1, not {other}"))),
+        }
+    }
+}
+
+pub fn read_json<T: de::DeserializeOwned>(path: &Path) -> Result<T> {
+    parse_json(&quorate_keys::read_text(path)?).with_context(|| path.display().to_string())
+}
+
+/// For a file too large to hold in memory.
+pub fn open_text(path: &Path) -> Result<BufReader<fs::File>> {
+    const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+    let mut file = BufReader::new(fs::File::open(path)?);
+    if file.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
+        file.consume(BYTE_ORDER_MARK.len());
+    }
+    Ok(file)
+}
+
+/// An error names the field at fault.
+pub fn parse_json<T: de::DeserializeOwned>(text: &str) -> Result<T> {
+    let mut json = serde_json::Deserializer::from_str(text);
+    let value = serde_path_to_error::deserialize(&mut json).map_err(|why| anyhow!("{why}"))?;
+    json.end()?;
+    Ok(value)
+}
+
+pub fn read_toml<T: de::DeserializeOwned>(path: &Path) -> Result<T> {
+    toml::from_str(&quorate_keys::read_text(path)?).with_context(|| path.display().to_string())
+}
+
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    write(path, serde_json::to_string_pretty(value)? + "\n")
+}
+
+pub fn write(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    let mut draft = Draft::new(path)?;
+    draft.append(contents.as_ref())?;
+    draft.publish()
+}
+
+/// A file that takes its name only once it is complete.
+pub struct Draft {
+    path: PathBuf,
+    file: BufWriter<NamedTempFile>,
+}
+
+impl Draft {
+    pub fn new(path: &Path) -> Result<Self> {
+        let create = || {
+            let old = fs::metadata(path).ok();
+            anyhow::ensure!(old.as_ref().is_none_or(|old| old.is_file()), "it is not a plain file");
+            // Replacing a file keeps its mode, which may guard a token, and any link to it.
+            let mode = old.map_or(Permissions::from_mode(0o666), |old| old.permissions());
+            let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
+            let folder = path.parent().context("it names no file")?;
+            fs::create_dir_all(folder)?;
+            let file = tempfile::Builder::new().permissions(mode).tempfile_in(folder)?;
+            Ok(Self { path, file: BufWriter::new(file) })
+        };
+        create().with_context(|| cannot_write(path))
+    }
+
+    pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
+        self.file.write_all(bytes).with_context(|| cannot_write(&self.path))
+    }
+
+    pub fn publish(self) -> Result<()> {
+        let publish = || anyhow::Ok(self.file.into_inner()?.persist(&self.path)?);
+        publish().map(drop).with_context(|| cannot_write(&self.path))
+    }
+}
+
+fn cannot_write(path: &Path) -> String {
+    format!("cannot write {}", path.display())
+}
+
+/// Guards a path given for output, which might name a key or a file full of signatures by mistake.
+pub fn new_path(text: &str) -> Result<PathBuf, String> {
+    let path = PathBuf::from(text);
+    if path.exists() { Err("the file exists, and is not overwritten".into()) } else { Ok(path) }
+}

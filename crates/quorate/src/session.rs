@@ -1,0 +1,205 @@
+//! What every signer's command starts from: the options, the cluster, the keys and the pins.
+//! Each is opened when first needed, so an offline command touches no socket and asks no passphrase.
+
+use crate::exit::{unverified, usage};
+use crate::pins::Pins;
+use crate::profiles::{Profile, Profiles};
+use crate::{edits, terminal};
+use anyhow::{Context, Result};
+use quorate_client::{Client, ClusterFile};
+use quorate_crypto::{Hash, PublicKey};
+use quorate_keys::{Problem, Signer};
+use quorate_rules::{Epoch, Millis, Name, NodeId};
+use serde::Serialize;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
+use std::{env, io};
+
+/// Requests that one command keeps in flight.
+pub const IN_FLIGHT: usize = 128;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Common options")]
+pub struct Options {
+    /// The saved profile to use
+    #[arg(long, short, global = true, env = "QUORATE_PROFILE", value_parser = edits::name)]
+    pub profile: Option<Name>,
+    /// The cluster's cluster.toml
+    #[arg(long, short, global = true, env = "QUORATE_CLUSTER", value_name = "FILE")]
+    pub cluster: Option<PathBuf>,
+    /// A key file, `agent:KEY` or `command:PROGRAM`; repeat it to sign with several [env: QUORATE_KEY]
+    #[arg(long = "key", short, global = true, value_name = "KEY")]
+    pub keys: Vec<String>,
+    /// Insist that the committee has this genesis hash
+    #[arg(long, global = true, value_name = "HASH")]
+    pub genesis: Option<Hash>,
+    /// Print the result as JSON
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// Sign without asking
+    #[arg(long, short, global = true)]
+    pub yes: bool,
+    /// How long to retry each request
+    #[arg(long, global = true, default_value = "10s", value_parser = edits::duration, value_name = "DURATION")]
+    pub timeout: Duration,
+    /// Send requests to this node, for as long as it answers
+    #[arg(long, global = true, value_name = "NODE")]
+    pub via: Option<NodeId>,
+}
+
+pub struct Session {
+    pub options: Options,
+    pub home: PathBuf,
+    pub pins: Pins,
+    profile: Profile,
+    cluster: OnceLock<ClusterFile>,
+    client: OnceLock<Client>,
+    signers: OnceLock<Vec<Arc<dyn Signer>>>,
+}
+
+impl Session {
+    pub fn new(options: Options) -> Result<Self> {
+        let home = env::var_os("QUORATE_HOME")
+            .map(PathBuf::from)
+            .or_else(|| Some(env::home_dir()?.join(".quorate")))
+            .context("there is no home folder; set QUORATE_HOME")?;
+        let profiles = Profiles::load(&home)?;
+        let chosen = options.profile.or(profiles.current);
+        Ok(Self {
+            profile: chosen
+                .map(|name| profiles.get(name).cloned())
+                .transpose()?
+                .unwrap_or_default(),
+            pins: Pins { folder: home.join("pins"), demanded: options.genesis },
+            options,
+            home,
+            cluster: OnceLock::new(),
+            client: OnceLock::new(),
+            signers: OnceLock::new(),
+        })
+    }
+
+    pub fn cluster_path(&self) -> Result<&Path> {
+        self.options.cluster.as_deref().or(self.profile.cluster.as_deref()).ok_or_else(|| {
+            usage(
+                "no cluster is chosen: pass --cluster FILE, or save one with `quorate profile add`",
+            )
+        })
+    }
+
+    pub fn cluster(&self) -> Result<&ClusterFile> {
+        once(&self.cluster, || Ok(ClusterFile::load(self.cluster_path()?)?))
+    }
+
+    pub fn client(&self) -> Result<&Client> {
+        let Options { timeout: deadline, via, .. } = self.options;
+        let options = quorate_client::Options { deadline, via, ..Default::default() };
+        once(&self.client, || Ok(Client::new(self.cluster()?, options)?))
+    }
+
+    /// Never empty.
+    fn key_specs(&self) -> Result<Vec<String>> {
+        if !self.options.keys.is_empty() {
+            return Ok(self.options.keys.clone());
+        }
+        let spec = env::var("QUORATE_KEY").ok().or_else(|| self.profile.key.clone());
+        spec.map(|spec| vec![spec]).ok_or_else(|| {
+            usage("no key is chosen: pass --key KEY, or save one with `quorate profile add`")
+        })
+    }
+
+    /// Never empty.
+    pub fn signers(&self) -> Result<&[Arc<dyn Signer>]> {
+        let open = || self.key_specs()?.iter().map(|spec| open_signer(spec)).collect();
+        once(&self.signers, open).map(Vec::as_slice)
+    }
+
+    pub fn signing_keys(&self) -> Result<Vec<PublicKey>> {
+        Ok(self.signers()?.iter().map(|signer| signer.public_key()).collect())
+    }
+
+    /// Whether the cluster file, if there is one, names the genesis of `epoch`, as it does the fleet's.
+    pub fn in_cluster_file(&self, epoch: &Epoch) -> Result<bool> {
+        if self.cluster_path().is_err() {
+            return Ok(false);
+        }
+        let cluster = self.cluster()?;
+        let is_fleet = epoch.committee() == Name::fleet();
+        if epoch.network() != cluster.network
+            || is_fleet != (epoch.genesis() == cluster.fleet_genesis)
+        {
+            return Err(unverified(format!(
+                "this {} is not of the cluster file's network",
+                epoch.committee()
+            )));
+        }
+        Ok(is_fleet)
+    }
+
+    /// The one key that this command is about. Its public half is enough.
+    pub fn public_key(&self) -> Result<PublicKey> {
+        match self.key_specs()?.as_slice() {
+            [spec] => public_key(spec),
+            _ => Err(usage("this command takes one --key")),
+        }
+    }
+
+    pub fn confirm(&self, question: &str) -> Result<()> {
+        if self.options.yes { Ok(()) } else { terminal::confirm(question) }
+    }
+
+    /// Prints a result in the form that was asked for.
+    pub fn print(&self, json: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
+        if self.options.json { terminal::print_json(json) } else { terminal::print(text()) }
+    }
+}
+
+fn once<T>(cell: &OnceLock<T>, make: impl FnOnce() -> Result<T>) -> Result<&T> {
+    match cell.get() {
+        Some(value) => Ok(value),
+        None => make().map(|value| cell.get_or_init(|| value)),
+    }
+}
+
+fn open_signer(spec: &str) -> Result<Arc<dyn Signer>> {
+    Ok(quorate_keys::open_signer(spec, || passphrase(&format!("Passphrase of {spec}: ")))?.into())
+}
+
+/// The public half of whatever `spec` names, with a passphrase only as the last resort.
+pub fn public_key(spec: &str) -> Result<PublicKey> {
+    if spec.starts_with("command:") {
+        return Ok(open_signer(spec)?.public_key());
+    }
+    match quorate_keys::read_public_key(spec.strip_prefix("agent:").unwrap_or(spec)) {
+        Err(_) if Path::new(spec).is_file() => {}
+        public => return Ok(public?),
+    }
+    let beside = quorate_keys::public_key_path(spec);
+    match quorate_keys::read_secret_key(spec, quorate_keys::no_passphrase) {
+        Ok(key) => Ok(key.public_key()),
+        Err(why) => match why.problem {
+            Problem::NoPassphrase(_) if beside.is_file() => public_key(&beside.to_string_lossy()),
+            Problem::NoPassphrase(_) => Ok(open_signer(spec)?.public_key()),
+            // Not a private key either, so say what is wrong with it as a public one.
+            Problem::NoSecretKey => Ok(quorate_keys::read_public_key(spec)?),
+            _ => Err(why.into()),
+        },
+    }
+}
+
+pub fn passphrase(prompt: &str) -> io::Result<String> {
+    match env::var_os("QUORATE_PASSPHRASE_FILE") {
+        Some(path) => {
+            let text = quorate_keys::read_text(path).map_err(io::Error::other)?;
+            Ok(text.lines().next().unwrap_or_default().into())
+        }
+        None => rpassword::prompt_password(prompt).map_err(|why| {
+            io::Error::other(format!("cannot ask ({why}); set QUORATE_PASSPHRASE_FILE"))
+        }),
+    }
+}
+
+pub fn now_ms() -> Millis {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as Millis
+}

@@ -1,0 +1,198 @@
+//! The one path by which anything is signed: build, check, show, ask, sign, submit.
+//!
+//! A command builds [`Signable`]s and hands them to [`Session::carry_out`]. With `--out` they stop
+//! in a [`Bundle`] file instead, and `quorate sign` and `quorate submit` do the remaining steps.
+
+mod review;
+mod signable;
+mod submit;
+
+pub use review::review;
+pub use signable::{Act, Signable};
+pub use submit::{Done, first_failure};
+
+use crate::exit::{failure, usage};
+use crate::files::{self, Version};
+use crate::session::{Session, now_ms};
+use crate::{describe, terminal};
+use anyhow::{Context, Result};
+use quorate_rules::reply::{Cast, CommitteeView};
+use quorate_rules::{Choice, MAX_SUBMIT_WINDOW_MS, Millis, Refusal, Reply, Terms};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use std::path::{Path, PathBuf};
+
+pub const MINUTE_MS: Millis = 60_000;
+/// Time to read a review, touch a token and retry.
+const ONLINE_WINDOW_MS: Millis = 10 * MINUTE_MS;
+/// Keeps the longest times acceptable when our clock is ahead of the service's.
+const CLOCK_MARGIN_MS: Millis = 5 * MINUTE_MS;
+
+#[derive(clap::Args, Default)]
+pub struct Offline {
+    /// Sign nothing: write a file for `quorate sign` and `quorate submit`
+    #[arg(long, value_name = "FILE", value_parser = files::new_path)]
+    pub out: Option<PathBuf>,
+}
+
+impl Offline {
+    /// Terms that live for `life_ms`, or by default for `usual_ms` if the epoch allows that long.
+    pub fn terms(
+        &self,
+        view: &CommitteeView,
+        life_ms: Option<Millis>,
+        usual_ms: Millis,
+    ) -> Result<Terms> {
+        let longest = view.epoch.config().max_life_ms;
+        if life_ms.is_some_and(|life_ms| life_ms > longest) {
+            return Err(usage(format!(
+                "this committee allows a --life of at most {}",
+                describe::life(longest)
+            )));
+        }
+        let safe = longest - CLOCK_MARGIN_MS.min(longest / 10);
+        let life_ms = life_ms.unwrap_or(usual_ms.min(safe));
+        let window = match self.out {
+            Some(_) => MAX_SUBMIT_WINDOW_MS - CLOCK_MARGIN_MS,
+            None => ONLINE_WINDOW_MS,
+        };
+        let terms = quorate_client::terms(view, life_ms);
+        Ok(Terms { submit_by_ms: terms.deadline_ms.min(now_ms() + window), ..terms })
+    }
+}
+
+/// The file that is passed around to be signed.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bundle {
+    version: Version,
+    items: Vec<Signable>,
+}
+
+impl Bundle {
+    pub fn read(path: &Path) -> Result<Vec<Signable>> {
+        let Self { items, .. } = files::read_json(path)?;
+        anyhow::ensure!(!items.is_empty(), "{} holds nothing to sign", path.display());
+        items.iter().try_for_each(Signable::check).with_context(|| path.display().to_string())?;
+        Ok(items)
+    }
+
+    pub fn write(path: &Path, items: &[Signable]) -> Result<()> {
+        files::write_json(path, &Self { version: Version, items: items.to_vec() })
+    }
+}
+
+impl Session {
+    /// Shows `items` and `warnings`, then signs and submits them. With `--out`, writes them to a
+    /// file, says so, and returns nothing.
+    pub async fn carry_out(
+        &self,
+        mut items: Vec<Signable>,
+        warnings: &str,
+        offline: &Offline,
+    ) -> Result<Option<Vec<Result<Done>>>> {
+        items.iter().try_for_each(Signable::check)?;
+        let shown = items.iter().map(review).collect::<String>() + warnings;
+        if let Some(path) = &offline.out {
+            terminal::note(shown);
+            self.write_unsigned(path, &items)?;
+            return Ok(None);
+        }
+        let keys = self.signing_keys()?;
+        for item in &items {
+            item.check_signers(&keys)?;
+            item.check_complete(&keys)
+                .context("pass --out FILE to collect signatures in a file")?;
+        }
+        terminal::note(shown);
+        self.sign(&mut items)?;
+        Ok(Some(self.submit(&items).await))
+    }
+
+    /// [`Session::carry_out`] for one item, whose failure is the command's.
+    pub async fn carry_out_one(
+        &self,
+        item: Signable,
+        warnings: &str,
+        offline: &Offline,
+    ) -> Result<Option<Done>> {
+        let results = self.carry_out(vec![item], warnings, offline).await?;
+        results.and_then(|mut results| results.pop()).transpose()
+    }
+
+    pub fn write_unsigned(&self, path: &Path, items: &[Signable]) -> Result<()> {
+        Bundle::write(path, items)?;
+        self.print(&json!({"file": path, "items": items.len()}), || {
+            format!("wrote {0}; next, `quorate sign {0}` and `quorate submit {0}`", path.display())
+        })
+    }
+
+    /// Asks once, then signs each item with each of our keys that has a say in it.
+    pub fn sign(&self, items: &mut [Signable]) -> Result<()> {
+        let signers = self.signers()?;
+        let names = signers.iter().map(|signer| {
+            describe::holder(&signer.public_key(), items.iter().flat_map(Signable::epochs))
+        });
+        self.confirm(&format!("Sign as {}?", describe::list(names)))?;
+        items.iter_mut().try_for_each(|item| self.sign_confirmed(item))
+    }
+
+    pub fn sign_confirmed(&self, item: &mut Signable) -> Result<()> {
+        for signer in self.signers()? {
+            if item.may_sign(&signer.public_key()).is_ok() {
+                item.sign(signer.as_ref())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Opens or proposes, and then votes for it if `approve` says so.
+    pub async fn start(
+        &self,
+        item: Signable,
+        warnings: &str,
+        approve: bool,
+        offline: &Offline,
+    ) -> Result<Option<Done>> {
+        if !approve {
+            return self.carry_out_one(item, warnings, offline).await;
+        }
+        if self.signing_keys()?.iter().all(|key| item.epoch.weight_of(key) == 0) {
+            return Err(foreseen(Refusal::NotAVoter { epoch: item.epoch.number() }, &item));
+        }
+        let warnings = format!("{warnings}You also APPROVE it.\n");
+        match self.carry_out_one(item, &warnings, offline).await? {
+            Some(started) => self.approve_own(started).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// Votes for what we have just opened or proposed.
+    pub async fn approve_own(&self, started: Done) -> Result<Done> {
+        let approve = async {
+            let own = &started.item;
+            // A rotation may have come between our read and the open.
+            let judge = match &started.reply {
+                Reply::Opened(opened) => {
+                    self.epoch(own.epoch.committee(), opened.tally.epoch).await?
+                }
+                _ => own.epoch.clone(),
+            };
+            let mut vote = own.approval(judge).context("it takes no votes")?;
+            self.sign_confirmed(&mut vote)?;
+            self.submit_one(&vote).await
+        };
+        approve.await.with_context(|| format!("{}, but your approval failed", started.text()))
+    }
+
+    /// Whether one of our keys has cast this very vote, which may be sent again even after the end.
+    pub fn repeats(&self, cast: &[Cast], choice: Choice, offline: &Offline) -> Result<bool> {
+        let keys = if offline.out.is_some() { Vec::new() } else { self.signing_keys()? };
+        Ok(cast.iter().any(|cast| cast.choice == choice && keys.contains(&cast.key)))
+    }
+}
+
+/// A refusal that the service would give, found before anything is signed.
+fn foreseen(why: Refusal, item: &Signable) -> anyhow::Error {
+    failure(why).context(item.epoch.committee())
+}

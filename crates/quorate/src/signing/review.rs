@@ -1,0 +1,106 @@
+//! What a signer reads before signing. It is drawn only from the parts that the signature binds.
+
+use super::{Act, Signable};
+use crate::describe::{self, fields, holder, list, moment, verb};
+use crate::terminal::{escape, indent, table};
+use quorate_rules::fleet::{Node, Order};
+use quorate_rules::{Choice, Terms};
+
+pub fn review(item: &Signable) -> String {
+    let epoch = &*item.epoch;
+    let (committee, number) = (epoch.committee(), epoch.number());
+    let times = |terms: &Terms| {
+        [("submit by", moment(terms.submit_by_ms)), ("expires", moment(terms.deadline_ms))]
+    };
+    let shout = |choice: &Choice| verb(*choice).to_uppercase();
+    let mut facts = vec![("genesis", epoch.genesis().to_string())];
+    facts.extend(item.item().map(|(_, id)| ("id", id.to_string())));
+    let (title, body) = match &item.act {
+        Act::Found => {
+            facts.push(("network", epoch.network().to_string()));
+            (format!("FOUND {committee}"), format!("Epoch 1 would be:\n{}", describe::epoch(epoch)))
+        }
+        Act::Open { terms, payload } => {
+            facts.extend(times(terms));
+            (format!("OPEN a decision in {committee}"), describe::payload(payload))
+        }
+        Act::Propose { terms, next } => {
+            facts.push(("new hash", next.hash().to_string()));
+            facts.extend(times(terms));
+            let title = format!("PROPOSE epoch {} of {committee}", next.number());
+            (title, describe::rotation(epoch, next))
+        }
+        Act::VoteOnDecision { choice, open } => {
+            facts.extend([
+                ("opened by", holder(&open.body.opener, [epoch])),
+                ("needs", format!("{} in epoch {number}", describe::quorum(epoch.config()))),
+                ("expires", moment(open.body.terms.deadline_ms)),
+            ]);
+            let title = format!("{} a decision of {committee}", shout(choice));
+            (title, describe::payload(&open.body.payload))
+        }
+        Act::VoteOnProposal { choice, proposal } => {
+            let next = &proposal.body.next;
+            facts.extend([
+                ("new hash", next.hash().to_string()),
+                ("proposer", holder(&proposal.body.proposer, [epoch])),
+                ("expires", moment(proposal.body.terms.deadline_ms)),
+            ]);
+            let title = format!(
+                "{} the proposal for epoch {} of {committee}",
+                shout(choice),
+                next.number()
+            );
+            (title, describe::rotation(epoch, next))
+        }
+        Act::Order { order: given, deadline_ms } => {
+            facts.extend([
+                ("needs", format!("{} in epoch {number}", describe::quorum(epoch.config()))),
+                ("submit by", moment(*deadline_ms)),
+            ]);
+            (format!("ORDER the fleet to {}", order(given)), consequences(given))
+        }
+    };
+    if !item.signatures.is_empty() {
+        facts.push((
+            "signed by",
+            list(item.signatures.iter().map(|by| holder(&by.key, item.epochs()))),
+        ));
+    }
+    format!("{title}\n{}{body}", fields(facts))
+}
+
+/// An order on one line.
+pub fn order(order: &Order) -> String {
+    match order {
+        Order::ChangeRoster { from_version, put, remove } => format!(
+            "change roster version {from_version} (add or update: {}; remove: {})",
+            list(put.iter().map(|node| node.id)),
+            list(remove)
+        ),
+        Order::WriteOff { nodes } => format!("write off nodes {}", list(nodes)),
+        Order::Rebuild { shard, lineage, replicas } => {
+            format!("rebuild shard {shard} on nodes {} (lineage {lineage})", list(replicas))
+        }
+    }
+}
+
+fn consequences(order: &Order) -> String {
+    let row = |node: &Node| {
+        let text = |text: &str| escape(text, |_| false);
+        [
+            format!("node {}", node.id),
+            format!("peers {}", text(&node.peer_address)),
+            format!("clients {}", text(&node.client_address)),
+            format!("zone {}", text(&node.zone)),
+            node.key.to_string(),
+        ]
+    };
+    indent(&match order {
+        Order::ChangeRoster { put, .. } => table(put.iter().map(row)),
+        Order::WriteOff { .. } => {
+            "This is final, and each node counts as a lost disk. Sign only if they can never run again.".into()
+        }
+        Order::Rebuild { .. } => "Its committees keep every epoch. Its decisions are lost.".into(),
+    })
+}

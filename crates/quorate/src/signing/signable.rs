@@ -1,0 +1,291 @@
+//! Something to sign, held as its parts so that the signed bytes are always recomputed here.
+//!
+//! A false part cannot mislead a signer who knows the genesis. Every message binds the hash of what
+//! was shown, so a signature over a false epoch or payload is of no use for the true one.
+
+use super::foreseen;
+use crate::describe;
+use crate::exit::{unverified, usage};
+use anyhow::Result;
+use quorate_crypto::PublicKey;
+use quorate_keys::Signer;
+use quorate_rules::fleet::{Order, SignedOrder};
+use quorate_rules::{
+    Choice, Endorsement, Epoch, Id, JointTally, Link, Millis, Name, Open, Payload, Proposal,
+    Refusal, Request, Signed, Subject, Terms, Vote,
+};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Signable {
+    pub act: Act,
+    /// The epoch that is founded, that judges the act, or that was live when an open was prepared.
+    pub epoch: Arc<Epoch>,
+    pub signatures: Vec<Endorsement>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Act {
+    Found,
+    /// The signer becomes the opener.
+    Open {
+        terms: Terms,
+        payload: Payload,
+    },
+    /// The signer becomes the proposer.
+    Propose {
+        terms: Terms,
+        next: Arc<Epoch>,
+    },
+    VoteOnDecision {
+        choice: Choice,
+        open: Signed<Open>,
+    },
+    VoteOnProposal {
+        choice: Choice,
+        proposal: Signed<Proposal>,
+    },
+    Order {
+        order: Order,
+        deadline_ms: Millis,
+    },
+}
+
+impl Signable {
+    pub fn new(epoch: Arc<Epoch>, act: Act) -> Self {
+        Self { act, epoch, signatures: Vec::new() }
+    }
+
+    /// The epoch that a proposal would bring.
+    pub fn next(&self) -> Option<&Epoch> {
+        match &self.act {
+            Act::Propose { next, .. } => Some(next),
+            Act::VoteOnProposal { proposal, .. } => Some(&proposal.body.next),
+            _ => None,
+        }
+    }
+
+    /// Where the names of its signers are found.
+    pub fn epochs(&self) -> impl Iterator<Item = &Epoch> {
+        std::iter::once(&*self.epoch).chain(self.next())
+    }
+
+    /// Checks that the parts belong together, and the signatures to them.
+    pub fn check(&self) -> Result<()> {
+        let epoch = &*self.epoch;
+        let sound = match &self.act {
+            Act::Found => epoch.number() == 1,
+            Act::Open { .. } => self.signatures.len() <= 1,
+            Act::Propose { next, .. } => next.follows(epoch) && self.signatures.len() <= 1,
+            Act::VoteOnDecision { open: Signed { body, signature }, .. } => {
+                (body.committee, body.genesis) == (epoch.committee(), epoch.genesis())
+                    && body.opener.verify(&body.message(), signature)
+            }
+            Act::VoteOnProposal { proposal: Signed { body, signature }, .. } => {
+                body.next.follows(epoch) && body.proposer.verify(&body.message(), signature)
+            }
+            Act::Order { .. } => epoch.committee() == Name::fleet(),
+        };
+        if !sound {
+            return Err(unverified("the request was altered, or belongs to another epoch"));
+        }
+        match self.signatures.iter().find(|by| !by.key.verify(&self.message(by.key), &by.signature))
+        {
+            Some(by) => Err(unverified(format!(
+                "the signature of {} is not for this request",
+                describe::holder(&by.key, self.epochs())
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether the service would count a signature by `key`.
+    pub fn may_sign(&self, key: &PublicKey) -> Result<(), Refusal> {
+        let (member, epoch) = (self.epoch.member(key), self.epoch.number());
+        let (allowed, refusal) = match &self.act {
+            Act::Found => (member.is_some(), Refusal::invalid("this key is not a founder's")),
+            Act::Open { .. } => {
+                (member.is_some_and(|it| it.may_open), Refusal::NotAnOpener { epoch })
+            }
+            Act::VoteOnDecision { choice: Choice::Withdraw, open } => {
+                (open.body.opener == *key, Refusal::NotTheAuthor)
+            }
+            Act::VoteOnProposal { choice: Choice::Withdraw, proposal } => {
+                (proposal.body.proposer == *key, Refusal::NotTheAuthor)
+            }
+            Act::VoteOnProposal { proposal, .. } => (
+                JointTally::has_a_say(&self.epoch, &proposal.body.next, key),
+                Refusal::NotAVoter { epoch },
+            ),
+            _ => (self.epoch.weight_of(key) > 0, Refusal::NotAVoter { epoch }),
+        };
+        if allowed { Ok(()) } else { Err(refusal) }
+    }
+
+    fn has_one_author(&self) -> bool {
+        matches!(self.act, Act::Open { .. } | Act::Propose { .. })
+    }
+
+    /// Of several keys, the first that may is the author. Anything else takes them all.
+    pub fn check_signers(&self, keys: &[PublicKey]) -> Result<()> {
+        if self.has_one_author() && keys.iter().any(|key| self.may_sign(key).is_ok()) {
+            return Ok(());
+        }
+        keys.iter().try_for_each(|key| self.may_sign(key)).map_err(|why| foreseen(why, self))
+    }
+
+    /// Whether the signatures of `keys` are enough to submit.
+    pub fn check_complete(&self, keys: &[PublicKey]) -> Result<()> {
+        let config = self.epoch.config();
+        let absent = || {
+            let absent = config.members.iter().filter(|member| !keys.contains(&member.key));
+            absent.map(|member| member.name).collect::<Vec<_>>()
+        };
+        let weight = self.epoch.weight_among(keys);
+        Err(usage(match self.act {
+            Act::Found if !absent().is_empty() => {
+                format!("every founder must sign; missing: {}", describe::list(absent()))
+            }
+            Act::Order { .. } if weight < config.threshold => format!(
+                "the order has {weight} of the {} approvals that it needs; not yet signed: {}",
+                config.threshold,
+                describe::list(absent())
+            ),
+            _ if keys.is_empty() => "it is not signed".into(),
+            _ => return Ok(()),
+        }))
+    }
+
+    pub fn signed_by(&self) -> Vec<PublicKey> {
+        self.signatures.iter().map(|by| by.key).collect()
+    }
+
+    pub fn sign(&mut self, signer: &dyn Signer) -> Result<()> {
+        let key = signer.public_key();
+        if self.takes(&key) {
+            self.signatures.push(Endorsement { key, signature: signer.sign(&self.message(key))? });
+        }
+        Ok(())
+    }
+
+    fn takes(&self, key: &PublicKey) -> bool {
+        self.signatures.iter().all(|by| by.key != *key && !self.has_one_author())
+    }
+
+    /// Takes the signatures of `other` if it is a copy of this, signed elsewhere.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        let same = self.epoch.hash() == other.epoch.hash() && self.act == other.act;
+        for by in other.signatures.iter().filter(|_| same) {
+            if self.takes(&by.key) {
+                self.signatures.push(*by);
+            }
+        }
+        same
+    }
+
+    /// The decision or proposal that this is about, once it has an author.
+    pub fn item(&self) -> Option<(Subject, Id)> {
+        let author = self.signatures.first().map(|by| by.key);
+        Some(match &self.act {
+            Act::Open { terms, payload } => {
+                (Subject::Decision, self.open(author?, terms, payload).id())
+            }
+            Act::Propose { terms, next } => {
+                (Subject::Proposal, proposal(author?, terms, next).id())
+            }
+            Act::VoteOnDecision { open, .. } => (Subject::Decision, open.body.id()),
+            Act::VoteOnProposal { proposal, .. } => (Subject::Proposal, proposal.body.id()),
+            Act::Found | Act::Order { .. } => return None,
+        })
+    }
+
+    /// The bytes that `key` signs.
+    fn message(&self, key: PublicKey) -> Vec<u8> {
+        let vote = |subject, id, choice| {
+            Vote::message_for(subject, &self.epoch.hash(), &id, choice).into()
+        };
+        match &self.act {
+            Act::Found => self.epoch.founding_message(),
+            Act::Open { terms, payload } => self.open(key, terms, payload).message(),
+            Act::Propose { terms, next } => proposal(key, terms, next).message(),
+            Act::VoteOnDecision { choice, open } => {
+                vote(Subject::Decision, open.body.id(), *choice)
+            }
+            Act::VoteOnProposal { choice, proposal } => {
+                vote(Subject::Proposal, proposal.body.id(), *choice)
+            }
+            Act::Order { order, deadline_ms } => self.order(order, *deadline_ms).message(),
+        }
+    }
+
+    /// What to send, in order.
+    pub fn requests(&self) -> Vec<Request> {
+        let each = |request: &dyn Fn(&Endorsement) -> Request| {
+            self.signatures.iter().map(request).collect()
+        };
+        let votes = |subject, id, choice| {
+            each(&|by| {
+                Request::Vote(Vote {
+                    committee: self.epoch.committee(),
+                    subject,
+                    id,
+                    epoch_hash: self.epoch.hash(),
+                    choice,
+                    voter: by.key,
+                    signature: by.signature,
+                })
+            })
+        };
+        match &self.act {
+            Act::Found => {
+                let (epoch, founders) = (self.epoch.clone(), self.signatures.clone());
+                vec![Request::Found(Link::Genesis { epoch, founders }.into())]
+            }
+            Act::Open { terms, payload } => each(&|by| {
+                let body = self.open(by.key, terms, payload);
+                Request::Open(Signed { body, signature: by.signature }.into())
+            }),
+            Act::Propose { terms, next } => each(&|by| {
+                let body = proposal(by.key, terms, next);
+                Request::Propose(Signed { body, signature: by.signature }.into())
+            }),
+            Act::VoteOnDecision { choice, open } => {
+                votes(Subject::Decision, open.body.id(), *choice)
+            }
+            Act::VoteOnProposal { choice, proposal } => {
+                votes(Subject::Proposal, proposal.body.id(), *choice)
+            }
+            Act::Order { order, deadline_ms } => {
+                vec![Request::Order(self.order(order, *deadline_ms).into())]
+            }
+        }
+    }
+
+    /// The approval of this open or proposal, once it is signed. `judge` is the epoch that counts it.
+    pub fn approval(&self, judge: Arc<Epoch>) -> Option<Self> {
+        let choice = Choice::Approve;
+        let act = match self.requests().pop()? {
+            Request::Open(open) => Act::VoteOnDecision { choice, open: *open },
+            Request::Propose(proposal) => Act::VoteOnProposal { choice, proposal: *proposal },
+            _ => return None,
+        };
+        Some(Self::new(judge, act))
+    }
+
+    fn open(&self, opener: PublicKey, terms: &Terms, payload: &Payload) -> Open {
+        let (committee, genesis) = (self.epoch.committee(), self.epoch.genesis());
+        Open { committee, genesis, opener, terms: *terms, payload: payload.clone() }
+    }
+
+    fn order(&self, order: &Order, deadline_ms: Millis) -> SignedOrder {
+        let (epoch_hash, approvals) = (self.epoch.hash(), self.signatures.clone());
+        SignedOrder { order: order.clone(), epoch_hash, deadline_ms, approvals }
+    }
+}
+
+fn proposal(proposer: PublicKey, terms: &Terms, next: &Arc<Epoch>) -> Proposal {
+    Proposal { next: next.clone(), proposer, terms: *terms }
+}

@@ -1,0 +1,137 @@
+//! The only way to the terminal. Results go to standard output; reviews, prompts and progress go
+//! to standard error. Nothing that passes through here can move the cursor or reorder text.
+
+use crate::exit::{Stop, usage};
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+use std::fmt::Write as _;
+use std::io::{self, IsTerminal, Write};
+use std::time::Duration;
+
+/// Shows controls, direction marks and other invisible characters as escapes.
+pub fn escape(text: &str, keep: impl Fn(char) -> bool) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for c in text.chars() {
+        if keep(c) || c == '"' || c == '\'' {
+            escaped.push(c);
+        } else {
+            escaped.extend(c.escape_debug());
+        }
+    }
+    escaped
+}
+
+fn line(text: &str) -> String {
+    escape(text.trim_end(), |c| c == '\n' || c == '\\') + "\n"
+}
+
+pub fn print(text: impl AsRef<str>) -> Result<()> {
+    print_trusted(line(text.as_ref()).as_bytes())
+}
+
+/// Prints one line of JSON, in ASCII.
+pub fn print_json(value: &impl Serialize) -> Result<()> {
+    print_trusted((ascii(serde_json::to_string(value)?) + "\n").as_bytes())
+}
+
+/// JSON escapes the controls below a space, but not the rest.
+fn ascii(json: String) -> String {
+    if json.bytes().all(|byte| byte < 0x7f) {
+        return json;
+    }
+    json.encode_utf16().fold(String::new(), |mut ascii, unit| {
+        match unit {
+            ..0x7f => ascii.push(char::from(unit as u8)),
+            _ => write!(ascii, "\\u{unit:04x}").expect("a string takes any text"),
+        }
+        ascii
+    })
+}
+
+/// For bytes that hold nothing from outside.
+pub fn print_trusted(bytes: &[u8]) -> Result<()> {
+    let mut stdout = io::stdout().lock();
+    Ok(stdout.write_all(bytes).and_then(|()| stdout.flush())?)
+}
+
+pub fn note(text: impl AsRef<str>) {
+    // There is nowhere left to report a failure of standard error.
+    io::stderr().write_all(line(text.as_ref()).as_bytes()).ok();
+}
+
+/// Returns only if the person typed yes.
+pub fn confirm(question: &str) -> Result<()> {
+    write!(io::stderr(), "{} [y/N] ", line(question).trim_end())?;
+    let mut answer = String::new();
+    if io::stdin().read_line(&mut answer)? == 0 && !io::stdin().is_terminal() {
+        note("");
+        return Err(usage("nobody is there to confirm; pass --yes"));
+    }
+    match answer.trim().to_lowercase().as_str() {
+        "y" | "yes" => Ok(()),
+        _ => Err(Stop::Declined.into()),
+    }
+}
+
+/// A spinner that counts, on a terminal only. It is erased when dropped.
+pub fn progress(what: impl Into<String>, total: Option<usize>) -> ProgressBar {
+    let template = match total {
+        Some(_) => "{spinner} {msg} {human_pos}/{human_len} ({elapsed})",
+        None => "{spinner} {msg} ({elapsed})",
+    };
+    let bar = ProgressBar::new(total.unwrap_or(0) as u64)
+        .with_style(ProgressStyle::with_template(template).expect("a valid template"))
+        .with_message(what.into())
+        .with_finish(ProgressFinish::AndClear);
+    if !bar.is_hidden() {
+        bar.enable_steady_tick(Duration::from_millis(120));
+    }
+    bar
+}
+
+/// Aligns rows into columns.
+pub fn table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let rows: Vec<_> = rows.into_iter().collect();
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
+    });
+    let aligned = |row: &[String; N]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        cells.collect::<String>().trim_end().to_owned() + "\n"
+    };
+    rows.iter().map(aligned).collect()
+}
+
+/// A table under its headings, or `empty` if it has no rows.
+pub fn listing<const N: usize>(
+    headings: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+    empty: &str,
+) -> String {
+    let rows: Vec<_> = std::iter::once(headings.map(String::from)).chain(rows).collect();
+    if rows.len() == 1 { format!("{empty}\n") } else { table(rows) }
+}
+
+pub fn indent(text: &str) -> String {
+    text.lines().map(|line| format!("  {line}\n")).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOSTILE: &str = "a\u{1b}[2J\r\u{9b}\u{7f}\u{202e}\u{200b}é€😀";
+
+    #[test]
+    fn hostile_text_is_shown_and_not_obeyed() {
+        assert_eq!(line(HOSTILE), "a\\u{1b}[2J\\r\\u{9b}\\u{7f}\\u{202e}\\u{200b}é€😀\n");
+    }
+
+    #[test]
+    fn json_is_plain_ascii_and_means_the_same() {
+        let json = ascii(serde_json::to_string(HOSTILE).unwrap());
+        assert!(json.bytes().all(|byte| byte.is_ascii_graphic()));
+        assert_eq!(serde_json::from_str::<String>(&json).unwrap(), HOSTILE);
+    }
+}

@@ -1,0 +1,246 @@
+//! Reads that do not take the server's word: each result descends from the pinned genesis, and
+//! each id is recomputed from the request that it names.
+
+use crate::exit::{failure, unverified, usage};
+use crate::session::Session;
+use crate::terminal;
+use anyhow::{Context, Result};
+use quorate_client::ChainError;
+use quorate_crypto::BulkVerifier;
+use quorate_rules::proof::{Certificate, Chain};
+use quorate_rules::reply::{CommitteeView, Items, ProposalView};
+use quorate_rules::{Epoch, EpochNumber, Id, MAX_PAGE, Name, Refusal, Subject, Topic};
+use std::{str::FromStr, sync::Arc};
+
+/// Verifying more links than this takes long enough to show a spinner.
+const LONG_CHAIN: EpochNumber = 500;
+const LEAST_PREFIX_DIGITS: usize = 4;
+
+impl Session {
+    /// The live epoch. It costs one round trip when the committee has not rotated since last time.
+    pub async fn live(&self, committee: Name) -> Result<CommitteeView> {
+        // Read first: whatever was pinned before we asked had been reported, so an older answer is a rewind.
+        let pin = self.pins.get(self.cluster()?.network, committee)?;
+        let view = self.client()?.committee(committee).await.context(committee)?;
+        self.check_name(&view.epoch, committee)?;
+        let pinned = self.pins.check(&view.epoch, pin.as_ref())?;
+        let known = pin.and_then(|pin| pin.verified);
+        match &known {
+            Some(known) if *known == view.epoch => return Ok(view),
+            Some(known) if known.number() >= view.epoch.number() => {
+                return Err(contradiction(&view.epoch, known));
+            }
+            _ => {}
+        }
+        let behind = view.epoch.number() - known.as_ref().map_or(0, |known| known.number());
+        let _progress = (behind > LONG_CHAIN)
+            .then(|| terminal::progress(format!("verifying {behind} epochs of {committee}"), None));
+        let epoch = last_epoch(&self.fetch_chain(committee, known.as_deref()).await?)?;
+        if epoch.genesis() != view.epoch.genesis() || epoch.number() < view.epoch.number() {
+            return Err(unverified(format!("the chain of {committee} lacks its live epoch")));
+        }
+        self.pin(&epoch, pinned)?;
+        Ok(CommitteeView { epoch, ..view })
+    }
+
+    /// The whole chain, from the genesis.
+    pub async fn chain(&self, committee: Name) -> Result<Chain> {
+        let pin = self.pins.get(self.cluster()?.network, committee)?;
+        let progress = terminal::progress(format!("verifying the chain of {committee}"), None);
+        let chain = self.fetch_chain(committee, None).await?;
+        drop(progress);
+        let last = last_epoch(&chain)?;
+        let pinned = self.pins.check(&last, pin.as_ref())?;
+        if let Some(known) = pin.and_then(|pin| pin.verified)
+            && epoch_in(&chain, known.number()) != Some(&known)
+        {
+            return Err(contradiction(&last, &known));
+        }
+        self.pin(&last, pinned)?;
+        Ok(chain)
+    }
+
+    async fn fetch_chain(&self, committee: Name, after: Option<&Epoch>) -> Result<Chain> {
+        let chain = self.client()?.chain(committee, after).await.map_err(|why| match why {
+            ChainError::Failure(why) => failure(why).context(committee),
+            ChainError::Proof(why) => proof_error(why).context(committee),
+        })?;
+        self.check_name(&*last_epoch(&chain)?, committee)?;
+        Ok(chain)
+    }
+
+    pub fn check_name(&self, epoch: &Epoch, committee: Name) -> Result<()> {
+        if epoch.committee() != committee {
+            return Err(unverified(format!("asked for {committee}, and got another committee")));
+        }
+        self.in_cluster_file(epoch).map(drop)
+    }
+
+    fn pin(&self, epoch: &Arc<Epoch>, was_pinned: bool) -> Result<()> {
+        if !was_pinned && !self.in_cluster_file(epoch)? {
+            terminal::note(first_use(epoch));
+        }
+        self.pins.pin_verified(epoch)
+    }
+
+    /// A past epoch, or the live one. Parent hashes tie it to a verified epoch, so no signature is checked again.
+    pub async fn epoch(&self, committee: Name, number: EpochNumber) -> Result<Arc<Epoch>> {
+        let pin = self.pins.get(self.cluster()?.network, committee)?;
+        let known = pin.as_ref().and_then(|pin| pin.verified.clone());
+        let anchor = match known.filter(|known| known.number() >= number) {
+            Some(known) => self.pins.check(&known, pin.as_ref()).map(|_| known)?,
+            None => self.live(committee).await?.epoch,
+        };
+        if !(1..=anchor.number()).contains(&number) {
+            let live = anchor.number();
+            return Err(usage(format!(
+                "{committee} has epochs 1 to {live}, and no epoch {number}"
+            )));
+        }
+        let mut child = anchor;
+        while child.number() > number {
+            let count = (child.number() - number).min(MAX_PAGE.into());
+            for link in self.links(committee, child.number() - count, count).await?.iter().rev() {
+                if !child.follows(link) {
+                    return Err(contradiction(link, &child));
+                }
+                child = link.clone();
+            }
+        }
+        Ok(child)
+    }
+
+    /// `count` epochs, unverified. A page may be cut short by its size.
+    async fn links(
+        &self,
+        committee: Name,
+        from: EpochNumber,
+        count: u64,
+    ) -> Result<Vec<Arc<Epoch>>> {
+        let mut epochs = Vec::new();
+        while let held = epochs.len() as u64
+            && held < count
+        {
+            let wanted = (count - held) as u32;
+            let page = self.client()?.chain_page(committee, from + held, wanted).await?;
+            last_epoch(&page)?;
+            epochs.extend(page.links.iter().take(wanted as usize).map(|link| link.epoch().clone()));
+        }
+        Ok(epochs)
+    }
+
+    /// A decision, with its payload and its votes so far.
+    pub async fn decision(&self, committee: Name, id: Id) -> Result<Certificate> {
+        let certificate = self.client()?.certificate(committee, id).await?;
+        if certificate.open.body.id() != id {
+            return Err(unverified("the request that the server shows has another id"));
+        }
+        let captured = self.epoch(committee, certificate.epoch.number()).await?;
+        certificate
+            .verify(&self.cluster()?.trust(), &captured, &BulkVerifier::default())
+            .map_err(proof_error)?;
+        Ok(certificate)
+    }
+
+    /// A proposal and the epoch that it would replace. Its outcome and votes are the server's word.
+    pub async fn proposal(&self, committee: Name, id: Id) -> Result<(ProposalView, Arc<Epoch>)> {
+        let view = self.client()?.proposal(committee, id).await?;
+        let body = &view.proposal.body;
+        if body.id() != id || view.id != id {
+            return Err(unverified("the proposal that the server shows has another id"));
+        }
+        let parent = self.epoch(committee, body.next.number() - 1).await?;
+        if !body.next.follows(&parent) {
+            return Err(unverified("the proposal does not follow an epoch of this committee"));
+        }
+        Ok((view, parent))
+    }
+
+    /// Looks among what is pending first, and then through the history.
+    pub async fn resolve(&self, committee: Name, subject: Subject, id: &IdPrefix) -> Result<Id> {
+        if let Ok(id) = id.0.parse() {
+            return Ok(id);
+        }
+        let client = self.client()?;
+        let pending = client.pending(Topic::Committee(committee)).await.context(committee)?;
+        let mut found = id.among(&pending, subject);
+        if found.is_empty() {
+            let _progress = terminal::progress("searching the history", None);
+            let mut after = None;
+            loop {
+                let page = client.history(committee, after, MAX_PAGE).await?;
+                found.extend(id.among(&page, subject));
+                after = page.next;
+                if after.is_none() {
+                    break;
+                }
+            }
+        }
+        match found.as_slice() {
+            [id] => Ok(*id),
+            [] => Err(failure(Refusal::NoSuchItem).context(format!("{committee} {}", id.0))),
+            _ => Err(usage(format!("{} ids start with {}; give more digits", found.len(), id.0))),
+        }
+    }
+}
+
+/// An id, or its first digits.
+#[derive(Clone)]
+pub struct IdPrefix(String);
+
+impl IdPrefix {
+    fn among(&self, items: &Items, subject: Subject) -> Vec<Id> {
+        let mut ids: Vec<_> = match subject {
+            Subject::Decision => items.decisions.iter().map(|item| item.id).collect(),
+            Subject::Proposal => items.proposals.iter().map(|item| item.id).collect(),
+        };
+        ids.retain(|id| id.to_string().starts_with(&self.0));
+        ids
+    }
+}
+
+impl FromStr for IdPrefix {
+    type Err = String;
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (digits, most) = (text.trim().to_lowercase(), 2 * size_of::<Id>());
+        let valid = (LEAST_PREFIX_DIGITS..=most).contains(&digits.len())
+            && digits.bytes().all(|byte| byte.is_ascii_hexdigit());
+        valid
+            .then_some(Self(digits))
+            .ok_or(format!("an id is {LEAST_PREFIX_DIGITS} to {most} hex digits"))
+    }
+}
+
+fn last_epoch(chain: &Chain) -> Result<Arc<Epoch>> {
+    chain.links.last().map(|link| link.epoch().clone()).ok_or_else(|| unverified("an empty chain"))
+}
+
+/// `chain` starts at its genesis.
+pub fn epoch_in(chain: &Chain, number: EpochNumber) -> Option<&Arc<Epoch>> {
+    chain.links.get(usize::try_from(number.checked_sub(1)?).ok()?).map(|link| link.epoch())
+}
+
+pub fn first_use(epoch: &Epoch) -> String {
+    format!("first use of {}: pinned its genesis {}", epoch.committee(), epoch.genesis())
+}
+
+pub fn proof_error(why: quorate_rules::proof::ProofError) -> anyhow::Error {
+    let hint = match why {
+        quorate_rules::proof::ProofError::Receipt => {
+            "; if nodes have joined, run `quorate fleet trust`"
+        }
+        _ => "",
+    };
+    unverified(format!("{why}{hint}"))
+}
+
+pub fn contradiction(shown: &Epoch, known: &Epoch) -> anyhow::Error {
+    unverified(format!(
+        "{} is shown at epoch {} ({:.12}), which is a rewind or a fork: epoch {} ({:.12}) was verified here before",
+        shown.committee(),
+        shown.number(),
+        shown.hash(),
+        known.number(),
+        known.hash(),
+    ))
+}

@@ -1,0 +1,114 @@
+//! A user's desk: an empty folder, a home of its own, and the real binary on the path.
+#![allow(dead_code, reason = "each test file uses its own part")]
+
+mod transcript;
+
+use quorate_cluster::LocalCluster;
+use serde_json::Value;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::{env, fs, io};
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_quorate");
+
+/// Stops the cluster in `net/`, if there is one, when dropped.
+pub struct Desk(tempfile::TempDir);
+
+impl Desk {
+    pub fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    /// With a cluster, and a key and a profile for each of `people`.
+    pub fn with_cluster(options: &str, people: &[&str]) -> Self {
+        let desk = Self::new();
+        desk.ok(&format!("quorate cluster up --dir net {options}"));
+        for who in people {
+            desk.ok(&format!("quorate key generate {who}.key"));
+            desk.ok(&format!(
+                "quorate profile add {who} --cluster net/cluster.toml --key {who}.key"
+            ));
+        }
+        desk
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    pub fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    pub fn write(&self, name: &str, contents: impl AsRef<[u8]>) {
+        fs::write(self.path(name), contents).unwrap();
+    }
+
+    pub fn cluster(&self) -> LocalCluster {
+        LocalCluster::open(Path::new(BINARY), &self.path("net")).unwrap()
+    }
+
+    pub fn shell(&self, script: &str) -> Command {
+        let programs = Path::new(BINARY).parent().unwrap().display();
+        let mut shell = Command::new("sh");
+        shell.args(["-c", script]).current_dir(&self.0).env_clear().stdin(Stdio::null());
+        shell.env("PATH", format!("{programs}:{}", env::var("PATH").unwrap()));
+        shell
+            .env("QUORATE_HOME", self.path("home"))
+            .envs(env::var_os("TMPDIR").map(|dir| ("TMPDIR", dir)));
+        shell
+    }
+
+    /// The exit code, and both outputs as a terminal would mix them.
+    pub fn run(&self, script: &str) -> (i32, String) {
+        let (mut reader, writer) = io::pipe().unwrap();
+        let mut child =
+            self.shell(script).stdout(writer.try_clone().unwrap()).stderr(writer).spawn().unwrap();
+        let mut output = String::new();
+        reader.read_to_string(&mut output).unwrap();
+        (child.wait().unwrap().code().unwrap_or(-1), output)
+    }
+
+    #[track_caller]
+    pub fn ok(&self, script: &str) -> String {
+        self.exits(0, script, "")
+    }
+
+    #[track_caller]
+    pub fn exits(&self, code: i32, script: &str, saying: &str) -> String {
+        let (actual, output) = self.run(script);
+        assert!(
+            actual == code && output.contains(saying),
+            "`{script}` exited with {actual}:\n{output}"
+        );
+        output
+    }
+
+    /// Runs one command with `--yes --json`.
+    #[track_caller]
+    pub fn json(&self, command: &str) -> Value {
+        let output = self.shell(&format!("{command} --yes --json")).output().unwrap();
+        assert!(
+            output.status.success(),
+            "`{command}`: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    /// The id of what `command` opens or proposes.
+    #[track_caller]
+    pub fn id(&self, command: &str) -> String {
+        self.json(command)["id"].as_str().unwrap().into()
+    }
+}
+
+impl Drop for Desk {
+    fn drop(&mut self) {
+        if let Ok(cluster) = LocalCluster::open(Path::new(BINARY), &self.path("net")) {
+            // Killed one by one, since a planned stop would wait to hand over.
+            cluster.ids().into_iter().for_each(|node| drop(cluster.kill(node)));
+        }
+    }
+}
