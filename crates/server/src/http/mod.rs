@@ -1,6 +1,7 @@
-//! The HTTP side: JSON routes under `/v1`, their description, probes and metrics.
+//! The HTTP side: JSON routes under `/v1`, their description, probes, metrics and the console.
 
 mod body;
+mod console;
 mod problem;
 mod routes;
 mod table;
@@ -31,6 +32,7 @@ pub(crate) fn router(intake: Arc<Intake>, gauges: Arc<Gauges>) -> Router {
     let body_bytes = Semaphore::new(intake.limits.body_bytes as usize);
     routes::table()
         .into_router()
+        .merge(console::router())
         .route("/openapi.json", get(async || json(StatusCode::OK, &routes::table().describe())))
         .route("/healthz", get(async || "up\n"))
         .route("/readyz", get(readiness))
