@@ -68,7 +68,7 @@ fn main() {
     });
     measure(&mut world, "one listing", |world| read(world, node..node + 1, shards));
 
-    let survivors = nodes / 2..nodes;
+    let survivors = (nodes - 1) / 2..nodes;
     world.isolate(survivors.clone());
     (0..survivors.start).for_each(|node| world.stop(node));
     measure(&mut world, "half cut off, all read one", |world| read(world, survivors.clone(), 1));
