@@ -107,8 +107,11 @@ impl Desk {
 impl Drop for Desk {
     fn drop(&mut self) {
         if let Ok(cluster) = LocalCluster::open(Path::new(BINARY), &self.path("net")) {
-            // Killed one by one, since a planned stop would wait to hand over.
-            cluster.ids().into_iter().for_each(|node| drop(cluster.kill(node)));
+            cluster.down().ok();
+            // The test harness shows this only for a test that failed.
+            for node in cluster.status().into_iter().filter(|_| cfg!(test)) {
+                println!("node {}:\n{}", node.id, fs::read_to_string(node.log).unwrap_or_default());
+            }
         }
     }
 }
