@@ -233,13 +233,12 @@ fn start(cluster: &LocalCluster, ids: &[NodeId], data_root: Option<&Path>) -> Re
     data_root.map_or(Ok(()), |root| cluster.set_data_root(root))?;
     let ids = if ids.is_empty() { cluster.ids() } else { ids.into() };
     let grace = Instant::now() + EXIT_GRACE;
-    ids.into_iter().try_for_each(|id| {
-        let process = cluster.process(id);
+    for process in ids.iter().map(|id| cluster.process(*id)) {
         if let Some(pid) = process.pid() {
             process.wait_for_exit(pid, grace);
         }
-        cluster.start(id)
-    })
+    }
+    cluster.start_together(&ids)
 }
 
 fn status(cluster: &LocalCluster, json: bool) -> Result<String> {

@@ -94,7 +94,7 @@ impl LocalCluster {
 
     /// Starts prepared nodes, votes them in, and returns when the shards have spread over them.
     pub fn admit(&self, joining: Vec<Node>) -> Result<()> {
-        joining.iter().try_for_each(|node| self.start(node.id))?;
+        self.start_together(&Vec::from_iter(joining.iter().map(|node| node.id)))?;
         self.change_roster(joining, Vec::new())
     }
 

@@ -13,6 +13,7 @@ use quorate_rules::{Failure, NodeId};
 use rustix::process::Signal;
 use serde::Serialize;
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::RwLock;
 use std::time::{Duration, Instant};
@@ -143,12 +144,21 @@ impl LocalCluster {
 
     /// Starts a node unless it is running, and does not wait for it to serve.
     pub fn start(&self, id: NodeId) -> Result<()> {
-        self.resident(id)?;
-        self.process(id).start(&self.binary)
+        self.start_together(&[id])
     }
 
     pub fn start_all(&self) -> Result<()> {
-        self.ids().into_iter().try_for_each(|id| self.start(id))
+        self.start_together(&self.ids())
+    }
+
+    /// Holds the first nodes back until the last is started. Otherwise they would search the
+    /// roster for live neighbours, and take the machine from those that are still starting.
+    pub(crate) fn start_together(&self, ids: &[NodeId]) -> Result<()> {
+        ids.iter().try_for_each(|id| self.resident(*id).map(drop))?;
+        let path = self.dir.join(NODES);
+        let gate = File::open(&path)?;
+        gate.lock()?;
+        ids.iter().try_for_each(|id| self.process(*id).start(&self.binary, &path))
     }
 
     /// A planned stop: the node hands over what it leads. Returns when it has exited.

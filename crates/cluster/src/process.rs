@@ -22,8 +22,8 @@ pub struct Process {
 }
 
 impl Process {
-    /// Does nothing if the node is running.
-    pub fn start(&self, binary: &Path) -> Result<()> {
+    /// Does nothing if the node is running. It calls nobody while `gate` is locked.
+    pub fn start(&self, binary: &Path, gate: &Path) -> Result<()> {
         let path = self.dir.join(NODE_PID);
         let open = |path: &Path| {
             let opened = File::options().read(true).append(true).create(true).open(path);
@@ -43,6 +43,8 @@ impl Process {
         let child = Command::new(binary)
             .args(["node", "--config"])
             .arg(self.dir.join(NODE_CONFIG))
+            .arg("--wait-for")
+            .arg(gate)
             .stdin(pid_file.try_clone()?)
             .stdout(log.try_clone()?)
             .stderr(log)

@@ -12,6 +12,7 @@ use quorate_keys::{no_passphrase, read_secret_key, read_text};
 use quorate_replica::{Settings, Tuning};
 use quorate_rules::fleet::{self, Charter};
 use quorate_server::{Responder, Security, Server};
+use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +36,9 @@ pub struct Args {
     /// Overrides the file's `pace`, in milliseconds
     #[arg(long, env = "QUORATE_PACE_MS", value_name = "MS")]
     pace_ms: Option<u64>,
+    /// Listen, but call no other node for as long as another process holds a lock on this file
+    #[arg(long, value_name = "FILE")]
+    wait_for: Option<PathBuf>,
 }
 
 /// Runs a node on the calling thread until it is told to stop, or cannot go on.
@@ -44,6 +48,10 @@ pub fn run(args: Args) -> Result<()> {
     start_logging(&config);
     let runtime = runtime(&config)?;
     let core = runtime.block_on(start(config))?;
+    if let Some(path) = args.wait_for {
+        let waited = File::open(&path).and_then(|file| file.lock_shared());
+        waited.with_context(|| path.display().to_string())?;
+    }
     let ended = core.run();
     runtime.shutdown_background();
     ended.inspect(|()| info!("stopped"))
@@ -131,7 +139,9 @@ fn addresses(
     let listed = contacts.iter().chain(&charter.nodes).find(|node| node.id == id);
     let listed = listed.with_context(|| format!("neither charter nor contacts list node {id}"))?;
     let path = config.key.display();
-    ensure!(listed.key == key, "{path} holds {key}, but node {id} is listed with {}", listed.key);
+    if listed.key != key {
+        warn!("{path} holds {key}, and not the listed {}; only a rekey makes it valid", listed.key);
+    }
     Ok([
         config.peer_listen.as_ref().unwrap_or(&listed.peer_address).clone(),
         config.client_listen.as_ref().unwrap_or(&listed.client_address).clone(),

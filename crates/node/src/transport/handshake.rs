@@ -4,6 +4,7 @@
 //! here for the node that was dialled, and by the switchboard for a caller, before any frame moves.
 
 use super::peers::Peer;
+use super::socket::Socket;
 use quorate_crypto::{Hash, PublicKey, SecretKey, Signature};
 use quorate_rules::NodeId;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -13,7 +14,7 @@ use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme};
 use std::{io, net::Ipv4Addr, sync::Arc, time::Duration};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -22,13 +23,11 @@ const WIRE_VERSION: u32 = 1;
 /// No longer than TCP's first retransmission, so that a healed partition is noticed within a second.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// rustls asks for 4 KiB at a time, which would otherwise be one system call each.
-const READ_AHEAD_BYTES: usize = 32 << 10;
 /// The DER of an Ed25519 `SubjectPublicKeyInfo`, up to the key itself.
 const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const WELCOME: u8 = 0;
 
-pub(super) type Stream = TlsStream<BufReader<TcpStream>>;
+pub(super) type Stream = TlsStream<Socket>;
 
 #[derive(Debug, Clone, Copy, thiserror::Error)]
 pub(super) enum Rejection {
@@ -67,6 +66,8 @@ impl Identity {
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
         let mut provider = rustls::crypto::ring::default_provider();
         provider.cipher_suites = vec![rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        // The default group is P-384, which was most of the CPU time of a fleet's start.
+        provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
         let provider = Arc::new(provider);
 
         let mut client = rustls::ClientConfig::builder_with_provider(provider.clone())
@@ -91,7 +92,7 @@ impl Identity {
         timeout(HANDSHAKE_TIMEOUT, async {
             // rustls demands a name, and sends none for an address.
             let unnamed = ServerName::from(Ipv4Addr::UNSPECIFIED);
-            let stream = self.connector.connect(unnamed, tune(socket)?).await?;
+            let stream = self.connector.connect(unnamed, Socket::new(socket)?).await?;
             let mut stream = Box::new(Stream::from(stream));
             if proven_key(&stream)? != peer.key {
                 return Err(refused("another key than the roster's answers at that address"));
@@ -112,7 +113,8 @@ impl Identity {
 
     pub async fn greet(&self, socket: TcpStream) -> io::Result<Caller> {
         timeout(HANDSHAKE_TIMEOUT, async {
-            let mut stream = Box::new(Stream::from(self.acceptor.accept(tune(socket)?).await?));
+            let mut stream =
+                Box::new(Stream::from(self.acceptor.accept(Socket::new(socket)?).await?));
             let version = stream.read_u32().await?;
             let mut network = Hash::ZERO;
             stream.read_exact(&mut network.0).await?;
@@ -160,11 +162,6 @@ fn refused(why: impl ToString) -> io::Error {
 async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
     stream.write_all(bytes).await?;
     stream.flush().await
-}
-
-fn tune(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
-    socket.set_nodelay(true)?;
-    Ok(BufReader::with_capacity(READ_AHEAD_BYTES, socket))
 }
 
 fn proven_key(stream: &Stream) -> io::Result<PublicKey> {

@@ -12,6 +12,7 @@ mod framing;
 mod handshake;
 mod link;
 mod peers;
+mod socket;
 #[cfg(test)]
 mod tests;
 

@@ -161,8 +161,6 @@ fn a_node_comes_back_under_a_new_key() {
     let home = network.dir.path().join("nodes/0");
     ["node.key", "node.pub"].into_iter().for_each(|old| fs::remove_file(home.join(old)).unwrap());
     quorate_keys::write_secret_key(home.join("node.key"), &key, None).unwrap();
-    let contacts = serde_json::to_string(&[&node]).unwrap();
-    fs::write(network.dir.path().join("contacts.json"), contacts).unwrap();
     let order = Order::ChangeRoster { from_version: 0, put: vec![node], remove: Vec::new() };
     network.cluster.order(order).unwrap();
 
