@@ -3,7 +3,8 @@
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
- * @param {NoInfer<Partial<HTMLElementTagNameMap[Tag]>>} properties
+ * @param {Partial<Omit<HTMLElementTagNameMap[Tag], "autocomplete">>} properties That one has more
+ *   values than tsc can list.
  * @param {Content[]} content
  */
 export function el(tag, properties, ...content) {

@@ -1,0 +1,39 @@
+#!/usr/bin/env bash
+# Gives the cluster in $QUORATE_CLUSTER the history that browser.js looks for. Keys go in the working directory.
+set -euo pipefail
+
+for who in alice bob carol dana erin frank bob2 bot; do quorate key generate $who.key; done
+
+# Acts with the keys of everyone in the first argument.
+as() {
+  local keys=() who
+  for who in $1; do keys+=(--key "$who.key"); done
+  quorate "${@:2}" "${keys[@]}" --yes --json
+}
+id() { grep -oE '\b[0-9a-f]{80}\b' | sed -n 1p; }
+propose() { as "$1" rotation propose treasury "${@:2}" | id; }
+approve() { for who in $1; do as "$who" "$2" approve treasury "$3"; done; }
+open() { as bot decision open treasury "$@" | id; }
+
+as "alice bob carol bot" committee found treasury alice.pub bob.pub carol.pub --opener bot.pub --threshold 2
+for n in $(seq 10 39); do as alice committee found "vault-$n" alice.pub --threshold 1; done
+
+approve "alice bob" decision "$(open 'Pay Acme 40,000')"
+added=$(propose alice --add dana=dana.pub --threshold 3)
+approve "alice bob" rotation "$added"
+as dana rotation consent treasury "$added"
+
+rekeyed=$(propose alice --rekey bob=bob2.pub)
+approve "alice carol dana" rotation "$rekeyed"
+as bob2 rotation consent treasury "$rekeyed"
+
+approve "alice dana" decision "$(open 'Move 120 BTC from hot wallet 3 to cold storage')"
+propose carol --weight carol=3 --approve
+replaced=$(propose alice --remove carol --add erin=erin.pub)
+approve "alice bob2 dana" rotation "$replaced"
+as erin rotation consent treasury "$replaced"
+
+approve erin decision "$(open 'Renew the insurance policy')"
+open $'<img src=x onerror=alert(1)>\u202egnp.exe\e[2J'
+open --hex 00ff10
+approve "alice erin" rotation "$(propose dana --add frank=frank.pub --threshold 4 --max-life 48h)"
