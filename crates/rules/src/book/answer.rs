@@ -174,7 +174,9 @@ impl Book {
 
     fn answer_order(&self, signed: &SignedOrder, now: Millis) -> Standing {
         let Err(refusal) = self.check_order(signed, now) else { return Ok(None) };
-        Ok(Some(Reply::Ordered { roster_version: self.carried_out(&signed.order).ok_or(refusal)? }))
+        let made =
+            self.state.roster.as_ref().and_then(|roster| roster.version_made_by(&signed.order));
+        Ok(Some(Reply::Ordered { roster_version: made.ok_or(refusal)? }))
     }
 
     fn answer_chain(

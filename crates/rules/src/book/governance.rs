@@ -1,7 +1,7 @@
 //! What changes a shard rather than one committee: foundings, roster orders and adoptions.
 
 use super::{Adoption, Book, Committee, Salvage, Slot};
-use crate::fleet::{Order, Roster, SignedOrder};
+use crate::fleet::{Roster, SignedOrder};
 use crate::ledger::Record;
 use crate::reply::Outcome;
 use crate::{Epoch, Link, Millis, Name, Refusal};
@@ -44,19 +44,6 @@ impl Book {
         let fleet = &self.committee(self.slot_of(Name::fleet())?).live().epoch;
         signed.check_authority(fleet, now.max(self.state.time_ms))?;
         roster.apply(&signed.order).map_err(Refusal::order)
-    }
-
-    /// The version that the order made, if the roster has moved on and shows its effect.
-    pub(super) fn carried_out(&self, order: &Order) -> Option<u64> {
-        let (Order::ChangeRoster { from_version, put, remove }, Some(roster)) =
-            (order, &self.state.roster)
-        else {
-            return None;
-        };
-        let done = roster.version() > *from_version
-            && put.iter().all(|node| roster.node(node.id) == Some(node))
-            && remove.iter().all(|id| *id < roster.next_id() && roster.node(*id).is_none());
-        done.then(|| from_version + 1)
     }
 
     pub(super) fn apply_order(&mut self, signed: Arc<SignedOrder>) {

@@ -33,6 +33,10 @@ impl Order {
         if (1..=MAX_NODES).contains(&named) { Ok(()) } else { Err(FleetError::OrderSize) }
     }
 
+    pub(super) fn digest(&self) -> Hash {
+        self.write(Canonical::new("quorate/1/order-digest")).hash()
+    }
+
     fn write(&self, to: Canonical) -> Canonical {
         let id = |to: Canonical, id: &NodeId| to.number(*id);
         match self {

@@ -4,7 +4,7 @@ use super::plan::Plan;
 use super::{Charter, Order};
 use crate::canonical::Canonical;
 use crate::{EpochError, NodeId, ShardId};
-use quorate_crypto::{Algorithm, PublicKey};
+use quorate_crypto::{Algorithm, Hash, PublicKey};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -83,7 +83,8 @@ pub enum FleetError {
 /// A pure function of the charter and the orders since, so every node computes the same one.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
-    version: u64,
+    /// The digest of the order that made each version after 0.
+    changes: Vec<Hash>,
     /// In order of their numbers.
     nodes: Vec<Node>,
     next_id: NodeId,
@@ -94,9 +95,14 @@ pub struct Roster {
 impl Roster {
     pub(super) fn first(charter: &Charter) -> Self {
         let plan = Plan::empty(charter.shards);
-        let nothing =
-            Self { version: 0, nodes: Vec::new(), next_id: 0, replicas: charter.replicas, plan };
-        nothing.with_nodes(0, charter.nodes.clone())
+        let nothing = Self {
+            changes: Vec::new(),
+            nodes: Vec::new(),
+            next_id: 0,
+            replicas: charter.replicas,
+            plan,
+        };
+        nothing.with_nodes(Vec::new(), charter.nodes.clone())
     }
 
     /// The roster after `order`. Orders of other kinds leave it as it is.
@@ -104,8 +110,8 @@ impl Roster {
         let Order::ChangeRoster { from_version, put, remove } = order else {
             return Ok(self.clone());
         };
-        if *from_version != self.version {
-            return Err(FleetError::Version { named: *from_version, current: self.version });
+        if *from_version != self.version() {
+            return Err(FleetError::Version { named: *from_version, current: self.version() });
         }
         let mut nodes: BTreeMap<_, _> = self.nodes.iter().map(|node| (node.id, node)).collect();
         for id in remove {
@@ -122,14 +128,21 @@ impl Roster {
         }
         let nodes: Vec<_> = nodes.into_values().cloned().collect();
         Self::check_nodes(&nodes, self.replicas)?;
-        Ok(self.with_nodes(self.version + 1, nodes))
+        Ok(self.with_nodes([&self.changes[..], &[order.digest()]].concat(), nodes))
     }
 
-    fn with_nodes(&self, version: u64, mut nodes: Vec<Node>) -> Self {
+    /// The version that `order` made, if it has been applied.
+    pub fn version_made_by(&self, order: &Order) -> Option<u64> {
+        let Order::ChangeRoster { from_version, .. } = order else { return None };
+        let made = self.changes.get(usize::try_from(*from_version).ok()?)?;
+        (*made == order.digest()).then_some(from_version + 1)
+    }
+
+    fn with_nodes(&self, changes: Vec<Hash>, mut nodes: Vec<Node>) -> Self {
         nodes.sort_by_key(|node| node.id);
         let next_id = nodes.last().map_or(0, |node| node.id + 1).max(self.next_id);
         let plan = self.plan.adapt(&nodes, self.replicas as usize);
-        Self { version, nodes, next_id, replicas: self.replicas, plan }
+        Self { changes, nodes, next_id, replicas: self.replicas, plan }
     }
 
     pub(super) fn check_nodes(nodes: &[Node], replicas: u32) -> Result<(), FleetError> {
@@ -157,7 +170,7 @@ impl Roster {
     }
 
     pub fn version(&self) -> u64 {
-        self.version
+        self.changes.len() as u64
     }
 
     pub fn nodes(&self) -> &[Node] {
