@@ -36,7 +36,7 @@ fn main() {
         settle(world);
     });
     world.run(30_000);
-    world.hosts.iter_mut().for_each(|host| host.peers.clear());
+    count_peers(&mut world, "during boot");
     measure(&mut world, "idle", |world| world.run(10_000));
     measure(&mut world, "one rotation", |world| _ = world.rotate_and_wait(0));
     world.run(20_000);
@@ -50,8 +50,7 @@ fn main() {
         });
     });
     world.run(20_000);
-    let peers = world.hosts.iter().map(|host| host.peers.len());
-    let (sum, most) = (peers.clone().sum::<usize>(), peers.max().unwrap_or(0));
+    count_peers(&mut world, "since boot");
 
     let follower = world.nodes().find(|&node| world.shards.iter().all(|s| s.leader != Some(node)));
     let node = follower.unwrap_or(0);
@@ -73,10 +72,6 @@ fn main() {
     (0..survivors.start).for_each(|node| world.stop(node));
     measure(&mut world, "half cut off, all read one", |world| read(world, survivors.clone(), 1));
     measure(&mut world, "the same again", |world| read(world, survivors.clone(), 1));
-    println!(
-        "peers sent to after boot and before the faults: mean {}, most {most}",
-        sum / nodes as usize
-    );
 }
 
 /// Checking every witness is slow, so this looks only now and then.
@@ -85,6 +80,14 @@ fn settle(world: &mut World) {
         assert!(world.now < LIMIT_MS, "the fleet did not settle");
         world.run(10);
     }
+}
+
+fn count_peers(world: &mut World, when: &str) {
+    let counts: Vec<_> =
+        world.hosts.iter_mut().map(|host| std::mem::take(&mut host.peers).len()).collect();
+    let (mean, most) =
+        (counts.iter().sum::<usize>() / counts.len(), counts.iter().max().unwrap_or(&0));
+    println!("  peers {when}: mean {mean}, most {most}");
 }
 
 fn read(world: &mut World, readers: std::ops::Range<u32>, shards: u32) {

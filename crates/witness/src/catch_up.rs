@@ -28,11 +28,10 @@ pub(crate) fn route(
     let overlay = fleet.newest_overlay();
     // By the roster alone, because nodes with different ledgers would route to each other.
     let target = overlay.position(fleet.newest().planned(shard)[0]).unwrap_or_default();
-    if let Some(next) = peers.towards(now, overlay, target) {
-        return Route::Next(next);
-    }
-    let replicas = possible_leaders(fleet, ledgers, shard).into_iter();
-    Route::Replicas(replicas.filter(|&node| peers.is_usable(now, node)).collect())
+    Route::after(peers.towards(now, overlay, target), || {
+        let replicas = possible_leaders(fleet, ledgers, shard).into_iter();
+        Route::Replicas(replicas.filter(|&node| peers.is_usable(now, node)).collect())
+    })
 }
 
 /// The shard's replicas, and those of the placement before: a placement is witnessed before it

@@ -36,7 +36,7 @@ impl Gossip {
         let overlay = cx.fleet.newest_overlay().clone();
         let is_outsider = overlay.my_position().is_none();
         let branch = overlay.branches(overlay.everyone()).choose(&mut cx.rng).copied();
-        let neighbour = branch.and_then(|branch| cx.peers.pick(cx.now, &overlay, branch));
+        let neighbour = branch.and_then(|branch| cx.peers.pick(cx.now, &overlay, branch).found());
         // After a wipe, every node of the roster that this one knows may have left.
         let is_lost = is_outsider || neighbour.is_none();
         let contact = self.contacts.choose(&mut cx.rng).copied().filter(|_| is_lost);

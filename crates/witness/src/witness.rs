@@ -69,8 +69,7 @@ impl Witness {
         let fleet_shard = Name::fleet().shard(shards);
         let mut fleet = Fleet::open(id, founding, &ledgers.store)?;
         fleet.follow(ledgers.get(fleet_shard));
-        let mut peers = Peers::new(id, start);
-        peers.fleet_size = fleet.newest_overlay().len().into();
+        let peers = Peers::new(id, start, fleet.newest_overlay().len().into());
 
         let mut questions = Questions::default();
         ledgers.shards().for_each(|shard| questions.ask(Topic::Head(shard), 0));
@@ -182,7 +181,7 @@ impl Witness {
                 .next()
                 .filter(|branch| branch.block.contains(target))
         });
-        branch.and_then(|branch| self.cx.peers.pick(now, overlay, branch)).unwrap_or(to)
+        branch.and_then(|branch| self.cx.peers.pick(now, overlay, branch).found()).unwrap_or(to)
     }
 
     /// Tells the witness that the host waits for `node`. Unless [`Witness::handle_message`] or

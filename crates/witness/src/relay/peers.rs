@@ -3,6 +3,9 @@
 //! There are no heartbeats. A peer is watched only while it owes an answer: if it stays silent it is
 //! pinged, and if it ignores the ping it is *suspected* until it is next heard. Suspicion only picks
 //! routes, so a wrong guess costs messages and never an answer.
+//!
+//! Calling a stand-in for a dead neighbour costs a new connection, so such calls are rationed. While
+//! a fleet boots, most of it looks dead, and the first nodes up would otherwise call all the rest.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -22,6 +25,25 @@ const MAX_ROUND_TRIP_SAMPLE_MS: u64 = 1_000;
 const MAX_DOUBLINGS: u32 = 2;
 /// The most stand-ins that are pinged ahead of need in one block.
 const MAX_LOOKAHEAD: usize = 16;
+/// Calls to stand-ins that may be made at once: enough to route around any likely half of a fleet.
+const SAVED_CALLS: u64 = 64;
+/// How often one more is allowed. So even a block with a single survivor is searched in the end.
+const CALL_INTERVAL_MS: u64 = 250;
+
+/// The outcome of a search for a live node.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Search {
+    Found(NodeId),
+    AllSuspected,
+    /// Some were not tried, for lack of calls.
+    Postponed,
+}
+
+impl Search {
+    pub fn found(self) -> Option<NodeId> {
+        if let Self::Found(node) = self { Some(node) } else { None }
+    }
+}
 
 enum Watch {
     Owing { since: u64 },
@@ -32,6 +54,8 @@ enum Watch {
 struct Suspect {
     probes: u32,
     next_probe: u64,
+    /// Whether it was found out by a timeout that no search has yet passed.
+    has_cost_time: bool,
 }
 
 pub(crate) struct Peers {
@@ -43,6 +67,10 @@ pub(crate) struct Peers {
     pub outbox: VecDeque<(NodeId, Body)>,
     watched: BTreeMap<NodeId, Watch>,
     suspects: BTreeMap<NodeId, Suspect>,
+    /// Those who have been heard, or called as stand-ins, since they were last suspected.
+    familiar: BTreeSet<NodeId>,
+    /// When the calls so far will have been paid for.
+    calls_paid_at: u64,
     round_trip: u64,
     changes: Changes,
 }
@@ -63,16 +91,19 @@ impl Changes {
 }
 
 impl Peers {
-    pub fn new(me: NodeId, start: u64) -> Self {
+    pub fn new(me: NodeId, start: u64, fleet_size: u64) -> Self {
         Self {
             me,
             start,
             serial: 0,
-            fleet_size: 0,
+            fleet_size,
             outbox: VecDeque::new(),
             watched: BTreeMap::new(),
             suspects: BTreeMap::new(),
-            round_trip: 0,
+            familiar: BTreeSet::new(),
+            calls_paid_at: 0,
+            // A node may be starting along with its whole fleet, and every link needs a handshake.
+            round_trip: (fleet_size / 2).min(MAX_ROUND_TRIP_SAMPLE_MS),
             changes: Changes::default(),
         }
     }
@@ -110,15 +141,18 @@ impl Peers {
 
     pub fn heard(&mut self, peer: NodeId) {
         self.watched.remove(&peer);
+        self.familiar.insert(peer);
         self.changes.look_again |= self.suspects.remove(&peer).is_some();
     }
 
-    pub fn ponged(&mut self, round_trip: u64) {
+    /// Takes the delay of a pong, or of this node's own timer: on a busy machine the second comes first.
+    pub fn note_delay(&mut self, round_trip: u64) {
         self.round_trip = (3 * self.round_trip + round_trip.min(MAX_ROUND_TRIP_SAMPLE_MS)) / 4;
     }
 
     pub fn suspect(&mut self, peer: NodeId) {
         self.watched.remove(&peer);
+        self.familiar.remove(&peer);
         self.suspects.entry(peer).or_default();
         self.changes.lost.insert(peer);
     }
@@ -130,40 +164,49 @@ impl Peers {
     /// Whether `peer` is fit to be asked. Suspects are probed here, so only those that somebody
     /// wants cost any traffic.
     pub fn is_usable(&mut self, now: u64, peer: NodeId) -> bool {
-        let Some(&Suspect { probes, next_probe }) = self.suspects.get(&peer) else { return true };
-        if now >= next_probe {
-            let next_probe = now + self.backoff(probes);
-            self.suspects.insert(peer, Suspect { probes: probes + 1, next_probe });
-            self.send(peer, Body::Ping { sent_at: now });
+        if self.is_probe_due(now, peer) {
+            self.probe(now, peer);
         }
-        false
+        !self.is_suspected(peer)
     }
 
     /// The first node of `branch` that is not suspected.
     ///
     /// With half the fleet silently dead, some block starts with ten dead nodes in a row. To avoid
-    /// ten timeouts in turn, a search that passes newly suspected nodes also pings those ahead.
-    pub fn pick(&mut self, now: u64, overlay: &Overlay, branch: Branch) -> Option<NodeId> {
-        let mut candidates = overlay.candidates(branch);
-        let (mut passed, mut fresh) = (0, false);
-        let picked = candidates.find(|&node| {
-            fresh |= self.suspects.get(&node).is_some_and(|suspect| suspect.probes == 0);
-            passed += 1;
-            self.is_usable(now, node)
-        });
-        if fresh {
-            for node in candidates.take(passed.min(MAX_LOOKAHEAD)) {
-                if !self.is_suspected(node) && !self.watched.contains_key(&node) {
-                    self.ping(now, node);
-                }
+    /// ten timeouts in turn, a search that has just lost time to one also pings those ahead.
+    pub fn pick(&mut self, now: u64, overlay: &Overlay, branch: Branch) -> Search {
+        let mut lookahead = 0;
+        let mut candidates = overlay.candidates(branch).enumerate();
+        let (passed, found) = loop {
+            let Some((passed, node)) = candidates.next() else { return Search::AllSuspected };
+            let Some(suspect) = self.suspects.get_mut(&node) else { break (passed, node) };
+            if std::mem::take(&mut suspect.has_cost_time) {
+                lookahead = MAX_LOOKAHEAD.min(2 * passed + 1);
+            }
+            // Probes of stand-ins leave half of the calls for those not yet tried.
+            if self.is_probe_due(now, node)
+                && (passed == 0 || self.spend_call(now, SAVED_CALLS / 2))
+            {
+                self.probe(now, node);
+            }
+        };
+        if passed > 0 && !self.familiar.contains(&found) && !self.introduce(now, found) {
+            return Search::Postponed;
+        }
+        for (_, node) in candidates.take(lookahead) {
+            let is_stranger = !self.familiar.contains(&node) && !self.is_suspected(node);
+            if is_stranger && self.introduce(now, node) {
+                self.ping(now, node);
             }
         }
-        picked
+        Search::Found(found)
     }
 
-    /// The next hop towards a position, or `None` if this node is the nearest live one.
-    pub fn towards(&mut self, now: u64, overlay: &Overlay, target: u32) -> Option<NodeId> {
-        overlay.towards(target).into_iter().find_map(|branch| self.pick(now, overlay, branch))
+    /// The next hop towards a position. If all nearer nodes are suspected, this one stands in for it.
+    pub fn towards(&mut self, now: u64, overlay: &Overlay, target: u32) -> Search {
+        let mut searches =
+            overlay.towards(target).into_iter().map(|branch| self.pick(now, overlay, branch));
+        searches.find(|&search| search != Search::AllSuspected).unwrap_or(Search::AllSuspected)
     }
 
     /// How long a ping may take.
@@ -193,7 +236,10 @@ impl Peers {
         for peer in due {
             match self.watched[&peer] {
                 Watch::Owing { .. } => self.ping(now, peer),
-                Watch::Pinged { .. } => self.suspect(peer),
+                Watch::Pinged { .. } => {
+                    self.suspect(peer);
+                    self.suspects.entry(peer).or_default().has_cost_time = true;
+                }
             }
         }
         std::mem::take(&mut self.changes)
@@ -201,6 +247,32 @@ impl Peers {
 
     pub fn next_deadline(&self) -> Option<u64> {
         self.watched.values().map(|watch| self.due(watch)).min()
+    }
+
+    fn is_probe_due(&self, now: u64, peer: NodeId) -> bool {
+        self.suspects.get(&peer).is_some_and(|suspect| now >= suspect.next_probe)
+    }
+
+    fn probe(&mut self, now: u64, peer: NodeId) {
+        let wait = self.backoff(self.suspects[&peer].probes);
+        self.suspects.entry(peer).and_modify(|suspect| {
+            (suspect.probes, suspect.next_probe) = (suspect.probes + 1, now + wait);
+        });
+        self.send(peer, Body::Ping { sent_at: now });
+    }
+
+    fn introduce(&mut self, now: u64, stranger: NodeId) -> bool {
+        self.spend_call(now, SAVED_CALLS) && self.familiar.insert(stranger)
+    }
+
+    /// Takes one call, unless `most` of the saved ones are already spent.
+    fn spend_call(&mut self, now: u64, most: u64) -> bool {
+        let paid_at = self.calls_paid_at.max(now) + CALL_INTERVAL_MS;
+        let is_allowed = paid_at <= now + most * CALL_INTERVAL_MS;
+        if is_allowed {
+            self.calls_paid_at = paid_at;
+        }
+        is_allowed
     }
 
     fn ping(&mut self, now: u64, peer: NodeId) {

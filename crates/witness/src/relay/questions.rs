@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use quorate_rules::NodeId;
 
 use super::agenda::Agenda;
-use super::peers::{Changes, Peers};
+use super::peers::{Changes, Peers, Search};
 use crate::ledger::Stamp;
 use crate::message::{Body, Ticket, Topic};
 
@@ -28,6 +28,19 @@ pub(crate) enum Route {
     Replicas(Vec<NodeId>),
     /// This node has to find the answer itself.
     Here,
+    /// The search for a next hop was put off.
+    Postponed,
+}
+
+impl Route {
+    /// The route that a search found, or `last` if it ended at this node.
+    pub fn after(search: Search, last: impl FnOnce() -> Self) -> Self {
+        match search {
+            Search::Found(node) => Self::Next(node),
+            Search::AllSuspected => last(),
+            Search::Postponed => Self::Postponed,
+        }
+    }
 }
 
 struct Waiter {
@@ -157,6 +170,7 @@ impl Questions {
                                 .for_each(|&to| batches.entry(to).or_default().push(topic));
                         }
                         Route::Here => here.push(topic),
+                        Route::Postponed => {}
                     }
                     let retry_at = now + retry_interval(peers, topic, open.retries);
                     open.round = Some(Round { serial: ticket.serial, route, retry_at });
@@ -182,7 +196,7 @@ impl Questions {
             let is_lost = |round: &mut Round| match &round.route {
                 Route::Next(node) => changes.lost.contains(node),
                 Route::Replicas(nodes) => nodes.iter().any(|node| changes.lost.contains(node)),
-                Route::Here => false,
+                Route::Here | Route::Postponed => false,
             };
             open.round.take_if(is_lost);
             if open.round.as_ref().is_none_or(|round| changes.look_again && round.is_last_hop()) {

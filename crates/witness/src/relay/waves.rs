@@ -46,7 +46,7 @@ enum Own {
 enum Progress {
     Unassigned,
     Delegated(NodeId),
-    /// Everyone in the branch is suspected.
+    /// No live node of the branch is known.
     Unreachable,
     Settled,
 }
@@ -284,7 +284,7 @@ impl Wave {
                 continue;
             }
             *progress = Progress::Unreachable;
-            if let Some(node) = peers.pick(now, &self.overlay, *branch) {
+            if let Some(node) = peers.pick(now, &self.overlay, *branch).found() {
                 *progress = Progress::Delegated(node);
                 let delegation = Delegation {
                     ticket: peers.ticket(id),

@@ -92,7 +92,7 @@ impl Witness {
         match body {
             Body::Hello => {}
             Body::Ping { sent_at } => cx.peers.send(from, Body::Pong { sent_at }),
-            Body::Pong { sent_at } => cx.peers.ponged(cx.now.saturating_sub(sent_at)),
+            Body::Pong { sent_at } => cx.peers.note_delay(cx.now.saturating_sub(sent_at)),
             Body::Delegation(delegation) => self.handle_delegation(from, delegation)?,
             Body::Report { ticket, tally, settled } => {
                 if let Some(wave) = cx.peers.redeem(ticket) {
@@ -173,6 +173,10 @@ impl Witness {
     /// One pass over everything in progress.
     fn advance(&mut self) -> Result<(), Error> {
         self.has_input = false;
+        let lateness = self.cx.now.saturating_sub(self.deadline);
+        if lateness > self.cx.peers.round_trip() {
+            self.cx.peers.note_delay(lateness);
+        }
         self.gossip.advance(&mut self.cx);
         let changes = self.cx.peers.take_changes(self.cx.now);
         self.advance_questions(&changes);
@@ -192,7 +196,7 @@ impl Witness {
         fetch::advance(&mut self.cx, &changes);
         self.follow_ledgers()?;
 
-        self.deadline = self.earliest_deadline();
+        self.deadline = self.earliest_deadline().max(self.cx.now);
         Ok(())
     }
 
@@ -218,10 +222,8 @@ impl Witness {
                 Topic::Head(shard) => catch_up::route(*now, peers, fleet, ledgers, shard),
                 Topic::Leader(_) => Route::Here,
                 Topic::Read(_) => {
-                    match peers.towards(*now, fleet.newest_overlay(), READER_POSITION) {
-                        Some(next) => Route::Next(next),
-                        None => Route::Here,
-                    }
+                    let search = peers.towards(*now, fleet.newest_overlay(), READER_POSITION);
+                    Route::after(search, || Route::Here)
                 }
             });
         for topic in here {

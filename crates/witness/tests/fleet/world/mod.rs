@@ -34,6 +34,7 @@ pub struct Host {
     life: u32,
     wakes_at: u64,
     pub paused_until: u64,
+    /// The running nodes that it has sent to.
     pub peers: BTreeSet<NodeId>,
 }
 
@@ -339,7 +340,9 @@ impl World {
             self.traffic.messages += messages.len() as u64;
             self.traffic.packets += 1;
             self.traffic.bytes += packet.len() as u64;
-            self.hosts[node as usize].peers.insert(to);
+            if self.is_up(to) {
+                self.hosts[node as usize].peers.insert(to);
+            }
             self.transmit(node, to, packet);
         }
     }
