@@ -1,0 +1,68 @@
+"""`cluster.toml`: what a client trusts, and where it starts."""
+
+from __future__ import annotations
+
+import os
+import ssl
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+import tomli
+from msgspec import Meta, Struct
+
+from .encoding import Hash, PublicKey
+from .errors import Invalid
+from .verify import Trust
+
+
+class Node(Struct, frozen=True, forbid_unknown_fields=True):
+    id: int
+    key: PublicKey
+    address: Annotated[str, Meta(pattern=r"\A(\[[0-9a-fA-F:.]+\]|[\w.-]+):[0-9]{1,5}\Z")]
+
+
+class Cluster(Struct, forbid_unknown_fields=True):
+    version: Literal[1]
+    network: Hash
+    fleet_genesis: Hash
+    nodes: Annotated[tuple[Node, ...], Meta(min_length=1)]
+    ca_file: str | None = None
+    tls: bool = False
+    token: str | None = None
+    token_file: str | None = None
+
+    @classmethod
+    def load(cls, path: str | os.PathLike[str]) -> Cluster:
+        """Does not open the files that it names, which an offline verifier may lack."""
+        try:
+            cluster = msgspec.convert(tomli.loads(Path(path).read_text("utf-8-sig")), cls)
+        except (tomli.TOMLDecodeError, msgspec.ValidationError, UnicodeError) as error:
+            raise Invalid(f"{path}: {error}") from None
+        if cluster.token and cluster.token_file:
+            raise Invalid(f"{path}: give token or token_file, not both")
+        directory = Path(path).absolute().parent
+        cluster.ca_file = cluster.ca_file and str(directory / cluster.ca_file)
+        cluster.token_file = cluster.token_file and str(directory / cluster.token_file)
+        return cluster
+
+    @property
+    def trust(self) -> Trust:
+        return Trust(self.network, frozenset(node.key for node in self.nodes), self.fleet_genesis)
+
+    def headers(self) -> dict[str, str]:
+        headers = {"Quorate-Network": self.network}
+        token = Path(self.token_file).read_text("utf-8-sig") if self.token_file else self.token
+        if token is not None:
+            token = token.strip()
+            if not (token and token.isascii() and token.isprintable()):
+                raise Invalid("the token is not one line of ASCII text")
+            headers["Authorization"] = f"Bearer {token}"
+        return headers
+
+    def tls_context(self) -> ssl.SSLContext | None:
+        return ssl.create_default_context(cafile=self.ca_file) if self.ca_file or self.tls else None
+
+    def __repr__(self) -> str:
+        """Leaves out the token."""
+        return f"<Cluster {self.network} of {len(self.nodes)} nodes>"

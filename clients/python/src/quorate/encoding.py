@@ -1,0 +1,98 @@
+"""The two encodings: JSON for transport, and the bytes that are hashed and signed.
+
+Hashes, ids, keys and signatures stay in their text form, lower-case, so that they compare with
+`==` and print as the command line prints them.
+"""
+
+import hashlib
+import re
+from typing import Annotated, TypeVar
+
+import msgspec
+from msgspec import Meta
+
+from .errors import Invalid
+
+T = TypeVar("T")
+
+_NAME = re.compile(r"[a-z0-9][a-z0-9._@-]{0,62}")
+_KEY = re.compile(r"ed25519:[0-9a-f]{64}|p256:0[23][0-9a-f]{64}")
+_ID = re.compile(r"[0-9a-f]{80}")
+
+Name = Annotated[str, Meta(pattern=rf"\A{_NAME.pattern}\Z")]
+PublicKey = Annotated[str, Meta(pattern=rf"\A(?:{_KEY.pattern})\Z")]
+Id = Annotated[str, Meta(pattern=rf"\A{_ID.pattern}\Z")]
+Hash = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+Nonce = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
+Signature = Annotated[str, Meta(pattern=r"\A[0-9a-f]{128}\Z")]
+Hex = Annotated[str, Meta(pattern=r"\A[0-9a-f]*\Z")]
+
+ZERO_HASH = "00" * 32
+BOM = b"\xef\xbb\xbf"
+
+
+def to_json(value: object) -> bytes:
+    """Encodes any value of this package in the form that the service and `quorate verify` read."""
+    return msgspec.json.encode(value)
+
+
+def from_json(data: bytes | str, kind: type[T]) -> T:
+    """Decodes a `kind`, checking its form but no signature."""
+    try:
+        raw = data.encode() if isinstance(data, str) else data
+        return msgspec.json.decode(raw.removeprefix(BOM), type=kind)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise Invalid(f"not a valid {kind.__name__}: {error}") from None
+
+
+def check_name(name: str) -> str:
+    return _check(_NAME, name, "a name (1 to 63 of a-z, 0-9 and ._@-, the first no symbol)")
+
+
+def check_key(key: str) -> str:
+    return _check(_KEY, key, "a public key (ed25519:HEX or p256:HEX)")
+
+
+def check_id(id: str) -> str:
+    return _check(_ID, id, "an id (80 lower-case hex digits)")
+
+
+def _check(pattern: re.Pattern[str], value: str, what: str) -> str:
+    if not pattern.fullmatch(value):
+        raise Invalid(f"{value!r} is not {what}")
+    return value
+
+
+def tag(name: str) -> bytes:
+    return b"quorate/1/" + name.encode() + b"\0"
+
+
+def u64(number: int) -> bytes:
+    try:
+        return number.to_bytes(8, "big")
+    except OverflowError:
+        raise Invalid(f"{number} does not fit in 64 bits") from None
+
+
+def sized(data: bytes) -> bytes:
+    return u64(len(data)) + data
+
+
+def fixed(digits: str, size: int = 32) -> bytes:
+    """A field with no length prefix. A wrong size would shift the fields after it."""
+    if len(digits) != 2 * size or len(data := bytes.fromhex(digits)) != size:
+        raise Invalid(f"{digits!r} is not {size} bytes of hex")
+    return data
+
+
+def key_bytes(key: str) -> bytes:
+    algorithm, _, digits = key.partition(":")
+    return b"\1" + fixed(digits) if algorithm == "ed25519" else b"\2" + fixed(digits, 33)
+
+
+def digest(*parts: bytes) -> bytes:
+    return hashlib.sha256(b"".join(parts)).digest()
+
+
+def shard_of(committee: str, shards: int) -> int:
+    return int.from_bytes(digest(committee.encode())[:4], "big") * shards >> 32

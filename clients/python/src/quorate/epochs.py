@@ -1,0 +1,198 @@
+"""Members, configurations and epochs. Each checks itself when built, so none can exist invalid."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from datetime import timedelta
+from functools import cached_property
+
+from msgspec import Struct
+
+from .encoding import (
+    ZERO_HASH,
+    Hash,
+    check_key,
+    check_name,
+    digest,
+    fixed,
+    key_bytes,
+    sized,
+    tag,
+    u64,
+)
+from .errors import Invalid
+
+MAX_MEMBERS = 1_000
+MAX_WEIGHT = 65_535
+MILLISECOND = timedelta(milliseconds=1)
+
+
+class Signable(Struct, frozen=True, forbid_unknown_fields=True):
+    """Part of a request or a proof, in which an unknown field could pass for a signed one."""
+
+
+class Member(Signable, frozen=True):
+    name: str
+    key: str
+    weight: int
+    may_open: bool
+
+    def __post_init__(self) -> None:
+        check_name(self.name)
+        check_key(self.key)
+        if not 0 <= self.weight <= MAX_WEIGHT:
+            raise Invalid(f"the weight of {self.name} is not from 0 to {MAX_WEIGHT}")
+        if not (self.weight or self.may_open):
+            raise Invalid(f"{self.name} can neither vote nor open")
+
+    @classmethod
+    def voter(cls, name: str, key: str, weight: int = 1, may_open: bool = True) -> Member:
+        return cls(name, key, weight, may_open)
+
+    @classmethod
+    def opener(cls, name: str, key: str) -> Member:
+        """A member who opens decisions and has no vote."""
+        return cls(name, key, 0, True)
+
+    def encode(self) -> bytes:
+        name = sized(self.name.encode())
+        return name + key_bytes(self.key) + u64(self.weight) + u64(self.may_open)
+
+
+class Config(Signable, frozen=True, dict=True):
+    """Who signs, and how many must."""
+
+    members: tuple[Member, ...]
+    threshold: int
+    rotation_threshold: int
+    max_life_ms: int
+    frozen: bool
+
+    def __post_init__(self) -> None:
+        count, total = len(self.members), self.total_weight
+        if not 1 <= count <= MAX_MEMBERS:
+            raise Invalid(f"an epoch has 1 to {MAX_MEMBERS} members")
+        if len(self.by_key) < count or len({member.name for member in self.members}) < count:
+            raise Invalid("two members share a name or a key")
+        if not 1 <= self.threshold <= total:
+            raise Invalid(f"the threshold is not from 1 to the total weight, {total}")
+        least = _least_rotation_threshold(self.members, self.threshold)
+        if not least <= self.rotation_threshold <= total:
+            raise Invalid(f"the rotation threshold is not from {least} to {total}")
+        if self.max_life_ms <= 0:
+            raise Invalid("the longest life is not above zero")
+
+    @classmethod
+    def of(
+        cls,
+        members: Iterable[Member],
+        *,
+        threshold: int,
+        rotation_threshold: int | None = None,
+        max_life: timedelta = timedelta(days=7),
+        frozen: bool = False,
+    ) -> Config:
+        """The rotation threshold defaults to the least that is allowed."""
+        members = tuple(members)
+        if rotation_threshold is None:
+            rotation_threshold = _least_rotation_threshold(members, threshold)
+        return cls(members, threshold, rotation_threshold, max_life // MILLISECOND, frozen)
+
+    def changed(
+        self,
+        *,
+        add: Iterable[Member] = (),
+        remove: Iterable[str] = (),
+        threshold: int | None = None,
+        rotation_threshold: int | None = None,
+        max_life: timedelta | None = None,
+        frozen: bool | None = None,
+    ) -> Config:
+        """Removes by name, then adds. A rotation threshold that was the least allowed stays so."""
+        removed = set(remove)
+        if strangers := removed - {member.name for member in self.members}:
+            raise Invalid(f"not members: {sorted(strangers)}")
+        members = (*(member for member in self.members if member.name not in removed), *add)
+        if threshold is None:
+            threshold = self.threshold
+        if rotation_threshold is None:
+            rotation_threshold = self.rotation_threshold
+            if rotation_threshold == _least_rotation_threshold(self.members, self.threshold):
+                rotation_threshold = _least_rotation_threshold(members, threshold)
+        return Config(
+            members,
+            threshold,
+            rotation_threshold,
+            self.max_life_ms if max_life is None else max_life // MILLISECOND,
+            self.frozen if frozen is None else frozen,
+        )
+
+    @cached_property
+    def by_key(self) -> dict[str, Member]:
+        return {member.key: member for member in self.members}
+
+    @property
+    def total_weight(self) -> int:
+        return sum(member.weight for member in self.members)
+
+    def weight_of(self, keys: Iterable[str]) -> int:
+        """A repeated key counts once, and a stranger's counts nothing."""
+        return sum(self.by_key[key].weight for key in self.by_key.keys() & keys)
+
+    def encode(self) -> bytes:
+        numbers = (self.threshold, self.rotation_threshold, self.max_life_ms, self.frozen)
+        return b"".join(
+            (u64(len(self.members)), *map(Member.encode, self.members), *map(u64, numbers))
+        )
+
+
+class Epoch(Signable, frozen=True, dict=True):
+    """A configuration at one place in one committee's chain."""
+
+    network: Hash
+    committee: str
+    genesis: Hash
+    """All zeroes in epoch 1; `genesis_hash` is right in every epoch."""
+    number: int
+    parent: Hash
+    config: Config
+
+    def __post_init__(self) -> None:
+        check_name(self.committee)
+        if self.number < 1:
+            raise Invalid("epochs are numbered from 1")
+        if not (self.number == 1) == (self.genesis == ZERO_HASH) == (self.parent == ZERO_HASH):
+            raise Invalid("genesis and parent are zeroes in epoch 1, and only there")
+
+    @classmethod
+    def first(cls, network: str, committee: str, config: Config) -> Epoch:
+        return cls(network, committee, ZERO_HASH, 1, ZERO_HASH, config)
+
+    def successor(self, config: Config) -> Epoch:
+        number = self.number + 1
+        return Epoch(self.network, self.committee, self.genesis_hash, number, self.hash, config)
+
+    @cached_property
+    def hash(self) -> str:
+        return digest(
+            tag("epoch"),
+            fixed(self.network),
+            sized(self.committee.encode()),
+            fixed(self.genesis),
+            u64(self.number),
+            fixed(self.parent),
+            self.config.encode(),
+        ).hex()
+
+    @property
+    def genesis_hash(self) -> str:
+        """The committee's identity."""
+        return self.hash if self.number == 1 else self.genesis
+
+    @property
+    def founding_message(self) -> bytes:
+        return tag("found") + fixed(self.hash)
+
+
+def _least_rotation_threshold(members: Iterable[Member], threshold: int) -> int:
+    return max(threshold, sum(member.weight for member in members) // 2 + 1)

@@ -1,0 +1,67 @@
+"""Exceptions. The split that matters is `Refused` (no effect) against `Unknown` (perhaps one)."""
+
+from __future__ import annotations
+
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from .messages import Request
+
+
+class QuorateError(Exception):
+    """The base of every exception that this package defines."""
+
+
+class Invalid(QuorateError, ValueError):
+    """An argument, a file or a proof is malformed, or does not verify."""
+
+
+class StillOpen(QuorateError, TimeoutError):
+    """A wait ran out before the decision or rotation ended."""
+
+
+class Failure(QuorateError):
+    """A request was not answered with a result. `code` and `details` are the HTTP API's."""
+
+    def __init__(self, code: str, message: str, details: Mapping[str, Any] | None = None) -> None:
+        super().__init__(code, message)
+        self.code = code
+        self.message = message
+        self.details = dict(details or {})
+
+    def __str__(self) -> str:
+        # A server chose this text, and it is likely to reach a terminal.
+        text = f"{self.code}: {self.message}"
+        return text if text.isprintable() else ascii(text)
+
+
+class Unknown(Failure):
+    """The deadline passed, and the request may or may not have had an effect.
+
+    For a write, pass `request` to `Client.submit`. Signing afresh would make a second request.
+    """
+
+    request: Request | None = None
+
+    @classmethod
+    def about(cls, request: Request, cause: Failure) -> Unknown:
+        unknown = cls(cause.code, cause.message, cause.details)
+        unknown.request = request
+        return unknown
+
+
+class Refused(Failure):
+    """The request had no effect."""
+
+
+class NotFound(Refused):
+    """There is no such committee, decision or proposal."""
+
+
+class Stale(Refused):
+    """The committee has moved on from the epoch that the request names."""
+
+
+class CursorExpired(Refused):
+    """A watch fell too far behind. List again, and watch from the position that the list gives."""

@@ -1,0 +1,121 @@
+"""Decisions and rotations that are ready to be voted on.
+
+A `Committee` builds one only from a whole request whose id it recomputed and whose epoch is in its
+verified chain. So a vote binds exactly what the object shows, whatever the server said.
+"""
+
+from __future__ import annotations
+
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, ClassVar, Generic, TypeVar, cast
+
+from .epochs import Epoch
+from .errors import Invalid, StillOpen
+from .keys import Signer, signature_by
+from .messages import Certificate, Choice, Open, Proposal, Subject, Vote, vote_message
+from .views import DecisionView, ProposalView, Tally
+from .watch import LONG_POLL_S
+
+if TYPE_CHECKING:
+    from .committee import Committee
+
+Body = TypeVar("Body", Open, Proposal)
+Count = TypeVar("Count")
+View = TypeVar("View")
+
+
+@dataclass(frozen=True)
+class _Item(Generic[Body, Count]):
+    subject: ClassVar[Subject]
+
+    committee: Committee
+    request: Body
+    epoch_hash: str = field(repr=False)
+
+    @property
+    def id(self) -> str:
+        return self.request.id
+
+    def sign_vote(self, choice: Choice, signer: Signer) -> Vote:
+        """Signs without sending, for `Client.batch`."""
+        message = vote_message(self.subject, self.epoch_hash, self.id, choice)
+        return Vote(
+            committee=self.committee.name,
+            subject=self.subject,
+            id=self.id,
+            epoch_hash=self.epoch_hash,
+            choice=choice,
+            voter=signer.public_key,
+            signature=signature_by(signer, message),
+        )
+
+    def approve(self, signer: Signer) -> Count:
+        """From a key that a rotation adds, this is its consent."""
+        return self._vote("approve", signer)
+
+    def reject(self, signer: Signer) -> Count:
+        return self._vote("reject", signer)
+
+    def withdraw(self, author: Signer) -> Count:
+        return self._vote("withdraw", author)
+
+    def _vote(self, choice: Choice, signer: Signer) -> Count:
+        return cast(Count, self.committee.client.submit(self.sign_vote(choice, signer)))
+
+    def _read(self, kind: type[View], wait: float = 0) -> View:
+        path = f"/committees/{self.committee.name}/{self.subject}s/{self.id}"
+        return self.committee.client.transport.get(path, kind, wait)
+
+    def _wait(self, kind: type[View], ended: Callable[[View], bool], timeout: float | None) -> View:
+        deadline = float("inf") if timeout is None else time.monotonic() + timeout
+        while True:
+            view = self._read(kind, max(min(deadline - time.monotonic(), LONG_POLL_S), 0))
+            if ended(view):
+                return view
+            if time.monotonic() >= deadline:
+                raise StillOpen(f"{self.subject} {self.id} is still open")
+
+
+class Decision(_Item[Open, Tally]):
+    subject = "decision"
+
+    @property
+    def payload(self) -> bytes:
+        return self.request.payload
+
+    def status(self) -> DecisionView:
+        """The votes so far, on the server's word."""
+        return self._read(DecisionView)
+
+    def wait(self, timeout: float | None = None) -> Certificate:
+        """Waits for the end, and returns its verified certificate. Check the `outcome`."""
+        self._wait(DecisionView, lambda view: view.tally.outcome != "open", timeout)
+        certificate = self.committee.certificate(self.id)
+        if certificate.outcome == "open":
+            raise Invalid("the decision is said to have ended, but its certificate is open")
+        return certificate
+
+
+class Rotation(_Item[Proposal, ProposalView]):
+    subject = "proposal"
+
+    @property
+    def next(self) -> Epoch:
+        return self.request.next
+
+    def parent(self) -> Epoch:
+        """The epoch that it would replace, to compare with `next`."""
+        return self.committee.epoch_at(self.next.number - 1)
+
+    def status(self) -> ProposalView:
+        """The votes so far, on the server's word."""
+        return self._read(ProposalView)
+
+    def wait(self, timeout: float | None = None) -> ProposalView:
+        """Waits for the end. If it is `executed`, `next` was found in the verified chain."""
+        view = self._wait(ProposalView, lambda view: view.outcome != "open", timeout)
+        if view.outcome == "executed":
+            self.committee.check_activated(self.next.number, self.next.hash)
+        return view

@@ -1,0 +1,185 @@
+"""Keys, key files, and the strict rule for a valid signature."""
+
+from __future__ import annotations
+
+import os
+from functools import lru_cache
+from typing import Literal, Protocol
+
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec, ed25519, utils
+from nacl.bindings import crypto_core_ed25519_is_valid_point
+
+from .encoding import BOM, check_key
+from .errors import Invalid
+
+MAX_KEY_FILE_BYTES = 64 * 1024
+MAX_CACHED_KEYS = 16_384
+
+_IDENTITY = b"\1" + bytes(31)
+_ECDSA = ec.ECDSA(hashes.SHA256())
+_UNREADABLE = (ValueError, TypeError, UnsupportedAlgorithm)
+
+
+class Signer(Protocol):
+    """Anything that holds a key: a `PrivateKey`, or your own front for an HSM or a KMS."""
+
+    @property
+    def public_key(self) -> str:
+        """`ed25519:HEX` or `p256:HEX`."""
+
+    def sign(self, message: bytes, /) -> bytes:
+        """Returns 64 bytes. P-256 hashes `message` with SHA-256, and may return DER instead."""
+
+
+class PrivateKey:
+    """An Ed25519 or P-256 key in memory."""
+
+    def __init__(self, key: ed25519.Ed25519PrivateKey | ec.EllipticCurvePrivateKey) -> None:
+        self.public_key = _text_of(key.public_key())
+        self._key = key
+
+    @classmethod
+    def generate(cls, algorithm: Literal["ed25519", "p256"] = "ed25519") -> PrivateKey:
+        if algorithm == "ed25519":
+            return cls(ed25519.Ed25519PrivateKey.generate())
+        if algorithm == "p256":
+            return cls(ec.generate_private_key(ec.SECP256R1()))
+        raise Invalid(f"{algorithm!r} is neither ed25519 nor p256")
+
+    @classmethod
+    def load(cls, path: str | os.PathLike[str], passphrase: str | None = None) -> PrivateKey:
+        """Reads a PKCS#8, SEC1 or OpenSSH file."""
+        data = _read_key_file(path)
+        password = passphrase.encode() if passphrase else None
+        key: object
+        try:
+            if b"-----BEGIN OPENSSH" in data:
+                key = serialization.load_ssh_private_key(_tidy(data), password)
+            elif b"-----BEGIN" in data:
+                key = serialization.load_pem_private_key(_tidy(data), password)
+            else:
+                key = serialization.load_der_private_key(data, password)
+        except _UNREADABLE as error:
+            raise Invalid(f"cannot read a private key from {path}: {error}") from None
+        if not isinstance(key, ed25519.Ed25519PrivateKey | ec.EllipticCurvePrivateKey):
+            raise Invalid(f"{path} is neither an Ed25519 nor a P-256 key")
+        return cls(key)
+
+    def save(self, path: str | os.PathLike[str]) -> None:
+        """Writes unencrypted PKCS#8 to a new file that only its owner can read."""
+        pem = self._key.private_bytes(
+            serialization.Encoding.PEM,
+            serialization.PrivateFormat.PKCS8,
+            serialization.NoEncryption(),
+        )
+        with open(path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+            file.write(pem)
+            file.flush()
+            os.fsync(file.fileno())
+
+    def sign(self, message: bytes, /) -> bytes:
+        if isinstance(self._key, ed25519.Ed25519PrivateKey):
+            return self._key.sign(message)
+        return _from_der(self._key.sign(message, _ECDSA))
+
+    def __repr__(self) -> str:
+        return f"<PrivateKey of {self.public_key}>"
+
+
+def load_public_key(path: str | os.PathLike[str]) -> str:
+    """Reads a file in Quorate's text form, an OpenSSH line, or SubjectPublicKeyInfo."""
+    data = _read_key_file(path)
+    text = _tidy(data).strip()
+    try:
+        if text.startswith((b"ed25519:", b"p256:")):
+            key = text.decode()
+        elif text.startswith((b"ssh-", b"ecdsa-")):
+            key = _text_of(serialization.load_ssh_public_key(text))
+        elif b"-----BEGIN" in text:
+            key = _text_of(serialization.load_pem_public_key(text))
+        else:
+            key = _text_of(serialization.load_der_public_key(data))
+        check_enrollable(key)
+    except _UNREADABLE as error:
+        raise Invalid(f"cannot read a public key from {path}: {error}") from None
+    return key
+
+
+def signature_by(signer: Signer, message: bytes) -> str:
+    """Signs, and checks what an outside signer returned before anything relies on it."""
+    signature = signer.sign(message)
+    if isinstance(signer, PrivateKey):
+        return signature.hex()
+    if signer.public_key.startswith("p256:") and len(signature) != 64:
+        signature = _from_der(signature)
+    check_signature(signer.public_key, message, signature.hex())
+    return signature.hex()
+
+
+def check_enrollable(key: str) -> None:
+    """Raises `Invalid` unless `key` may be a member of a committee."""
+    _decode(key)
+
+
+def check_signature(key: str, message: bytes, signature: str) -> None:
+    """Raises `Invalid` unless the key is enrollable and the signature is valid."""
+    point, raw = _decode(key), bytes.fromhex(signature)
+    try:
+        if len(raw) != 64:
+            raise InvalidSignature
+        if isinstance(point, ed25519.Ed25519PublicKey):
+            # OpenSSL applies the rest of the rule: S is reduced, and R is compared as bytes.
+            if raw[:32] == _IDENTITY:
+                raise InvalidSignature
+            point.verify(raw, message)
+        else:
+            r, s = int.from_bytes(raw[:32], "big"), int.from_bytes(raw[32:], "big")
+            point.verify(utils.encode_dss_signature(r, s), message, _ECDSA)
+    except InvalidSignature:
+        raise Invalid(f"the signature of {key} is not valid") from None
+
+
+@lru_cache(MAX_CACHED_KEYS)
+def _decode(key: str) -> ed25519.Ed25519PublicKey | ec.EllipticCurvePublicKey:
+    algorithm, _, digits = check_key(key).partition(":")
+    raw = bytes.fromhex(digits)
+    if algorithm == "ed25519":
+        if not crypto_core_ed25519_is_valid_point(raw):
+            raise Invalid(f"{key} is not a point of the prime-order subgroup")
+        return ed25519.Ed25519PublicKey.from_public_bytes(raw)
+    try:
+        return ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), raw)
+    except ValueError:
+        raise Invalid(f"{key} is not a point of P-256") from None
+
+
+def _text_of(key: object) -> str:
+    if isinstance(key, ed25519.Ed25519PublicKey):
+        return "ed25519:" + key.public_bytes_raw().hex()
+    if isinstance(key, ec.EllipticCurvePublicKey) and isinstance(key.curve, ec.SECP256R1):
+        compressed = serialization.PublicFormat.CompressedPoint
+        return "p256:" + key.public_bytes(serialization.Encoding.X962, compressed).hex()
+    raise Invalid("the key is neither Ed25519 nor P-256")
+
+
+def _from_der(signature: bytes) -> bytes:
+    try:
+        r, s = utils.decode_dss_signature(signature)
+        return r.to_bytes(32, "big") + s.to_bytes(32, "big")
+    except (ValueError, OverflowError):
+        raise Invalid("a P-256 signature is 64 bytes, or DER") from None
+
+
+def _read_key_file(path: str | os.PathLike[str]) -> bytes:
+    with open(path, "rb") as file:
+        data = file.read(MAX_KEY_FILE_BYTES + 1)
+    if len(data) > MAX_KEY_FILE_BYTES:
+        raise Invalid(f"{path} is too large to be a key")
+    return data
+
+
+def _tidy(text: bytes) -> bytes:
+    """Undoes what editors and mail add: a byte order mark, CRLF and stray spaces."""
+    return b"".join(line.strip() + b"\n" for line in text.removeprefix(BOM).splitlines())

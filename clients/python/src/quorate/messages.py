@@ -1,0 +1,231 @@
+"""Signed requests and proofs, with the bytes that each signature covers.
+
+Ids and hashes are properties, never fields, so nothing here can be signed on a server's word.
+"""
+
+from __future__ import annotations
+
+import secrets
+import time
+from collections.abc import Iterable
+from datetime import timedelta
+from functools import cached_property
+from typing import Literal
+
+from msgspec import field
+
+from .encoding import (
+    Hash,
+    Hex,
+    Id,
+    Name,
+    Nonce,
+    PublicKey,
+    Signature,
+    digest,
+    fixed,
+    key_bytes,
+    sized,
+    tag,
+    u64,
+)
+from .epochs import MILLISECOND, Epoch, Signable
+from .errors import Invalid
+from .keys import Signer, signature_by
+
+MAX_PAYLOAD_BYTES = 131_072
+SUBMIT_WITHIN = timedelta(seconds=60)
+
+Subject = Literal["decision", "proposal"]
+Choice = Literal["approve", "reject", "withdraw"]
+DecisionOutcome = Literal["open", "approved", "rejected", "withdrawn", "expired"]
+ProposalOutcome = Literal["open", "executed", "rejected", "withdrawn", "expired", "stale"]
+
+_SUBJECTS = {"decision": b"\1", "proposal": b"\2"}
+_CHOICES = {"approve": b"\1", "reject": b"\2", "withdraw": b"\3"}
+_OUTCOMES = {"open": 0, "approved": 1, "rejected": 2, "withdrawn": 3, "expired": 4}
+
+
+class Terms(Signable, frozen=True):
+    """What makes a request usable once and for a limited time."""
+
+    generation: int
+    nonce: Nonce
+    submit_by_ms: int
+    deadline_ms: int
+
+    def __post_init__(self) -> None:
+        if not 0 <= self.generation < 1 << 16:
+            raise Invalid("the generation is not from 0 to 65535")
+        if not 0 <= self.submit_by_ms <= self.deadline_ms < 1 << 48:
+            raise Invalid("the terms need 0 <= submit_by_ms <= deadline_ms < 2^48")
+
+    @classmethod
+    def fresh(
+        cls, generation: int, life: timedelta, submit_within: timedelta = SUBMIT_WITHIN
+    ) -> Terms:
+        now = time.time_ns() // 1_000_000
+        submit_by = now + min(submit_within, life) // MILLISECOND
+        return cls(generation, secrets.token_hex(16), submit_by, now + life // MILLISECOND)
+
+    def encode(self) -> bytes:
+        times = u64(self.submit_by_ms) + u64(self.deadline_ms)
+        return u64(self.generation) + fixed(self.nonce, 16) + times
+
+    def id_of(self, *body: bytes) -> str:
+        return (digest(*body) + u64(self.submit_by_ms << 16 | self.generation)).hex()
+
+
+class Open(Signable, frozen=True, dict=True):
+    committee: Name
+    genesis: Hash
+    opener: PublicKey
+    terms: Terms
+    payload_hex: Hex = field(name="payload")
+
+    def __post_init__(self) -> None:
+        if len(self.payload_hex) % 2 or len(self.payload_hex) > 2 * MAX_PAYLOAD_BYTES:
+            raise Invalid(f"a payload is at most {MAX_PAYLOAD_BYTES} whole bytes")
+
+    @property
+    def payload(self) -> bytes:
+        return bytes.fromhex(self.payload_hex)
+
+    @cached_property
+    def id(self) -> str:
+        return self.terms.id_of(
+            tag("decision"),
+            sized(self.committee.encode()),
+            fixed(self.genesis),
+            key_bytes(self.opener),
+            self.terms.encode(),
+            sized(self.payload),
+        )
+
+    @property
+    def message(self) -> bytes:
+        return tag("open") + fixed(self.id, 40)
+
+
+class SignedOpen(Signable, frozen=True):
+    body: Open
+    signature: Signature
+
+
+class Proposal(Signable, frozen=True, dict=True):
+    next: Epoch
+    proposer: PublicKey
+    terms: Terms
+
+    @cached_property
+    def id(self) -> str:
+        return self.terms.id_of(
+            tag("proposal"), fixed(self.next.hash), key_bytes(self.proposer), self.terms.encode()
+        )
+
+    @property
+    def message(self) -> bytes:
+        return tag("propose") + fixed(self.id, 40)
+
+
+class SignedProposal(Signable, frozen=True):
+    body: Proposal
+    signature: Signature
+
+
+class Vote(Signable, frozen=True):
+    committee: Name
+    subject: Subject
+    id: Id
+    epoch_hash: Hash
+    choice: Choice
+    voter: PublicKey
+    signature: Signature
+
+
+def vote_message(subject: Subject, epoch_hash: str, id: str, choice: Choice) -> bytes:
+    return tag("vote") + _SUBJECTS[subject] + fixed(epoch_hash) + fixed(id, 40) + _CHOICES[choice]
+
+
+class Endorsement(Signable, frozen=True):
+    """One key's signature over a message that the context gives."""
+
+    key: PublicKey
+    signature: Signature
+
+    @classmethod
+    def by(cls, signer: Signer, message: bytes) -> Endorsement:
+        return cls(signer.public_key, signature_by(signer, message))
+
+
+class Genesis(Signable, frozen=True):
+    epoch: Epoch
+    founders: tuple[Endorsement, ...]
+
+    @classmethod
+    def signed(cls, epoch: Epoch, founders: Iterable[Signer]) -> Genesis:
+        return cls(epoch, tuple(Endorsement.by(key, epoch.founding_message) for key in founders))
+
+
+class PassedProposal(Signable, frozen=True):
+    proposal: SignedProposal
+    approvals: tuple[Endorsement, ...]
+
+
+class Link(Signable, frozen=True, omit_defaults=True):
+    """An epoch with the signatures that made it. Exactly one field is set."""
+
+    genesis: Genesis | None = None
+    rotation: PassedProposal | None = None
+
+    def __post_init__(self) -> None:
+        if (self.genesis is None) == (self.rotation is None):
+            raise Invalid("a link is either a genesis or a rotation")
+
+    @property
+    def epoch(self) -> Epoch:
+        if self.rotation:
+            return self.rotation.proposal.body.next
+        assert self.genesis
+        return self.genesis.epoch
+
+
+class Chain(Signable, frozen=True):
+    links: tuple[Link, ...]
+    receipt: Endorsement
+    live: int
+    """Not signed: it only says whether more pages follow."""
+
+
+def epoch_receipt_message(epoch_hash: str) -> bytes:
+    return tag("epoch-receipt") + fixed(epoch_hash)
+
+
+class Certificate(Signable, frozen=True):
+    """A decision's request, its signed votes and its outcome, which need not be an approval."""
+
+    open: SignedOpen
+    epoch: Epoch
+    opened_ms: int
+    outcome: DecisionOutcome
+    approvals: tuple[Endorsement, ...]
+    rejections: tuple[Endorsement, ...]
+    receipt: Endorsement
+    withdrawal: Endorsement | None = None
+
+    @property
+    def id(self) -> str:
+        return self.open.body.id
+
+    @property
+    def payload(self) -> bytes:
+        return self.open.body.payload
+
+    @property
+    def receipt_message(self) -> bytes:
+        subject = fixed(self.epoch.hash) + fixed(self.id, 40)
+        result = u64(self.opened_ms) + u64(_OUTCOMES[self.outcome])
+        return tag("decision-receipt") + subject + result
+
+
+Request = Genesis | SignedOpen | SignedProposal | Vote

@@ -1,0 +1,156 @@
+"""The offline verifier. It follows "Verifying" in docs/signed-bytes.md, step for step.
+
+Every function either returns or raises `Invalid`, so a forgotten `if` cannot accept a forgery.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from msgspec import Struct
+
+from .encoding import Hash, PublicKey
+from .epochs import Epoch
+from .errors import Invalid
+from .keys import check_enrollable, check_signature
+from .messages import (
+    Certificate,
+    Chain,
+    Choice,
+    Endorsement,
+    Link,
+    epoch_receipt_message,
+    vote_message,
+)
+
+
+class Trust(Struct, frozen=True):
+    """What a verifier knows beforehand, from `cluster.toml` and never from a proof."""
+
+    network: Hash
+    nodes: frozenset[PublicKey]
+    fleet_genesis: Hash
+
+
+@dataclass(frozen=True)
+class VerifiedChain:
+    """Consecutive epochs that were activated. Only the last is kept whole."""
+
+    head: Epoch
+    hashes: tuple[str, ...]
+    """Ends with the hash of `head`."""
+
+    @classmethod
+    def trusting(cls, epoch: Epoch) -> VerifiedChain:
+        return cls(epoch, (epoch.hash,))
+
+    @property
+    def first(self) -> int:
+        return self.head.number - len(self.hashes) + 1
+
+    def holds(self, number: int, epoch_hash: str) -> bool:
+        index = number - self.first
+        return 0 <= index < len(self.hashes) and self.hashes[index] == epoch_hash
+
+
+def verify_chain(
+    chain: Chain, trust: Trust, *, trusted: Epoch | None = None, genesis: str | None = None
+) -> VerifiedChain:
+    """Checks a chain that starts at epoch 1 or just after `trusted`.
+
+    Anyone can found a committee under a free name, so pass the `genesis` hash that its members
+    gave you.
+    """
+    _require(bool(chain.links), "the chain has no links")
+    parent = trusted if chain.links[0].epoch.number > 1 else None
+    hashes = [parent.hash] if parent else []
+    for link in chain.links:
+        try:
+            _check_link(link, parent, trust)
+        except Invalid as error:
+            raise Invalid(f"epoch {link.epoch.number}: {error}") from None
+        parent = link.epoch
+        hashes.append(parent.hash)
+    verified = VerifiedChain(chain.links[-1].epoch, tuple(hashes))
+    if trusted:
+        _require(verified.holds(trusted.number, trusted.hash), "the chain lacks the trusted epoch")
+    _require(genesis in (None, verified.head.genesis_hash), "the chain has another genesis")
+    _check_receipt(chain.receipt, epoch_receipt_message(verified.head.hash), trust)
+    return verified
+
+
+def verify_certificate(certificate: Certificate, chain: VerifiedChain, trust: Trust) -> None:
+    """Checks that the certificate proves its `outcome`, which need not be an approval."""
+    epoch, request = certificate.epoch, certificate.open.body
+    config = epoch.config
+    _require(chain.holds(epoch.number, epoch.hash), "the captured epoch is not in the chain")
+    _require(
+        (request.committee, request.genesis) == (epoch.committee, epoch.genesis_hash),
+        "the decision belongs to another committee",
+    )
+    opener = config.by_key.get(request.opener)
+    _require(opener is not None and opener.may_open, "the opener may not open decisions")
+    check_signature(request.opener, request.message, certificate.open.signature)
+
+    def voters(votes: Sequence[Endorsement], choice: Choice) -> set[str]:
+        return _signers(votes, vote_message("decision", epoch.hash, request.id, choice))
+
+    approving = config.weight_of(voters(certificate.approvals, "approve"))
+    rejecting = config.weight_of(voters(certificate.rejections, "reject"))
+    withdrawing = voters([certificate.withdrawal] if certificate.withdrawal else [], "withdraw")
+    if approving >= config.threshold:
+        supported = {"approved"}
+    elif config.total_weight - rejecting < config.threshold:
+        supported = {"rejected"}
+    elif request.opener in withdrawing:
+        supported = {"open", "expired", "withdrawn"}
+    else:
+        supported = {"open", "expired"}
+    _require(certificate.outcome in supported, "the votes do not support the outcome")
+    _check_receipt(certificate.receipt, certificate.receipt_message, trust)
+
+
+def _check_link(link: Link, parent: Epoch | None, trust: Trust) -> None:
+    epoch = link.epoch
+    _require(epoch.network == trust.network, "it belongs to another network")
+    added = epoch.config.by_key.keys() - (parent.config.by_key.keys() if parent else ())
+    for key in added:
+        check_enrollable(key)
+
+    if link.genesis and not parent and epoch.number == 1:
+        founders = link.genesis.founders
+        signers = _signers(founders, epoch.founding_message)
+        _require(
+            epoch.hash == trust.fleet_genesis or (signers == added and len(founders) == len(added)),
+            "it is not signed by exactly its members",
+        )
+    elif link.rotation and parent:
+        proposal, old, new = link.rotation.proposal.body, parent.config, epoch.config
+        _require(epoch == parent.successor(new), "it does not follow the epoch before")
+        _require(old.weight_of([proposal.proposer]) > 0, "its proposer has no vote")
+        check_signature(proposal.proposer, proposal.message, link.rotation.proposal.signature)
+        approval = vote_message("proposal", parent.hash, proposal.id, "approve")
+        signers = _signers(link.rotation.approvals, approval)
+        _require(old.weight_of(signers) >= old.rotation_threshold, "the old quorum is missing")
+        _require(new.weight_of(signers) >= new.rotation_threshold, "the new quorum is missing")
+        _require(added <= signers, "an added key has not consented")
+    else:
+        raise Invalid("a chain is one genesis or trusted epoch, then rotations")
+
+
+def _check_receipt(receipt: Endorsement, message: bytes, trust: Trust) -> None:
+    """A retired quorum can still sign, so only this shows that the service ran the request."""
+    _require(receipt.key in trust.nodes, "the receipt is not from a node in the cluster file")
+    check_signature(receipt.key, message, receipt.signature)
+
+
+def _signers(endorsements: Sequence[Endorsement], message: bytes) -> set[str]:
+    for endorsement in endorsements:
+        check_signature(endorsement.key, message, endorsement.signature)
+    return {endorsement.key for endorsement in endorsements}
+
+
+def _require(condition: bool, problem: str) -> None:
+    if not condition:
+        raise Invalid(problem)

@@ -1,0 +1,112 @@
+"""One real cluster for the whole run, started with the binary that QUORATE_BIN names."""
+
+import json
+import os
+import secrets
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+from quorate import Client, Config, Member, PrivateKey
+
+REPOSITORY = Path(__file__).parents[3]
+
+
+@dataclass
+class Cli:
+    """Runs `quorate` in a directory that holds its files, away from the user's own settings."""
+
+    directory: Path
+    cluster: Path
+
+    def __call__(self, *arguments, code=0):
+        binary = Path(os.environ["QUORATE_BIN"]).absolute()
+        env = {name: value for name, value in os.environ.items() if not name.startswith("QUORATE")}
+        env |= {"QUORATE_HOME": str(self.directory / "home"), "QUORATE_CLUSTER": str(self.cluster)}
+        done = subprocess.run(
+            [binary, *map(str, arguments)],
+            cwd=self.directory,
+            env=env,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+            timeout=180,
+        )
+        assert done.returncode == code, done.stderr
+        return done.stdout
+
+    def json(self, *arguments):
+        return json.loads(self(*arguments, "--json"))
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """The path of `cluster.toml`."""
+    directory = tmp_path_factory.mktemp("cluster")
+    cli = Cli(directory, directory / "net/cluster.toml")
+    try:
+        cli("cluster", "up", "--dir", "net", "--nodes", 5, "--shards", 4, "--threads", 1)
+        yield cli.cluster
+    finally:
+        cli("cluster", "down", "--dir", "net")
+
+
+@pytest.fixture
+def cli(cluster, tmp_path):
+    return Cli(tmp_path, cluster)
+
+
+@pytest.fixture
+def client(cluster):
+    with Client(cluster, timeout=30) as client:
+        yield client
+
+
+@pytest.fixture
+def alice():
+    return PrivateKey.generate()
+
+
+@pytest.fixture
+def bob():
+    return PrivateKey.generate("p256")
+
+
+@pytest.fixture
+def carol():
+    return PrivateKey.generate()
+
+
+@pytest.fixture
+def name():
+    return "c" + secrets.token_hex(8)
+
+
+@pytest.fixture
+def config(alice, bob, carol):
+    keys = {"alice": alice, "bob": bob, "carol": carol}
+    return Config.of(
+        (Member.voter(name, key.public_key) for name, key in keys.items()), threshold=2
+    )
+
+
+@pytest.fixture
+def committee(client, name, config, alice, bob, carol):
+    return client.found(name, config, [alice, bob, carol])
+
+
+@pytest.fixture
+def rotate(committee, alice, carol):
+    """Moves `committee` on by one epoch. Added keys are passed so that they can consent."""
+
+    def rotate(*added, **changes):
+        live = committee.refresh()
+        rotation = committee.propose(live.successor(live.config.changed(**changes)), alice)
+        for key in (*added, alice, carol):
+            rotation.approve(key)
+        assert rotation.wait(30).outcome == "executed"
+        return rotation
+
+    return rotate

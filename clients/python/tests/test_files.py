@@ -1,0 +1,93 @@
+"""Keys as openssl and ssh-keygen write them, outside signers, and `cluster.toml`."""
+
+import subprocess
+from types import SimpleNamespace
+
+import pytest
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from quorate import Cluster, Endorsement, Invalid, PrivateKey, load_public_key
+from quorate.keys import check_signature
+
+P256 = "-algorithm EC -pkeyopt ec_paramgen_curve:P-256"
+PUBLIC = " && openssl pkey -in key -passin pass:secret -pubout -out key.pub"
+
+
+def make_key(directory, command):
+    subprocess.run(command, shell=True, cwd=directory, check=True, capture_output=True)
+    return directory / "key"
+
+
+def mangle(text):
+    return b"\xef\xbb\xbf" + b"".join(b"  " + line + b" \r\n" for line in text.splitlines())
+
+
+@pytest.mark.parametrize(
+    ("command", "passphrase"),
+    [
+        ("openssl genpkey -algorithm ed25519 -out key" + PUBLIC, None),
+        ("openssl genpkey -algorithm ed25519 -outform DER -out key" + PUBLIC, None),
+        (f"openssl genpkey {P256} -aes256 -pass pass:secret -out key" + PUBLIC, "secret"),
+        ("openssl ecparam -name prime256v1 -genkey -out key" + PUBLIC, None),
+        ("ssh-keygen -t ed25519 -N secret -f key", "secret"),
+        ("ssh-keygen -t ecdsa -N '' -f key", None),
+    ],
+)
+def test_outside_keys_load(tmp_path, command, passphrase):
+    private, public = make_key(tmp_path, command), tmp_path / "key.pub"
+    key = PrivateKey.load(private, passphrase)
+    check_signature(load_public_key(public), b"hello", key.sign(b"hello").hex())
+    if passphrase:
+        for wrong in (None, "guess"):
+            with pytest.raises(Invalid):
+                PrivateKey.load(private, wrong)
+    if "DER" not in command:
+        for path in (private, public):
+            path.write_bytes(mangle(path.read_bytes()))
+        assert PrivateKey.load(private, passphrase).public_key == load_public_key(public)
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "ssh-keygen -t ecdsa -b 384 -N '' -f key",
+        "openssl genpkey -algorithm ed448 -out key" + PUBLIC,
+        "echo nonsense | tee key key.pub",
+    ],
+)
+def test_other_keys_are_refused(tmp_path, command):
+    with pytest.raises(Invalid):
+        PrivateKey.load(make_key(tmp_path, command))
+    with pytest.raises(Invalid):
+        load_public_key(tmp_path / "key.pub")
+
+
+def test_a_saved_key_is_private_and_never_overwritten(tmp_path, alice, bob):
+    path = tmp_path / "key"
+    alice.save(path)
+    with pytest.raises(FileExistsError):
+        bob.save(path)
+    assert path.stat().st_mode & 0o777 == 0o600
+    assert PrivateKey.load(path).public_key == alice.public_key
+
+
+def test_an_outside_signer_may_return_der_but_not_another_keys_signature(bob):
+    key = ec.generate_private_key(ec.SECP256R1())
+    signer = SimpleNamespace(
+        public_key=PrivateKey(key).public_key,
+        sign=lambda message: key.sign(message, ec.ECDSA(hashes.SHA256())),
+    )
+    check_signature(signer.public_key, b"hello", Endorsement.by(signer, b"hello").signature)
+    signer.public_key = bob.public_key
+    with pytest.raises(Invalid):
+        Endorsement.by(signer, b"hello")
+
+
+def test_a_cluster_file_survives_an_editor_and_a_typo_is_named(cluster, tmp_path):
+    path = tmp_path / "cluster.toml"
+    path.write_bytes(mangle(cluster.read_bytes()))
+    assert Cluster.load(path) == Cluster.load(cluster)
+    path.write_text('tokn = "x"\n' + cluster.read_text())
+    with pytest.raises(Invalid, match="tokn"):
+        Cluster.load(path)

@@ -1,0 +1,163 @@
+"""The published vectors: the bytes that are signed, and the verdict on each proof."""
+
+import json
+from contextlib import nullcontext
+
+import pytest
+from conftest import REPOSITORY
+from cryptography.hazmat.primitives.asymmetric import ec, ed25519
+
+import quorate
+from quorate import Certificate, Chain, Epoch, Invalid, Open, PrivateKey, Proposal, Trust, Vote
+from quorate.keys import check_enrollable, check_signature
+from quorate.messages import epoch_receipt_message, vote_message
+
+
+def load(name):
+    vectors = json.loads((REPOSITORY / "vectors" / f"{name}.json").read_text())
+    assert vectors["version"] == 1
+    return vectors
+
+
+MESSAGES, SIGNATURES = load("messages"), load("signatures")
+CHAINS, CERTIFICATES = load("chains"), load("certificates")
+
+
+def each(cases):
+    return pytest.mark.parametrize("case", cases, ids=lambda case: case["what"])
+
+
+def parse(value, kind):
+    return quorate.from_json(json.dumps(value), kind)
+
+
+def verdict(valid):
+    return nullcontext() if valid else pytest.raises(Invalid)
+
+
+def key_named(name):
+    entry = next(key for key in MESSAGES["keys"] if key["name"] == name)
+    if entry["public"].startswith("p256:"):
+        key = PrivateKey(ec.derive_private_key(int(entry["secret"], 16), ec.SECP256R1()))
+    else:
+        key = PrivateKey(
+            ed25519.Ed25519PrivateKey.from_private_bytes(bytes.fromhex(entry["secret"]))
+        )
+    assert key.public_key == entry["public"]
+    return key
+
+
+def assert_signs(vector, message):
+    assert message.hex() == vector["message"]
+    key = key_named(vector["signer"])
+    check_signature(key.public_key, message, vector["signature"])
+    check_signature(key.public_key, message, key.sign(message).hex())
+
+
+def test_epoch_hashes():
+    for vector in MESSAGES["epochs"]:
+        assert parse(vector["epoch"], Epoch).hash == vector["hash"]
+
+
+def test_founding_message():
+    assert_signs(MESSAGES["found"], parse(MESSAGES["epochs"][0]["epoch"], Epoch).founding_message)
+
+
+@pytest.mark.parametrize(("name", "kind"), [("open", Open), ("proposal", Proposal)])
+def test_requests(name, kind):
+    vector = MESSAGES[name]
+    body = parse(vector["body"], kind)
+    assert body.id == vector["id"]
+    assert json.loads(quorate.to_json(body)) == vector["body"]
+    assert_signs(vector, body.message)
+
+
+def test_votes():
+    for vector in MESSAGES["votes"]:
+        vote = parse(vector["vote"], Vote)
+        assert_signs(vector, vote_message(vote.subject, vote.epoch_hash, vote.id, vote.choice))
+
+
+def test_epoch_receipt():
+    vector = MESSAGES["epoch_receipt"]
+    assert_signs(vector, epoch_receipt_message(vector["epoch_hash"]))
+
+
+def test_shards():
+    for vector in MESSAGES["shards"]:
+        assert quorate.shard_of(vector["name"], vector["shards"]) == vector["shard"]
+
+
+@each(SIGNATURES["keys"])
+def test_enrolment(case):
+    with verdict(case["enrollable"]):
+        check_enrollable(case["key"])
+
+
+@each(SIGNATURES["signatures"])
+def test_signature(case):
+    with verdict(case["valid"]):
+        check_signature(case["key"], bytes.fromhex(case["message"]), case["signature"])
+
+
+@each(load("invalid-epochs")["cases"])
+def test_invalid_epoch(case):
+    with pytest.raises(Invalid):
+        parse(case["epoch"], Epoch)
+
+
+@each(CHAINS["cases"])
+def test_chain(case):
+    trust, chain = parse(CHAINS["trust"], Trust), parse(case["chain"], Chain)
+    trusted = case["trusted"] and parse(case["trusted"], Epoch)
+    with verdict(case["valid"]):
+        quorate.verify_chain(chain, trust, trusted=trusted)
+
+
+@each(CERTIFICATES["cases"])
+def test_certificate(case):
+    trust = parse(CERTIFICATES["trust"], Trust)
+    chain = quorate.VerifiedChain.trusting(parse(CERTIFICATES["captured"], Epoch))
+    certificate = parse(case["certificate"], Certificate)
+    with verdict(case["valid"]):
+        quorate.verify_certificate(certificate, chain, trust)
+
+
+def leaves(value, path=()):
+    if isinstance(value, dict | list):
+        for key, child in value.items() if isinstance(value, dict) else enumerate(value):
+            yield from leaves(child, (*path, key))
+    else:
+        yield path, value
+
+
+def spoiled(proof):
+    """Copies of a proof, each with one value replaced by a near miss or by nonsense."""
+    for path, value in leaves(proof):
+        wrong = [None, -1, 2**64, 1.5, "", "\n", [], {}]
+        if isinstance(value, str):
+            wrong += [value[:-1] + ("1" if value[-1] == "0" else "0"), value + "\n"]
+        elif value is not None:
+            wrong.append(not value if isinstance(value, bool) else value + 1)
+        for replacement in wrong:
+            if replacement != value and path != ("live",):
+                copy = holder = json.loads(json.dumps(proof))
+                for key in path[:-1]:
+                    holder = holder[key]
+                holder[path[-1]] = replacement
+                yield copy
+
+
+def test_no_value_of_a_certificate_can_be_changed():
+    trust = parse(CERTIFICATES["trust"], Trust)
+    chain = quorate.VerifiedChain.trusting(parse(CERTIFICATES["captured"], Epoch))
+    for copy in spoiled(CERTIFICATES["cases"][0]["certificate"]):
+        with pytest.raises(Invalid):
+            quorate.verify_certificate(parse(copy, Certificate), chain, trust)
+
+
+def test_no_value_of_a_chain_can_be_changed():
+    trust = parse(CHAINS["trust"], Trust)
+    for copy in spoiled(CHAINS["cases"][0]["chain"]):
+        with pytest.raises(Invalid):
+            quorate.verify_chain(parse(copy, Chain), trust)
