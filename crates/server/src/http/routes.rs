@@ -8,6 +8,7 @@ use quorate_rules::reply::*;
 use quorate_rules::*;
 use schemars::JsonSchema;
 use serde::Deserialize;
+use std::num::NonZeroU64;
 
 pub(super) fn table() -> Table {
     [committees, decisions, proposals, lists, fleet]
@@ -30,7 +31,7 @@ fn committees(table: Table) -> Table {
         .get::<_, LiveEpoch>(read, |Named { committee }| Request::Committee { committee })
         .get::<_, Chain>(chain, |ChainPage { committee, from, limit }| Request::Chain {
             committee,
-            from,
+            from: from.map_or(1, NonZeroU64::get),
             limit: limit.0,
         })
 }
@@ -160,10 +161,6 @@ impl Default for Limit {
 #[derive(Default, Deserialize, JsonSchema)]
 struct WaitMs(#[schemars(range(max = MAX_WAIT_MS))] u32);
 
-fn first_epoch() -> EpochNumber {
-    1
-}
-
 macro_rules! parameters {
     ($($name:ident $fields:tt)*) => {$(
         #[derive(Deserialize, JsonSchema)]
@@ -185,7 +182,8 @@ parameters! {
     }
     ChainPage {
         committee: Name,
-        #[serde(default = "first_epoch")] #[schemars(range(min = 1))] from: EpochNumber,
+        /// The default is the genesis.
+        from: Option<NonZeroU64>,
         #[serde(default)] limit: Limit,
     }
     ItemsPage { committee: Name, after: Option<Id>, #[serde(default)] limit: Limit }

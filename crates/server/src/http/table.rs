@@ -12,6 +12,7 @@ use axum::{Router, routing};
 use quorate_api::json::{BatchAnswer, BatchRequest, ReplyBody};
 use quorate_api::{ErrorBody, MAX_BATCH_REQUESTS};
 use quorate_rules::{Refusal, Request};
+use schemars::transform::{RecursiveTransform, Transform};
 use schemars::{JsonSchema, Schema, SchemaGenerator, generate::SchemaSettings};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json, value::RawValue};
@@ -100,6 +101,7 @@ impl Table {
     pub fn describe(self) -> Value {
         let mut generator = SchemaSettings::draft2020_12()
             .with(|settings| settings.definitions_path = "/components/schemas".into())
+            .with_transform(RecursiveTransform(bound_integer))
             .into_generator();
         let content = |schema: Schema| json!({"application/json": {"schema": schema}});
         let error = content(generator.subschema_for::<ErrorBody>());
@@ -116,7 +118,9 @@ impl Table {
             });
             let method = match input {
                 Input::Parameters(describe) => {
-                    operation["parameters"] = parameters(path, &describe(&mut generator));
+                    let mut structure = describe(&mut generator);
+                    RecursiveTransform(bound_integer).transform(&mut structure);
+                    operation["parameters"] = parameters(path, &structure);
                     "get"
                 }
                 Input::Body(describe) => {
@@ -138,6 +142,16 @@ impl Table {
             },
         })
     }
+}
+
+/// Says as a maximum what `schemars` says only as a format, which validators ignore.
+fn bound_integer(schema: &mut Schema) {
+    let maximum = match schema.get("format").and_then(Value::as_str) {
+        Some("uint32") => u32::MAX.into(),
+        Some("uint64") => u64::MAX,
+        _ => return,
+    };
+    schema.ensure_object().entry("maximum").or_insert(maximum.into());
 }
 
 fn parameters(path: &str, structure: &Schema) -> Value {
