@@ -24,7 +24,7 @@ const INCOMPLETE: u8 = 6;
 const READ_BACK: f64 = 50_000.0;
 const READ_BACK_UNDER_FAULTS: f64 = 1_000_000.0;
 /// A thread can play more, but this leaves it room for a hot committee.
-const DECISIONS_PER_THREAD: f64 = 10_000.0;
+const DECISIONS_PER_THREAD: f64 = 15_000.0;
 const ROTATION_HINTS: usize = 1024;
 
 /// Play a workload against a cluster and check every answer; exits 1 if a promise is broken
@@ -61,7 +61,7 @@ pub struct Args {
     /// Committees are named this, then their number
     #[arg(long, default_value = "c")]
     prefix: String,
-    /// Generator threads [default: one for each 10,000 decisions a second]
+    /// Lanes of the generator, each with a second thread for its sockets [default: one for each 15,000 decisions a second]
     #[arg(long, value_parser = value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
     /// Inject faults of these kinds at random, into a cluster on this machine
@@ -76,6 +76,9 @@ pub struct Args {
     /// Shards will lose most of their disks and be rebuilt, so allow interrupted decisions
     #[arg(long)]
     expect_rebuilds: bool,
+    /// Drop an open that a node turns away as busy, as a client in an overload would
+    #[arg(long)]
+    shed: bool,
     /// Give up when the cluster is this late with an answer, after the load and the faults
     #[arg(long, default_value_t = 60, value_name = "SECONDS")]
     patience: u32,
@@ -202,6 +205,7 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
         part,
         origin_unix_us: clock.origin_unix_us,
         patience: u64::from(args.patience) * SECOND,
+        shed: args.shed,
         read_back_share: (read_back / expected).min(1.0),
         retention: args.retention.map(|kept| u64::from(kept) * SECOND),
         rotations,

@@ -1,42 +1,57 @@
-//! Runs one lane on its own thread, with its own connections.
+//! Runs one lane on the calling thread, and its client on a second one.
+//!
+//! With both on one thread, a lane that falls behind starves the sockets, and the client then takes
+//! healthy nodes for stalled ones and sends everything again.
 
-use crate::lane::Lane;
+use crate::MILLISECOND;
+use crate::lane::{Lane, Plan};
 use crate::session::Clock;
 use anyhow::Result;
 use quorate_client::{Client, ClusterFile, Options};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
-use tokio::time::{MissedTickBehavior, interval_at};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::{self, Thread};
+use std::{pin::pin, time::Duration};
 
-const TICK: Duration = Duration::from_millis(1);
+struct Unpark(Thread);
+
+impl Wake for Unpark {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
 
 /// Returns when the lane is done, or the run is aborted.
-pub fn drive(lane: &mut Lane, file: &ClusterFile, clock: &Clock, abort: &AtomicBool) -> Result<()> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-        // The lane bounds what is in flight.
-        let client = Client::new(file, Options { max_pending: usize::MAX, ..Options::default() })?;
-        let (requests, mut answers) = client.bulk();
-        let mut ticks = interval_at(clock.origin.into(), TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        while !lane.is_done() && !abort.load(Relaxed) {
-            // Answers are timed as they come, but requests leave once a tick, in one batch.
-            tokio::select! {
-                biased;
-                _ = ticks.tick() => {
-                    let finished = answers.try_recv();
-                    lane.set_time(clock.now());
-                    finished.into_iter().try_for_each(|it| lane.handle_answer(it.tag, it.answer))?;
-                    lane.advance()?;
-                    requests.submit(lane.take_submissions());
-                    // A lane that is behind always finds a tick ready; the sockets need a turn too.
-                    tokio::task::yield_now().await;
-                }
-                finished = answers.recv() => {
-                    lane.set_time(clock.now());
-                    finished.into_iter().try_for_each(|it| lane.handle_answer(it.tag, it.answer))?;
-                }
+pub fn drive(lane: &mut Lane, plan: &Plan, file: &ClusterFile, clock: &Clock) -> Result<()> {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
+    let _inside = runtime.enter();
+    // The lane bounds what is in flight.
+    let options =
+        Options { max_pending: usize::MAX, retry_busy_opens: !plan.shed, ..Options::default() };
+    let (requests, mut answers) = Client::new(file, options)?.bulk();
+    let waker = Waker::from(Arc::new(Unpark(thread::current())));
+    let mut next_tick = 0;
+    while !lane.is_done() && !plan.cues.abort.load(Relaxed) {
+        // Tokio's timers are a millisecond coarse, so this thread waits by itself.
+        let mut receive = pin!(answers.recv());
+        let finished = loop {
+            let polled = receive.as_mut().poll(&mut Context::from_waker(&waker));
+            match (polled, next_tick - clock.now().min(next_tick)) {
+                (Poll::Ready(finished), _) => break finished,
+                (Poll::Pending, 0) => break Vec::new(),
+                (Poll::Pending, left) => thread::park_timeout(Duration::from_micros(left)),
             }
+        };
+        let now = clock.now();
+        lane.set_time(now);
+        finished.into_iter().try_for_each(|it| lane.handle_answer(it.tag, it.answer))?;
+        // Answers are timed as they come, but requests leave once a tick, in one batch.
+        if now >= next_tick {
+            lane.advance()?;
+            requests.submit(lane.take_submissions());
+            next_tick = (now + 1).next_multiple_of(MILLISECOND);
         }
-        Ok(())
-    })
+    }
+    Ok(())
 }

@@ -73,7 +73,7 @@ impl Session<'_> {
                     let recorder = Recorder::new(number, self.header.clone(), chunks.clone());
                     scope.spawn(move || {
                         let mut lane = Lane::new(self.plan, number, committees, recorder);
-                        self.guard(drive(&mut lane, &self.target.file, self.clock, &cues.abort))?;
+                        self.guard(drive(&mut lane, self.plan, &self.target.file, self.clock))?;
                         anyhow::Ok(lane.finish())
                     })
                 })

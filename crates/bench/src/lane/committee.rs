@@ -106,7 +106,9 @@ impl Lane<'_> {
         let committee = Committee { chain, candidates, generation, latest: None, watch: None };
         self.committees.insert(number, committee);
         let ranking = self.schedule.ranking();
-        if WATCHED_PLACES.iter().any(|&place| ranking.get(place) == Some(&number)) {
+        if !self.plan.shed
+            && WATCHED_PLACES.iter().any(|&place| ranking.get(place) == Some(&number))
+        {
             self.backlog.push_back((Task::StartWatch(number), None));
         }
         Ok(())

@@ -8,7 +8,9 @@ use anyhow::Result;
 use quorate_check::record::{self, Answer, Ask, Fact};
 use quorate_client::Submission;
 use quorate_crypto::{Signature, loadgen::sign_many};
-use quorate_rules::{Choice, Failure, Id, MAX_PAGE, NodeId, Refusal, Reply, Request, Topic, Vote};
+use quorate_rules::{
+    Choice, Failure, Id, MAX_PAGE, NodeId, Refusal, Reply, Request, Subject, Topic, Unknown, Vote,
+};
 use rand::{Rng, seq::IndexedRandom};
 use std::sync::Arc;
 
@@ -196,7 +198,7 @@ impl Lane<'_> {
         Ok(())
     }
 
-    /// The refusal, if that is the last word; otherwise the request will be sent again.
+    /// The refusal, if that is the last word; otherwise the request is sent again, or shed.
     fn handle_failure(&mut self, tag: usize, failure: Failure) -> Option<Refusal> {
         let task = self.flights[tag].task;
         let is_probe = task.slot().is_some_and(|slot| self.items[slot].is_probe());
@@ -205,6 +207,14 @@ impl Lane<'_> {
             *self.measures.failures.entry(code).or_default() += 1;
         }
         match (task, failure) {
+            (Task::Submit(slot), Failure::Unknown(Unknown::Busy))
+                if self.plan.shed && self.items[slot].subject() == Subject::Decision =>
+            {
+                let Flight { due, .. } = self.flights.remove(tag);
+                self.handle_news(task, slot, due, News::Nothing);
+                self.let_go(slot);
+                None
+            }
             (Task::Found(_), Failure::Refused(Refusal::LimitReached { .. }))
             | (_, Failure::Unknown(_)) => {
                 self.flights[tag].via = self.flights[tag].via.and_then(|_| self.any_node());

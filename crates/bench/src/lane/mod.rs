@@ -54,6 +54,9 @@ pub struct Plan {
     pub origin_unix_us: u64,
     /// How long the cluster may be silent before the bench gives up on it.
     pub patience: Micros,
+    /// An open that a node turns away as busy is dropped. It might yet take effect, which a watch
+    /// would report as a stray event, so nothing is watched.
+    pub shed: bool,
     /// The share of decisions and proposals that are read back.
     pub read_back_share: f64,
     /// Nothing older than this is read back.
