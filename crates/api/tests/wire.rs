@@ -217,7 +217,11 @@ impl Samples {
             next_node: self.any(),
             nodes: self.some(Self::node),
             written_off: self.some(Self::any),
-            shards: self.some(|it| ShardView { lineage: it.any(), replicas: it.some(Self::any) }),
+            shards: self.some(|it| ShardView {
+                lineage: it.any(),
+                lost: it.any(),
+                replicas: it.some(Self::any),
+            }),
         }
     }
 

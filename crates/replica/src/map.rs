@@ -16,7 +16,8 @@ pub(crate) fn network(host: &Host, shards: &Shards) -> NetworkView {
         replicas.sort_by_key(|node| {
             (Some(*node) != known_leader, Some(node) != roster.planned(shard).first())
         });
-        ShardView { lineage: placement.lineage, replicas }
+        let lost = placement.is_lost(|node| host.witness.written_off().contains(node));
+        ShardView { lineage: placement.lineage, lost, replicas }
     };
     NetworkView {
         network: host.network,
@@ -39,13 +40,19 @@ pub(crate) struct Acquaintance {
 
 impl Acquaintance {
     /// Tells the caller who may connect, if that has changed.
-    pub fn update(&mut self, host: &mut Host) {
+    pub fn update(&mut self, host: &mut Host, hosted: &Shards) {
         let (witness, shards) = (&host.witness, 0..host.settings.charter.shards);
         let roster = witness.roster();
         let oldest =
             shards.clone().map(|shard| witness.witnessed(shard).witnesses()).min().unwrap_or(0);
         let placed = shards.flat_map(|shard| Vec::from_iter(witness.placement(shard).nodes()));
-        let lingering: BTreeSet<_> = placed.filter(|id| roster.node(*id).is_none()).collect();
+        // A learner is in no placement, but an election by every replica waits for it.
+        let members = hosted
+            .values()
+            .filter_map(|local| local.core.raft.membership())
+            .flat_map(|it| it.members());
+        let is_removed = |id: &NodeId| *id < roster.next_id() && roster.node(*id).is_none();
+        let lingering: BTreeSet<_> = placed.chain(members).filter(is_removed).collect();
         let basis = Some((roster.version(), oldest, lingering.clone()));
         if std::mem::replace(&mut self.basis, basis) == self.basis {
             return;

@@ -363,7 +363,7 @@ impl Replica {
             }
             Event::OrdersChanged => self.obey_orders(),
             Event::RosterChanged => {
-                self.acquaintance.update(&mut self.host);
+                self.acquaintance.update(host, shards);
                 Ok(())
             }
         }
@@ -389,8 +389,11 @@ impl Replica {
             .stranded
             .drain(..)
             .for_each(|(shard, pending)| fleet.accept(host, shards, Some(shard), pending));
-        if std::mem::take(&mut self.map_changed) {
-            self.acquaintance.update(host);
+        // Members change without any event from the witness, but seldom.
+        if std::mem::take(&mut self.map_changed)
+            || self.housekeeping_at.is_multiple_of(20 * HOUSEKEEPING_MS)
+        {
+            self.acquaintance.update(host, shards);
         }
         fleet::publish_status(host, shards)
     }

@@ -164,6 +164,12 @@ pub struct Epoch {
     parts: Parts,
     hash: Hash,
     total_weight: Weight,
+    /// Two bytes of each member's key, so that a search for a key reads one cache line and not twenty.
+    seat_tags: Box<[u16]>,
+}
+
+fn tag(key: &PublicKey) -> u16 {
+    u16::from_le_bytes([key.as_bytes()[1], key.as_bytes()[2]])
 }
 
 impl Epoch {
@@ -214,16 +220,8 @@ impl Epoch {
         weak.map_or(Ok(()), |member| Err(EpochError::WeakKey(member.name)))
     }
 
-    /// What these weights make of a decision: approved at the threshold, rejected once that is out of reach.
-    pub fn judge(&self, approvals: Weight, rejections: Weight) -> Outcome {
-        let threshold = self.config().threshold;
-        if approvals >= threshold {
-            Outcome::Approved
-        } else if self.total_weight - rejections < threshold {
-            Outcome::Rejected
-        } else {
-            Outcome::Open
-        }
+    pub fn quorum(&self) -> Quorum {
+        Quorum { threshold: self.config().threshold, total_weight: self.total_weight }
     }
 
     /// The bytes that [`Epoch::hash`] digests.
@@ -270,11 +268,18 @@ impl Epoch {
     }
 
     pub fn seat_of(&self, key: &PublicKey) -> Option<Seat> {
-        self.members().iter().position(|member| member.key == *key).map(|seat| seat as Seat)
+        let wanted = tag(key);
+        let mut likely =
+            (0..).zip(&self.seat_tags).filter(|(_, tag)| **tag == wanted).map(|(seat, _)| seat);
+        likely.find(|seat: &Seat| self.members()[usize::from(*seat)].key == *key)
+    }
+
+    pub(crate) fn seat_tags(&self) -> &[u16] {
+        &self.seat_tags
     }
 
     pub fn member(&self, key: &PublicKey) -> Option<&Member> {
-        self.members().iter().find(|member| member.key == *key)
+        self.seat_of(key).map(|seat| &self.members()[usize::from(seat)])
     }
 
     /// Zero for a key that is not a member.
@@ -310,6 +315,7 @@ impl TryFrom<Parts> for Epoch {
         Ok(Self {
             hash: parts.canonical().hash(),
             total_weight: parts.config.total_weight(),
+            seat_tags: parts.config.members.iter().map(|member| tag(&member.key)).collect(),
             parts,
         })
     }
@@ -318,5 +324,25 @@ impl TryFrom<Parts> for Epoch {
 impl Serialize for Epoch {
     fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         self.parts.serialize(to)
+    }
+}
+
+/// All that an epoch has to say about a count of votes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quorum {
+    pub threshold: Weight,
+    pub total_weight: Weight,
+}
+
+impl Quorum {
+    /// A decision is approved at the threshold, and rejected once that is out of reach.
+    pub fn judge(self, approvals: Weight, rejections: Weight) -> Outcome {
+        if approvals >= self.threshold {
+            Outcome::Approved
+        } else if self.total_weight.saturating_sub(rejections) < self.threshold {
+            Outcome::Rejected
+        } else {
+            Outcome::Open
+        }
     }
 }

@@ -40,6 +40,13 @@ impl Placement {
         Self { lineage, version: 0, voters, outgoing: Vec::new() }
     }
 
+    /// Whether no quorum can be had without the nodes that are `gone`.
+    pub fn is_lost(&self, gone: impl Fn(&NodeId) -> bool) -> bool {
+        let is_lost =
+            |voters: &[NodeId]| voters.iter().filter(|node| gone(node)).count() * 2 > voters.len();
+        is_lost(&self.voters) || is_lost(&self.outgoing)
+    }
+
     /// Both voter sets. A node that is in both appears twice.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.voters.iter().chain(&self.outgoing).copied()

@@ -32,7 +32,7 @@ mod request;
 mod signed;
 
 pub use admission::{Verified, admit};
-pub use epoch::{Config, Epoch, EpochError, EpochNumber, Member, Seat, Weight};
+pub use epoch::{Config, Epoch, EpochError, EpochNumber, Member, Quorum, Seat, Weight};
 pub use failure::{Failure, Refusal, Unknown};
 pub use limits::*;
 pub use link::{Endorsement, JointTally, Link, LinkError};

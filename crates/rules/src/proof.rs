@@ -187,15 +187,16 @@ impl Certificate {
         }
         let weight =
             |votes: &[Endorsement]| captured.weight_among(votes.iter().map(|vote| &vote.key));
-        let supported =
-            match (captured.judge(weight(&self.approvals), weight(&self.rejections)), self.outcome)
-            {
-                (Outcome::Open, Outcome::Withdrawn) => {
-                    self.withdrawal.is_some_and(|by| by.key == open.opener)
-                }
-                (Outcome::Open, Outcome::Expired) => true,
-                (counted, claimed) => counted == claimed,
-            };
+        let supported = match (
+            captured.quorum().judge(weight(&self.approvals), weight(&self.rejections)),
+            self.outcome,
+        ) {
+            (Outcome::Open, Outcome::Withdrawn) => {
+                self.withdrawal.is_some_and(|by| by.key == open.opener)
+            }
+            (Outcome::Open, Outcome::Expired) => true,
+            (counted, claimed) => counted == claimed,
+        };
         if !supported {
             return Err(ProofError::Unsupported(self.outcome));
         }

@@ -185,6 +185,8 @@ pub struct NetworkView {
 pub struct ShardView {
     /// Counts rebuilds.
     pub lineage: u32,
+    /// Most of its voters are written off, or most of either set if it was moving. It needs a rebuild.
+    pub lost: bool,
     /// The likeliest leader first.
     pub replicas: Vec<NodeId>,
 }

@@ -119,15 +119,10 @@ impl Run {
         let (mut rebuilds, deadline) = (0, self.world.now() + PATIENCE_MS);
         while !gone.is_empty() {
             let network = self.await_fleet("report", |fleet| fleet.order_epoch.is_some()).network;
-            let is_lost = |replicas: &[NodeId]| {
-                replicas.iter().filter(|id| gone.contains(id)).count() * 2 > replicas.len()
-            };
             let known: Vec<_> = gone.iter().copied().filter(|id| *id < network.next_node).collect();
             let order = if network.written_off != known {
                 Order::WriteOff { nodes: known }
-            } else if let Some((shard, lost)) =
-                (0..).zip(&network.shards).find(|(_, it)| is_lost(&it.replicas))
-            {
+            } else if let Some((shard, lost)) = (0..).zip(&network.shards).find(|(_, it)| it.lost) {
                 let standing = network.nodes.iter().map(|it| it.id).filter(|id| !gone.contains(id));
                 let replicas = standing.take(self.world.scenario.replicas as usize).collect();
                 rebuilds += 1;

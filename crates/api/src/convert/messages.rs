@@ -149,7 +149,7 @@ structs! {
         max_life_ms, open_per_member, proposals_per_member, decisions_per_shard, foundings_per_min,
         rotations_per_min
     }
-    ShardView { lineage, replicas }
+    ShardView { lineage, lost, replicas }
     NetworkView { network, limits, replicas, roster_version, next_node, nodes, written_off, shards }
     ReplicaReport {
         shard, sure, leads, serving, term, applied, waiting_for, roster_version, moving

@@ -79,15 +79,12 @@ fn check_truth(
         Order::Rebuild { shard, lineage, replicas } => {
             let (old, wanted) =
                 (host.witness.placement(*shard), host.settings.charter.replicas as usize);
-            let is_lost = |voters: &[NodeId]| {
-                voters.iter().filter(|node| gone.contains(node)).count() * 2 > voters.len()
-            };
             let is_fit = |node: &NodeId| {
                 roster.node(*node).is_some() && !gone.contains(node) && reached.contains_key(node)
             };
             if *lineage != old.lineage + 1 {
                 refuse(format!("the next lineage of shard {shard} is {}", old.lineage + 1))
-            } else if !is_lost(&old.voters) && !is_lost(&old.outgoing) {
+            } else if !old.is_lost(|node| gone.contains(node)) {
                 refuse(format!("no majority of the replicas of shard {shard} is written off"))
             } else if replicas.len() != wanted || BTreeSet::from_iter(replicas).len() != wanted {
                 refuse(format!("a shard needs {wanted} different replicas"))

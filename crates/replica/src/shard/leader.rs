@@ -215,7 +215,8 @@ impl Leader {
             };
             answers.push((caller, gated));
         }
-        for pending in passed.into_iter().flatten() {
+        let warmed = |requests: &Vec<Pending>| book.warm(requests.iter().map(|it| &*it.request));
+        for pending in passed.into_iter().inspect(warmed).flatten() {
             match book.answer(&pending.request, time, &stored) {
                 Some(gated) if self.waiters.would_wait(now, &pending, &gated.answer) => {
                     self.waiters.park(pending)
@@ -245,15 +246,17 @@ impl Leader {
             let chores = (core.applied >= self.chores_at && self.serves())
                 .then(|| self.chores(host, core, time));
             let (mut commands, checkpoint, must_log) = chores.unwrap_or_default();
-            let (mut taken, mut bytes) = (0, 0);
-            for pending in &self.queue {
-                taken += 1;
-                bytes += logged_bytes(&pending.request);
-                commands.extend(core.book.prepare(&pending.request, time));
-                if bytes >= FULL_ENTRY_BYTES {
-                    break;
-                }
-            }
+            let mut bytes = 0;
+            let fits = |it: &&Pending| {
+                let has_room = bytes < FULL_ENTRY_BYTES;
+                bytes += logged_bytes(&it.request);
+                has_room
+            };
+            let taken = self.queue.iter().take_while(fits).count();
+            let requests = || self.queue.range(..taken).map(|it| &*it.request);
+            core.book.warm(requests());
+            commands.reserve(taken);
+            commands.extend(requests().filter_map(|request| core.book.prepare(request, time)));
             let barrier = if must_log || !commands.is_empty() {
                 core.propose(host, commands, checkpoint).map(|index| (index, 0))
             } else if taken > 0 || !self.confirmations.is_empty() {

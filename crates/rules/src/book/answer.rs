@@ -130,10 +130,7 @@ impl Book {
             self.check_open(open, id, now)?;
             return Ok(None);
         };
-        Ok(Some(Reply::Opened(Opened {
-            epoch_hash: captured.hash(),
-            tally: decision.tally(&captured),
-        })))
+        Ok(Some(Reply::Opened(Opened { epoch_hash: captured.hash(), tally: decision.tally() })))
     }
 
     fn answer_proposal_item(
@@ -206,5 +203,5 @@ impl Book {
 
 fn answer_vote(Found { decision, captured, .. }: &Found<'_>, vote: &Vote) -> Standing {
     let (_, novelty) = decision.check_vote(captured, vote)?;
-    Ok((novelty == Novelty::Counted).then(|| Reply::Voted(decision.tally(captured))))
+    Ok((novelty == Novelty::Counted).then(|| Reply::Voted(decision.tally())))
 }

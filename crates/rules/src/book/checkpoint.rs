@@ -1,6 +1,6 @@
 //! Saving and loading a book, and moving ended items out of memory.
 
-use super::{Book, Decision, LogIndex, Rotation, Slot, State};
+use super::{Book, Decision, FIRST_PROPOSAL, LogIndex, Rotation, Slot, State};
 use crate::reply::Outcome;
 use crate::{Id, Millis};
 use serde::{Deserialize, Serialize};
@@ -35,11 +35,12 @@ impl Book {
         let State { time_ms, ledger, committees, decisions, proposals, .. } = &mut self.state;
         let (now, witnessed) = (*time_ms, ledger.witnessed().length);
         let mut buffer = Vec::new();
-        let mut retire = |slot, id: &Id, item: Item<'_>| {
+        let mut retired = Vec::new();
+        let mut retire = |slot, serial, id: &Id, item: Item<'_>| {
             buffer.clear();
             encode(&item, &mut buffer);
             archive(slot, id, &buffer);
-            self.serials.remove(id);
+            retired.push(serial);
         };
         // An item must stay while its request could be accepted again, or it would run twice. It also
         // stays while its epoch is at the gate, because the archive is read without asking the gate.
@@ -51,7 +52,12 @@ impl Book {
             let keep = pinned.position > witnessed;
             if !keep {
                 pinned.holders -= 1;
-                retire(decision.slot, &decision.id, Item::Decision(Cow::Borrowed(decision)));
+                retire(
+                    decision.slot,
+                    decision.serial,
+                    &decision.id,
+                    Item::Decision(Cow::Borrowed(decision)),
+                );
             }
             keep
         });
@@ -63,9 +69,23 @@ impl Book {
                 rotation.outcome == Outcome::Open || could_recur || live.position > witnessed;
             if !keep {
                 committee.rivals.retain(|rival| rival != serial);
-                retire(rotation.slot, &rotation.id, Item::Proposal(Cow::Borrowed(rotation)));
+                retire(
+                    rotation.slot,
+                    *serial,
+                    &rotation.id,
+                    Item::Proposal(Cow::Borrowed(rotation)),
+                );
             }
             keep
+        });
+        // One pass over the table costs less than a visit for each item, and most need no search:
+        // they are older than all that stay, or newer than all that left.
+        let oldest = decisions.first().map_or(FIRST_PROPOSAL, |decision| decision.serial);
+        let left_until =
+            retired.iter().copied().rfind(|serial| *serial < FIRST_PROPOSAL).unwrap_or(0);
+        self.serials.retain(|_, serial| {
+            let is_newer = (left_until + 1..FIRST_PROPOSAL).contains(serial);
+            *serial >= oldest && (is_newer || retired.binary_search(serial).is_err())
         });
         committees.iter_mut().for_each(super::Committee::free_unheld_epochs);
         let oldest_needed = decisions.first().map(|decision| decision.opened_at);

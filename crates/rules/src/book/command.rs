@@ -20,11 +20,12 @@ pub struct Batch {
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Command {
-    /// A vote on a decision, in 72 bytes rather than 190. The leader may resolve the id and the key
+    /// A vote on a decision, in 73 bytes rather than 190. The leader may resolve the id and the key
     /// beforehand, because a decision's serial and captured epoch never change.
     Vote {
         decision: Serial,
         seat: Seat,
+        weight: u16,
         choice: Choice,
         signature: Signature,
     },

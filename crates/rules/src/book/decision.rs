@@ -1,46 +1,49 @@
 //! Decisions. Each is judged only by the epoch that was live at its place in the log.
 
+use super::votes::{Counted, Votes};
 use super::{Book, Command, LogIndex, Novelty, Serial, Slot};
 use crate::reply::{Cast, Change, DecisionView, Outcome, Tally};
 use crate::{
-    Choice, Epoch, EpochNumber, Id, Millis, Name, Open, Refusal, Seat, Subject, Vote, Weight,
+    Choice, Epoch, EpochNumber, Id, Millis, Name, Open, Quorum, Refusal, Seat, Subject, Vote,
+    Weight,
 };
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
+#[repr(C)]
 pub(super) struct Decision {
+    // What a vote reads and writes comes first, and in order.
     pub serial: Serial,
-    pub id: Id,
+    pub opened_at: LogIndex,
+    pub votes: Votes,
+    approvals: Weight,
+    rejections: Weight,
+    /// Copied from the captured epoch, so that a follower counts a vote without visiting it.
+    quorum: Quorum,
+    pub outcome: Outcome,
+    pub opener: Seat,
     pub slot: Slot,
     /// The captured epoch.
     pub epoch: EpochNumber,
-    pub opener: Seat,
-    pub outcome: Outcome,
-    approvals: Weight,
-    rejections: Weight,
+    pub id: Id,
     pub opened_ms: Millis,
     pub deadline_ms: Millis,
-    pub opened_at: LogIndex,
-    pub votes: Vec<Counted>,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Counted {
-    pub seat: Seat,
-    pub choice: Choice,
-    /// How many entries after the open its signature stands in the log.
-    pub offset: u32,
 }
 
 impl Decision {
-    pub fn tally(&self, captured: &Epoch) -> Tally {
+    pub fn tally(&self) -> Tally {
         let Self { epoch, outcome, approvals, rejections, .. } = *self;
-        Tally { epoch, outcome, approvals, rejections, threshold: captured.config().threshold }
+        Tally { epoch, outcome, approvals, rejections, threshold: self.quorum.threshold }
+    }
+
+    /// Reads both ends of what a vote needs.
+    pub fn touch(&self) -> u64 {
+        self.serial ^ self.epoch ^ u64::from(self.approvals)
     }
 
     pub fn view(&self, captured: &Epoch) -> DecisionView {
         let member = |seat: Seat| &captured.members()[usize::from(seat)];
-        let cast = |vote: &Counted| Cast {
+        let cast = |vote: Counted| Cast {
             voter: member(vote.seat).name,
             key: member(vote.seat).key,
             choice: vote.choice,
@@ -49,7 +52,7 @@ impl Decision {
             committee: captured.committee(),
             id: self.id,
             epoch_hash: captured.hash(),
-            tally: self.tally(captured),
+            tally: self.tally(),
             opener: member(self.opener).name,
             opened_ms: self.opened_ms,
             deadline_ms: self.deadline_ms,
@@ -63,42 +66,36 @@ impl Decision {
         if vote.epoch_hash != captured.hash() {
             return Err(Refusal::WrongEpoch { epoch: self.epoch });
         }
-        Ok((seat, self.check_seat(captured, seat, vote.choice)?))
+        let weight = captured.members()[usize::from(seat)].weight;
+        Ok((seat, self.check_seat(seat, weight, vote.choice)?))
     }
 
-    pub fn check_seat(
-        &self,
-        captured: &Epoch,
-        seat: Seat,
-        choice: Choice,
-    ) -> Result<Novelty, Refusal> {
+    pub fn check_seat(&self, seat: Seat, weight: u16, choice: Choice) -> Result<Novelty, Refusal> {
         let withdrawing = choice == Choice::Withdraw;
         if withdrawing && seat != self.opener {
             return Err(Refusal::NotTheAuthor);
         }
-        if !withdrawing && captured.members()[usize::from(seat)].weight == 0 {
+        if !withdrawing && weight == 0 {
             return Err(Refusal::NotAVoter { epoch: self.epoch });
         }
-        // An opener who has voted may still withdraw.
-        let earlier = self
-            .votes
-            .iter()
-            .find(|vote| vote.seat == seat && (vote.choice == Choice::Withdraw) == withdrawing);
-        match earlier {
-            Some(earlier) if earlier.choice == choice => Ok(Novelty::Counted),
-            Some(earlier) => Err(Refusal::AlreadyVoted { choice: earlier.choice }),
+        match self.votes.choice_of(seat, withdrawing) {
+            Some(earlier) if earlier == choice => Ok(Novelty::Counted),
+            Some(earlier) => Err(Refusal::AlreadyVoted { choice: earlier }),
             None if self.outcome == Outcome::Open => Ok(Novelty::New),
-            None => Err(Refusal::DecisionEnded { tally: self.tally(captured) }),
+            None => Err(Refusal::DecisionEnded { tally: self.tally() }),
         }
     }
 }
 
 impl Book {
-    /// The place of a decision in memory. Only old ones have left, so it is nearly always the guess.
-    pub(super) fn find_decision(&self, serial: Serial) -> Option<usize> {
-        let decisions = &self.state.decisions;
+    /// Where a decision is if none after it has left memory, as is nearly always so. It is never before.
+    pub(super) fn likely_place(&self, serial: Serial) -> Option<usize> {
         let newer = self.state.next_decision.checked_sub(serial)?;
-        let guess = decisions.len().saturating_sub(newer as usize);
+        Some(self.state.decisions.len().saturating_sub(newer as usize))
+    }
+
+    pub(super) fn find_decision(&self, serial: Serial) -> Option<usize> {
+        let (decisions, guess) = (&self.state.decisions, self.likely_place(serial)?);
         if decisions.get(guess)?.serial == serial {
             return Some(guess);
         }
@@ -169,7 +166,8 @@ impl Book {
             opened_ms,
             deadline_ms,
             opened_at: index,
-            votes: Vec::with_capacity(
+            quorum: captured.quorum(),
+            votes: Votes::with_room_for(
                 captured.members().len().min(captured.config().threshold as usize + 1),
             ),
         });
@@ -185,9 +183,11 @@ impl Book {
     pub(super) fn prepare_vote(&self, vote: &Vote) -> Option<Command> {
         let (decision, captured) = self.decision_of(vote.committee, &vote.id)?;
         let Ok((seat, Novelty::New)) = decision.check_vote(captured, vote) else { return None };
+        let weight = captured.members()[usize::from(seat)].weight;
         Some(Command::Vote {
             decision: decision.serial,
             seat,
+            weight,
             choice: vote.choice,
             signature: vote.signature,
         })
@@ -198,25 +198,21 @@ impl Book {
         index: LogIndex,
         serial: Serial,
         seat: Seat,
+        weight: u16,
         choice: Choice,
     ) {
         let Some(at) = self.find_decision(serial) else { return };
         let decision = &mut self.state.decisions[at];
-        let captured = &self.state.committees[decision.slot as usize].pinned(decision.epoch).epoch;
-        let Some(member) = captured.members().get(usize::from(seat)) else { return };
-        if decision.check_seat(captured, seat, choice) != Ok(Novelty::New) {
+        if !matches!(decision.check_seat(seat, weight, choice), Ok(Novelty::New)) {
             return;
         }
-        let Ok(offset) = u32::try_from(index - decision.opened_at) else {
-            return self.end_decision(at, Outcome::Expired);
-        };
-        decision.votes.push(Counted { seat, choice, offset });
+        decision.votes.push(Counted { seat, choice, offset: index - decision.opened_at });
         match choice {
-            Choice::Approve => decision.approvals += Weight::from(member.weight),
-            Choice::Reject => decision.rejections += Weight::from(member.weight),
+            Choice::Approve => decision.approvals += Weight::from(weight),
+            Choice::Reject => decision.rejections += Weight::from(weight),
             Choice::Withdraw => return self.end_decision(at, Outcome::Withdrawn),
         }
-        match captured.judge(decision.approvals, decision.rejections) {
+        match decision.quorum.judge(decision.approvals, decision.rejections) {
             Outcome::Open => {}
             outcome => self.end_decision(at, outcome),
         }

@@ -45,9 +45,9 @@ impl Book {
                     self.state.committees.iter().map(|it| it.epochs().any(seated)).collect();
                 let awaits = |decision: &Decision| {
                     let captured = self.captured_by(decision);
-                    let novelty = captured
-                        .seat_of(key)
-                        .map(|seat| decision.check_seat(captured, seat, Choice::Approve));
+                    let novelty = captured.seat_of(key).map(|seat| {
+                        decision.check_seat(seat, captured.weight_of(key) as u16, Choice::Approve)
+                    });
                     novelty == Some(Ok(Novelty::New))
                 };
                 self.resident(
@@ -122,7 +122,7 @@ impl Book {
             last = Some(*item.id());
             match item {
                 Item::Decision(decision) => {
-                    seats += decision.votes.len();
+                    seats += decision.votes.iter().count();
                     page.decisions.push(decision.view(&*captured_by(decision)?));
                 }
                 Item::Proposal(rotation) => {

@@ -23,6 +23,8 @@ mod lists;
 mod past;
 mod proposal;
 mod rate;
+mod votes;
+mod warm;
 
 pub use answer::Gated;
 pub use checkpoint::{BadCheckpoint, Checkpoint};
@@ -149,10 +151,11 @@ impl Book {
     /// Applies the committed entry at `index`.
     pub fn apply(&mut self, index: LogIndex, batch: Batch) {
         self.advance_time(batch.time_ms);
+        self.warm_commands(&batch.commands);
         for command in batch.commands {
             match command {
-                Command::Vote { decision, seat, choice, .. } => {
-                    self.apply_vote(index, decision, seat, choice)
+                Command::Vote { decision, seat, weight, choice, .. } => {
+                    self.apply_vote(index, decision, seat, weight, choice)
                 }
                 Command::Open(open) => self.apply_open(index, &open.body),
                 Command::Propose(proposal) => self.apply_proposal(*proposal),

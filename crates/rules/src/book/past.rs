@@ -161,11 +161,11 @@ impl Found<'_> {
             withdrawal: None,
             receipt: past.receipt(&message),
         };
-        for votes in decision.votes.chunk_by(|a, b| a.offset == b.offset) {
-            let batch = past.batch(decision.opened_at + u64::from(votes[0].offset))?;
+        for votes in Vec::from_iter(decision.votes.iter()).chunk_by(|a, b| a.offset == b.offset) {
+            let batch = past.batch(decision.opened_at + votes[0].offset)?;
             for vote in votes {
                 let signature = batch.commands.iter().find_map(|command| match *command {
-                    Command::Vote { decision: serial, seat, choice, signature } => {
+                    Command::Vote { decision: serial, seat, choice, signature, .. } => {
                         ((serial, seat, choice) == (decision.serial, vote.seat, vote.choice))
                             .then_some(signature)
                     }
