@@ -10,6 +10,7 @@ use quorate_store::SimImage;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::world::shard::Phase;
 use crate::world::{Link, World};
 
 const STEPS: usize = 150;
@@ -27,8 +28,9 @@ fn fleets_stay_safe_and_recover() {
 struct Run {
     world: World,
     backups: BTreeMap<NodeId, SimImage>,
-    /// Nodes that lost data and have not caught up since.
-    damaged: BTreeSet<NodeId>,
+    /// Nodes that stopped, and whether they lost data. Each stays here until it has caught up and
+    /// no sweep can still remember it as unsure.
+    restarted: BTreeMap<NodeId, bool>,
     /// The members of every roster that was ever ordered.
     rosters: Vec<BTreeSet<NodeId>>,
 }
@@ -39,7 +41,7 @@ impl Run {
         let mut world = World::founded(seed, nodes, 1 + (seed % 3) as u32);
         world.noise = *[0.0, 0.01, 0.1].choose(&mut world.rng).unwrap();
         let rosters = vec![world.nodes().collect()];
-        Self { world, backups: BTreeMap::new(), damaged: BTreeSet::new(), rosters }
+        Self { world, backups: BTreeMap::new(), restarted: BTreeMap::new(), rosters }
     }
 
     fn play(mut self) {
@@ -112,8 +114,8 @@ impl Run {
             return;
         }
         self.world.stop(node);
+        *self.restarted.entry(node).or_default() |= loses_data;
         if loses_data {
-            self.damaged.insert(node);
             let disk = &self.world.hosts[node as usize].disk;
             match self.backups.get(&node) {
                 Some(backup) => disk.restore(backup),
@@ -150,13 +152,18 @@ impl Run {
             world.is_up(node)
                 && (0..world.shards.len()).all(|at| world.witness(node).is_sure(at as u32))
         };
-        self.damaged.retain(|&node| !is_sure(node));
+        let is_sweeping = world.shards.iter().any(|shard| shard.phase == Phase::Sweeping);
+        self.restarted.retain(|&node, _| is_sweeping || !is_sure(node));
+        for node in world.nodes().filter(|&node| !is_sure(node)) {
+            self.restarted.entry(node).or_default();
+        }
         self.rosters.iter().all(|roster| {
             let count =
                 |test: &dyn Fn(NodeId) -> bool| roster.iter().filter(|&&node| test(node)).count();
-            let unsure = count(&|node| stopping.contains(&node) || !is_sure(node));
+            let unsure =
+                count(&|node| stopping.contains(&node) || self.restarted.contains_key(&node));
             let lost = count(&|node| {
-                self.damaged.contains(&node) || lose_data && stopping.contains(&node)
+                self.restarted.get(&node) == Some(&true) || lose_data && stopping.contains(&node)
             });
             2 * unsure < roster.len() || lost + roster.len() / 4 <= roster.len() / 2
         })
