@@ -1,6 +1,7 @@
 //! `quorate cluster`.
 
 use crate::files::{CLUSTER_FILE, JOINING, MACHINES};
+use crate::founding::found_local;
 use crate::{LocalCluster, LocalOptions, health, machines};
 use anyhow::{Result, ensure};
 use quorate_rules::NodeId;
@@ -124,7 +125,9 @@ struct Up {
 
 impl At {
     fn open(&self) -> Result<LocalCluster> {
-        LocalCluster::open(&std::env::current_exe()?, &self.dir)
+        let mut cluster = LocalCluster::open(&std::env::current_exe()?, &self.dir)?;
+        cluster.on_delay = |why| eprintln!("Waiting: {why}.");
+        Ok(cluster)
     }
 }
 
@@ -212,7 +215,8 @@ impl Up {
             threads: self.threads.map(usize::from),
             ..LocalOptions::default()
         };
-        LocalCluster::found(&std::env::current_exe()?, &self.at.dir, &options)
+        found_local(&self.at.dir, &options)?;
+        self.at.open()
     }
 
     fn reopen(&self) -> Result<LocalCluster> {

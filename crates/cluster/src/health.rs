@@ -6,6 +6,9 @@ use std::collections::BTreeMap;
 
 /// `Ok` once every shard has a serving leader, and each of `running` is sure of all it holds.
 pub fn serving(fleet: &FleetView, running: &[NodeId]) -> Result<(), String> {
+    if let Some(node) = running.iter().find(|node| **node >= fleet.network.next_node) {
+        return Err(format!("node {node} has not been voted in"));
+    }
     if let Some(node) = running.iter().find(|node| fleet.down.contains(node)) {
         return Err(format!("node {node} does not report"));
     }

@@ -20,6 +20,7 @@ use std::time::{Duration, Instant};
 
 /// How long a planned stop may take before the node is killed, and how long that may take.
 const STOP_PATIENCE: Duration = Duration::from_secs(20);
+const TELL_EVERY: Duration = Duration::from_secs(5);
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Every method blocks, so call none from async code. Dropping this leaves the nodes running.
@@ -27,6 +28,8 @@ pub struct LocalCluster {
     binary: PathBuf,
     pub(crate) dir: PathBuf,
     charter: Charter,
+    /// Hears why a long wait goes on.
+    pub(crate) on_delay: fn(&str),
     /// Those that live in this directory.
     pub(crate) nodes: RwLock<BTreeMap<NodeId, Resident>>,
 }
@@ -65,7 +68,8 @@ impl LocalCluster {
         ensure!(Self::exists(dir), "there is no cluster in {}", dir.display());
         let dir = dir.canonicalize()?;
         let charter = read_charter(&dir.join(CHARTER))?;
-        let cluster = Self { binary: binary.into(), dir, charter, nodes: RwLock::default() };
+        let nodes = RwLock::default();
+        let cluster = Self { binary: binary.into(), dir, charter, on_delay: |_| (), nodes };
         cluster.reload()?;
         Ok(cluster)
     }
@@ -234,7 +238,7 @@ impl LocalCluster {
         self.wait(timeout, &running, |fleet| health::serving(fleet, &running))
     }
 
-    /// Like [`Self::wait_until_serving`], where each of `ids` must run.
+    /// Asks the fleet until `check` passes. Each of `ids` must keep running meanwhile.
     pub(crate) fn wait(
         &self,
         timeout: Duration,
@@ -242,6 +246,7 @@ impl LocalCluster {
         check: impl Fn(&FleetView) -> Result<(), String>,
     ) -> Result<()> {
         let deadline = Instant::now() + timeout;
+        let mut told = Instant::now();
         // Each question goes to every node, so a large fleet is asked less often.
         let pause = Duration::from_millis(50 + self.charter.nodes.len() as u64);
         loop {
@@ -249,9 +254,12 @@ impl LocalCluster {
                 bail!("node {id} has exited; its log ends:\n{}", self.process(id).last_words());
             }
             let fleet = ask(&self.dir, ASK_TIMEOUT, async |client| client.fleet().await)?;
-            match fleet.map_err(|failure| failure.to_string()).and_then(|fleet| check(&fleet)) {
-                Ok(()) => return Ok(()),
-                Err(why) => ensure!(Instant::now() < deadline, "after {timeout:?}, {why}"),
+            let verdict = fleet.map_err(|failure| failure.to_string()).and_then(|it| check(&it));
+            let Err(why) = verdict else { return Ok(()) };
+            ensure!(Instant::now() < deadline, "after {timeout:?}, {why}");
+            if told.elapsed() > TELL_EVERY {
+                (self.on_delay)(&why);
+                told = Instant::now();
             }
             std::thread::sleep(pause);
         }

@@ -12,6 +12,7 @@ use quorate_keys::{no_passphrase, read_secret_key, read_text};
 use quorate_replica::{Settings, Tuning};
 use quorate_rules::fleet::{self, Charter};
 use quorate_server::{Responder, Security, Server};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -46,6 +47,7 @@ pub fn run(args: Args) -> Result<()> {
     let mut config = Config::load(&args.config)?;
     config.pace = args.pace_ms.map(Duration::from_millis).or(config.pace);
     start_logging(&config);
+    allow_many_files();
     let runtime = runtime(&config)?;
     let core = runtime.block_on(start(config))?;
     if let Some(path) = args.wait_for {
@@ -70,6 +72,14 @@ fn start_logging(config: &Config) {
     match config.log_format.unwrap_or_default() {
         LogFormat::Text => logs.init(),
         LogFormat::Json => logs.json().flatten_event(true).init(),
+    }
+}
+
+/// The usual soft limit, 1,024, is below the server's own limit on connections.
+fn allow_many_files() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        warn!(%error, "cannot raise the limit on open files");
     }
 }
 

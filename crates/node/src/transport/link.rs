@@ -14,7 +14,7 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tracing::{debug, info, warn};
 
 /// Bytes that may wait for one peer, beside those being written. Later frames are dropped.
@@ -96,6 +96,13 @@ impl State {
         }
     }
 
+    async fn wants_call(&self, not_before: Instant) {
+        self.has_frames().await;
+        if Instant::now() < not_before {
+            sleep_until(not_before).await;
+        }
+    }
+
     async fn next_offer(&self) -> Welcome {
         loop {
             if let Some(offer) = self.offer.lock().expect("no holder panics").take() {
@@ -117,6 +124,7 @@ struct Keeper<H> {
     dialling: JoinSet<io::Result<Box<Stream>>>,
     /// Zero unless the peer is down.
     backoff: Duration,
+    retry_at: Instant,
 }
 
 struct Current {
@@ -128,15 +136,15 @@ struct Current {
 
 impl<H: Host> Keeper<H> {
     fn new(state: Arc<State>, shared: Arc<Shared<H>>) -> Self {
-        let (connections, dialling) = Default::default();
-        Self { state, shared, current: None, connections, dialling, backoff: Duration::ZERO }
+        let (current, connections, dialling, backoff) = Default::default();
+        Self { state, shared, current, connections, dialling, backoff, retry_at: Instant::now() }
     }
 
     async fn run(mut self) {
         loop {
             let unconnected = self.current.is_none() && self.dialling.is_empty();
             tokio::select! {
-                () = self.state.has_frames(), if unconnected => self.dial(),
+                () = self.state.wants_call(self.retry_at), if unconnected => self.dial(),
                 Some(Ok(dialled)) = self.dialling.join_next() => match dialled {
                     Ok(stream) => self.adopt(stream, true),
                     Err(error) if self.current.is_none() => self.fail(&error),
@@ -160,13 +168,7 @@ impl<H: Host> Keeper<H> {
 
     fn dial(&mut self) {
         let (state, shared) = (self.state.clone(), self.shared.clone());
-        let pause = self.backoff.mul_f32(rand::random_range(0.5..1.0));
-        self.dialling.spawn(async move {
-            if !pause.is_zero() {
-                sleep(pause).await;
-            }
-            shared.identity.dial(&state.peer).await
-        });
+        self.dialling.spawn(async move { shared.identity.dial(&state.peer).await });
     }
 
     /// A new connection usually means that the old one is dead, so it takes over. But when both
@@ -198,6 +200,7 @@ impl<H: Host> Keeper<H> {
         }
         let doubled = (self.backoff * 2).clamp(FIRST_BACKOFF, MAX_BACKOFF);
         self.backoff = if refused { REFUSED_BACKOFF } else { doubled };
+        self.retry_at = Instant::now() + self.backoff.mul_f32(rand::random_range(0.5..1.0));
         // What waited is stale by the time that the peer returns.
         *self.state.queue() = Vec::new();
         self.shared.counters.failures.fetch_add(1, Relaxed);

@@ -27,9 +27,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 use tracing::{debug, warn};
 
 /// Callers that have not yet said who they are. More wait in the kernel's backlog.
@@ -149,7 +150,7 @@ impl<H: Host> Switchboard<H> {
         mut steps: mpsc::Receiver<Vec<(NodeId, H::Frame)>>,
         mut rosters: mpsc::UnboundedReceiver<Vec<Node>>,
     ) {
-        let mut handshakes = JoinSet::new();
+        let (mut handshakes, mut paused_until) = (JoinSet::new(), None);
         let Some(first) = rosters.recv().await else { return };
         self.set_peers(first);
         loop {
@@ -160,21 +161,15 @@ impl<H: Host> Switchboard<H> {
                     Some(nodes) => self.set_peers(nodes),
                     None => return,
                 },
+                Some(frames) = steps.recv() => self.enqueue(frames),
                 Some(Ok(greeted)) = handshakes.join_next() => match greeted {
                     Ok(caller) => self.answer(caller, &mut handshakes),
                     Err(error) => debug!(%error, "a caller was not let in"),
                 },
-                accepted = listener.accept(), if handshakes.len() < MAX_HANDSHAKES => match accepted {
-                    Ok((socket, _)) => {
-                        let shared = self.shared.clone();
-                        handshakes.spawn(async move { shared.identity.greet(socket).await });
-                    }
-                    Err(error) => {
-                        warn!(%error, "cannot accept a peer's connection");
-                        tokio::time::sleep(ACCEPT_PAUSE).await;
-                    }
-                },
-                Some(frames) = steps.recv() => self.enqueue(frames),
+                socket = accept(&listener, &mut paused_until), if handshakes.len() < MAX_HANDSHAKES => {
+                    let shared = self.shared.clone();
+                    handshakes.spawn(async move { shared.identity.greet(socket).await });
+                }
             }
         }
     }
@@ -213,5 +208,20 @@ impl<H: Host> Switchboard<H> {
                 handshakes.spawn(caller.refuse(why));
             }
         }
+    }
+}
+
+/// The pause is kept outside, since this future is dropped whenever there are frames to send.
+async fn accept(listener: &TcpListener, paused_until: &mut Option<Instant>) -> TcpStream {
+    loop {
+        if let Some(until) = *paused_until {
+            sleep_until(until).await;
+            *paused_until = None;
+        }
+        match listener.accept().await {
+            Ok((socket, _)) => return socket,
+            Err(error) => warn!(%error, "cannot accept a peer's connection"),
+        }
+        *paused_until = Some(Instant::now() + ACCEPT_PAUSE);
     }
 }

@@ -1,5 +1,4 @@
 use super::*;
-use tokio::net::TcpStream;
 use tokio::sync::watch;
 
 const NETWORK: Hash = Hash([7; 32]);
