@@ -25,8 +25,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let builder = tonic_prost_build::configure()
         .build_transport(false)
         .bytes(".")
-        .extern_path(".quorate.v1.TaggedRequest", "crate::pb::TaggedRequest")
-        .extern_path(".quorate.v1.Vote", "crate::pb::Vote");
+        .extern_path(".quorate.v1.TaggedRequest", "crate::pb::TaggedRequest");
     BOXED
         .iter()
         .fold(builder, |builder, field| builder.boxed(format!(".quorate.v1.{field}")))

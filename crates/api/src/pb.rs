@@ -1,6 +1,6 @@
 //! The messages and the service of `proto/quorate/v1/quorate.proto`.
 //!
-//! Two messages are declared by hand, with the same encoding as in that file but other Rust types.
+//! One message is declared by hand, with the same encoding as in that file but another Rust type.
 
 #![allow(clippy::large_enum_variant, reason = "the cases that matter are boxed in build.rs")]
 
@@ -18,23 +18,4 @@ pub struct TaggedRequest {
     pub tag: u32,
     #[prost(bytes = "bytes", tag = "2")]
     pub request: Bytes,
-}
-
-/// Holds the committee's name as bytes, so that decoding a vote allocates nothing.
-#[derive(Clone, PartialEq, Eq, Hash, prost::Message)]
-pub struct Vote {
-    #[prost(bytes = "bytes", tag = "1")]
-    pub committee: Bytes,
-    #[prost(enumeration = "Subject", tag = "2")]
-    pub subject: i32,
-    #[prost(bytes = "bytes", tag = "3")]
-    pub id: Bytes,
-    #[prost(bytes = "bytes", tag = "4")]
-    pub epoch_hash: Bytes,
-    #[prost(enumeration = "Choice", tag = "5")]
-    pub choice: i32,
-    #[prost(bytes = "bytes", tag = "6")]
-    pub voter: Bytes,
-    #[prost(bytes = "bytes", tag = "7")]
-    pub signature: Bytes,
 }

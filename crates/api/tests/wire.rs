@@ -332,6 +332,7 @@ proptest! {
     fn requests_round_trip(seed: u64) {
         for request in Samples::new(seed).requests() {
             let encoded = encode_request(&request, &mut BytesMut::new())?;
+            prop_assert_eq!(&encoded, &Wire::<pb::Request>::to_wire(&request).encode_to_vec());
             prop_assert_eq!(decode_request(encoded)?, request);
         }
     }
@@ -348,17 +349,29 @@ proptest! {
     }
 
     #[test]
-    fn damaged_requests_are_invalid_or_whole(seed: u64, place: prop::sample::Index, byte: u8) {
+    fn damaged_requests_are_read_as_prost_reads_them(seed: u64, place: prop::sample::Index, byte: u8) {
         for request in Samples::new(seed).requests() {
             let mut bytes = encode_request(&request, &mut BytesMut::new())?.to_vec();
             *place.get_mut(&mut bytes) = byte;
-            match decode_request(bytes.into()) {
-                Ok(other) => {
-                    let again = encode_request(&other, &mut BytesMut::new())?;
-                    prop_assert_eq!(decode_request(again)?, other);
-                }
-                Err(refusal) => prop_assert_eq!(code(&refusal.into()), "invalid"),
-            }
+            prop_assert_eq!(decode_request(bytes.clone().into()).ok(), decode_by_prost(&bytes));
+        }
+    }
+}
+
+fn decode_by_prost(bytes: &[u8]) -> Option<Request> {
+    Request::from_wire(pb::Request::decode(bytes).ok()?).ok()
+}
+
+#[test]
+fn the_short_cut_for_votes_agrees_with_prost_on_every_change_of_one_byte() {
+    let vote = Samples::new(0).requests().swap_remove(0);
+    let whole = encode_request(&vote, &mut BytesMut::new()).unwrap();
+    for place in 0..=whole.len() {
+        let (before, after) = whole.split_at(place);
+        let rests = [after, after.get(1..).unwrap_or_default(), &[]];
+        for (byte, rest) in (0..=u8::MAX).flat_map(|byte| rests.map(|rest| (byte, rest))) {
+            let bytes = [before, &[byte], rest].concat();
+            assert_eq!(decode_request(bytes.clone().into()).ok(), decode_by_prost(&bytes));
         }
     }
 }

@@ -5,6 +5,7 @@
 
 mod messages;
 mod scalars;
+mod vote;
 
 use crate::{MAX_REQUEST_BYTES, pb};
 use bytes::{Bytes, BytesMut};
@@ -61,13 +62,18 @@ impl From<Malformed> for Refusal {
 
 /// Encodes a request into the spare room of `buffer`, so that a batch shares few allocations.
 pub fn encode_request(request: &Request, buffer: &mut BytesMut) -> Result<Bytes, Refusal> {
-    let wire: pb::Request = request.to_wire();
-    wire.encode(buffer).map_err(Refusal::invalid)?;
+    match request {
+        Request::Vote(vote) => vote::write(vote, buffer),
+        _ => Wire::<pb::Request>::to_wire(request).encode(buffer).map_err(Refusal::invalid)?,
+    }
     let encoded = buffer.split().freeze();
     check_size(&encoded).map(|()| encoded)
 }
 
 pub fn decode_request(encoded: Bytes) -> Result<Request, Refusal> {
+    if let Some(vote) = vote::read(&encoded) {
+        return Ok(Request::Vote(vote));
+    }
     check_size(&encoded)?;
     Ok(Request::from_wire(pb::Request::decode(encoded).map_err(Refusal::invalid)?)?)
 }

@@ -74,15 +74,6 @@ impl Wire<String> for Name {
     }
 }
 
-impl Wire<Bytes> for Name {
-    fn to_wire(&self) -> Bytes {
-        Bytes::copy_from_slice(self.as_str().as_bytes())
-    }
-    fn from_wire(wire: Bytes) -> Result<Self, Malformed> {
-        str::from_utf8(&wire).map_err(Malformed::new)?.parse().map_err(Malformed::new)
-    }
-}
-
 impl<P, T: Wire<P>> Wire<Vec<P>> for Vec<T> {
     fn to_wire(&self) -> Vec<P> {
         self.iter().map(T::to_wire).collect()

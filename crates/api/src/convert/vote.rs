@@ -1,0 +1,75 @@
+//! A short cut for a `Request` that holds a vote, as most do.
+//!
+//! Going through prost's structures allocates or counts references for its fields. This writes
+//! the same bytes straight from a [`Vote`], and reads them back if the fields are in order, as
+//! protobuf libraries leave them. Anything else, every error included, is left to prost.
+
+use super::Wire;
+use bytes::{BufMut, BytesMut};
+use quorate_crypto::PublicKey;
+use quorate_rules::Vote;
+
+/// The byte that starts a field: its number in `quorate.proto`, and its wire type.
+const fn number(field: u8) -> u8 {
+    field << 3
+}
+const fn bytes(field: u8) -> u8 {
+    field << 3 | 2
+}
+
+/// A vote has 183 to 246 bytes, so its length is always a varint of two: itself, then 1.
+fn head(length: u8) -> [u8; 3] {
+    [bytes(1), length, 1]
+}
+
+pub(super) fn write(vote: &Vote, to: &mut BytesMut) {
+    let put = |to: &mut BytesMut, field, value: &[u8]| {
+        to.put_slice(&[bytes(field), value.len() as u8]);
+        to.put_slice(value);
+    };
+    let (subject, choice): (i32, i32) = (vote.subject.to_wire(), vote.choice.to_wire());
+    let (name, voter) = (vote.committee.as_str().as_bytes(), vote.voter.as_bytes());
+    let fixed = 7 * 2 + vote.id.0.len() + vote.epoch_hash.0.len() + vote.signature.0.len();
+    to.put_slice(&head((fixed + name.len() + voter.len()) as u8));
+    put(to, 1, name);
+    to.put_slice(&[number(2), subject as u8]);
+    put(to, 3, &vote.id.0);
+    put(to, 4, &vote.epoch_hash.0);
+    to.put_slice(&[number(5), choice as u8]);
+    put(to, 6, voter);
+    put(to, 7, &vote.signature.0);
+}
+
+pub(super) fn read(request: &[u8]) -> Option<Vote> {
+    let length = u8::try_from(request.len().checked_sub(3)?).ok()?;
+    let mut fields = Fields(request.strip_prefix(&head(length))?);
+    let vote = Vote {
+        committee: str::from_utf8(fields.bytes(1)?).ok()?.parse().ok()?,
+        subject: Wire::from_wire(fields.number(2)?).ok()?,
+        id: fields.bytes(3)?.try_into().ok()?,
+        epoch_hash: fields.bytes(4)?.try_into().ok()?,
+        choice: Wire::from_wire(fields.number(5)?).ok()?,
+        voter: PublicKey::from_bytes(fields.bytes(6)?).ok()?,
+        signature: fields.bytes(7)?.try_into().ok()?,
+    };
+    fields.0.is_empty().then_some(vote)
+}
+
+/// Reads varints of one byte. A longer one reads as 128 or more, which no field of a vote accepts.
+struct Fields<'a>(&'a [u8]);
+
+impl<'a> Fields<'a> {
+    fn after(&mut self, start: u8) -> Option<u8> {
+        let &[found, value] = self.0.split_off(..2)? else { return None };
+        (found == start).then_some(value)
+    }
+
+    fn number(&mut self, field: u8) -> Option<i32> {
+        self.after(number(field)).map(i32::from)
+    }
+
+    fn bytes(&mut self, field: u8) -> Option<&'a [u8]> {
+        let length = self.after(bytes(field))?;
+        self.0.split_off(..usize::from(length))
+    }
+}
