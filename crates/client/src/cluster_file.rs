@@ -3,6 +3,8 @@
 use quorate_crypto::{Hash, PublicKey};
 use quorate_rules::fleet::{Charter, Node};
 use quorate_rules::{NodeId, proof::Trust};
+use rustls::RootCertStore;
+use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 
@@ -55,7 +57,7 @@ pub enum ConfigError {
     #[error("a token is ASCII, with no spaces")]
     Token,
     #[error("{0} holds no PEM certificate")]
-    NoAuthority(PathBuf),
+    NoAuthority(String),
 }
 
 impl ClusterFile {
@@ -126,14 +128,25 @@ impl ClusterFile {
         Ok(token.map(|token| token.trim().into()))
     }
 
-    pub(crate) fn read_authorities(&self) -> Result<Option<String>, ConfigError> {
-        let Some(path) = &self.ca_file else { return Ok(None) };
-        let path = self.directory.join(path);
-        let pem = quorate_keys::read_text(&path)?;
-        if !pem.contains("-----BEGIN CERTIFICATE-----") {
-            return Err(ConfigError::NoAuthority(path));
-        }
-        Ok(Some(pem))
+    /// `None` if the cluster has no TLS.
+    pub(crate) fn read_authorities(&self) -> Result<Option<RootCertStore>, ConfigError> {
+        let mut roots = RootCertStore::empty();
+        let source = match &self.ca_file {
+            Some(path) => {
+                let path = self.directory.join(path);
+                let pem = quorate_keys::read_text(&path)?;
+                roots.add_parsable_certificates(
+                    CertificateDer::pem_slice_iter(pem.as_bytes()).flatten(),
+                );
+                path.display().to_string()
+            }
+            None if self.tls => {
+                roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+                "the system's store".into()
+            }
+            None => return Ok(None),
+        };
+        if roots.is_empty() { Err(ConfigError::NoAuthority(source)) } else { Ok(Some(roots)) }
     }
 }
 

@@ -10,6 +10,7 @@ use axum::http::{HeaderMap, Uri, uri::Authority};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use quorate_api::NETWORK_HEADER;
 use quorate_crypto::Hash;
+use rustls::crypto::ring;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -41,8 +42,10 @@ impl Tls {
         let key =
             PrivateKeyDer::from_pem_slice(self.key_pem.as_bytes()).map_err(SetupError::Key)?;
         #[allow(deprecated, reason = "ring is the provider that builds with only a C compiler")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        let mut config = rustls::ServerConfig::builder_with_provider(provider)
+        let mut provider = ring::default_provider();
+        // The default starts with P-384, whose handshake takes milliseconds.
+        provider.kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+        let mut config = rustls::ServerConfig::builder_with_provider(provider.into())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_single_cert(chain, key)?;

@@ -2,14 +2,19 @@
 
 use crate::{ClusterFile, ConfigError};
 use futures_util::stream;
+use hyper_util::rt::TokioIo;
 use quorate_api::NETWORK_HEADER;
 use quorate_api::pb::{RequestBatch, ResponseBatch, quorate_client::QuorateClient};
 use quorate_rules::NodeId;
-use std::{convert::Infallible, error::Error, time::Duration};
+use rustls::{ClientConfig, RootCertStore, crypto::ring, pki_types::ServerName};
+use std::{convert::Infallible, error::Error, sync::Arc, time::Duration};
+use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+use tokio_rustls::TlsConnector;
 use tonic::metadata::MetadataMap;
-use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
+use tonic::transport::{Channel, Endpoint, Uri};
 use tonic::{Code, Extensions, Status};
+use tower::{BoxError, service_fn};
 
 /// The largest batch of responses. A node ends a batch long before, unless one page is this large.
 const MAX_RESPONSE_BYTES: usize = 128 << 20;
@@ -32,16 +37,13 @@ pub(super) struct Broken {
 
 #[derive(Clone)]
 pub(super) struct Dialer {
-    tls: Option<ClientTlsConfig>,
+    tls: Option<TlsConnector>,
     metadata: MetadataMap,
 }
 
 impl Dialer {
     pub fn new(file: &ClusterFile) -> Result<Self, ConfigError> {
-        let tls = match file.read_authorities()? {
-            Some(pem) => Some(ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem))),
-            None => file.tls.then(|| ClientTlsConfig::new().with_native_roots()),
-        };
+        let tls = file.read_authorities()?.map(connector);
         let mut metadata = MetadataMap::new();
         metadata.insert(NETWORK_HEADER, file.network.to_string().parse().expect("hex is ASCII"));
         if let Some(token) = file.read_token()? {
@@ -86,14 +88,9 @@ impl Dialer {
         address: &str,
         mut batches: UnboundedReceiver<RequestBatch>,
         deliver: impl Fn(ResponseBatch),
-    ) -> Result<Infallible, Box<dyn Error + Send + Sync>> {
-        let endpoint = match self.tls {
-            Some(tls) => Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls)?,
-            None => Endpoint::from_shared(format!("http://{address}"))?,
-        };
-        let endpoint = endpoint.http2_keep_alive_interval(KEEP_ALIVE).keep_alive_while_idle(true);
-        let mut client = QuorateClient::new(endpoint.connect().await?)
-            .max_decoding_message_size(MAX_RESPONSE_BYTES);
+    ) -> Result<Infallible, BoxError> {
+        let channel = connect(address, self.tls).await?;
+        let mut client = QuorateClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
         let requests = stream::poll_fn(move |cx| batches.poll_recv(cx));
         let call = tonic::Request::from_parts(self.metadata, Extensions::new(), requests);
         let mut responses = client.exchange(call).await?.into_inner();
@@ -101,6 +98,38 @@ impl Dialer {
             deliver(responses.message().await?.ok_or("it ended the stream")?);
         }
     }
+}
+
+/// TLS is set up here because tonic's own offers P-384 first, whose handshake takes milliseconds.
+fn connector(authorities: RootCertStore) -> TlsConnector {
+    #[allow(deprecated, reason = "ring is the provider that builds with only a C compiler")]
+    let mut provider = ring::default_provider();
+    provider.kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    let mut config = ClientConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()
+        .expect("ring has the default versions")
+        .with_root_certificates(authorities)
+        .with_no_client_auth();
+    config.alpn_protocols = vec![b"h2".into()];
+    Arc::new(config).into()
+}
+
+async fn connect(address: &str, tls: Option<TlsConnector>) -> Result<Channel, BoxError> {
+    let endpoint = Endpoint::from_shared(format!("http://{address}"))?
+        .http2_keep_alive_interval(KEEP_ALIVE)
+        .keep_alive_while_idle(true);
+    let Some(tls) = tls else { return Ok(endpoint.connect().await?) };
+    let secure = service_fn(move |uri: Uri| {
+        let tls = tls.clone();
+        async move {
+            let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+            let socket = TcpStream::connect((host, uri.port_u16().unwrap_or_default())).await?;
+            socket.set_nodelay(true)?;
+            let socket = tls.connect(ServerName::try_from(host)?.to_owned(), socket).await?;
+            Ok::<_, BoxError>(TokioIo::new(socket))
+        }
+    });
+    Ok(endpoint.connect_with_connector(secure).await?)
 }
 
 fn root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a (dyn Error + 'static) {
