@@ -80,7 +80,7 @@ pub struct Args {
     #[arg(long)]
     shed: bool,
     /// Give up when the cluster is this late with an answer, after the load and the faults
-    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+    #[arg(long, default_value_t = 60, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..))]
     patience: u32,
     /// Record every request and answer, for `quorate check`
     #[arg(long, value_name = "FILE")]

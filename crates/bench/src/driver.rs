@@ -26,9 +26,14 @@ pub fn drive(lane: &mut Lane, plan: &Plan, file: &ClusterFile, clock: &Clock) ->
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
     let _inside = runtime.enter();
-    // The lane bounds what is in flight.
-    let options =
-        Options { max_pending: usize::MAX, retry_busy_opens: !plan.shed, ..Options::default() };
+    let options = Options {
+        // The lane would only send the request again, behind the copy that is still queued.
+        deadline: Duration::from_micros(plan.patience),
+        // The lane bounds what is in flight.
+        max_pending: usize::MAX,
+        retry_busy_opens: !plan.shed,
+        ..Options::default()
+    };
     let (requests, mut answers) = Client::new(file, options)?.bulk();
     let waker = Waker::from(Arc::new(Unpark(thread::current())));
     let mut next_tick = 0;
@@ -45,7 +50,7 @@ pub fn drive(lane: &mut Lane, plan: &Plan, file: &ClusterFile, clock: &Clock) ->
         };
         let now = clock.now();
         lane.set_time(now);
-        finished.into_iter().try_for_each(|it| lane.handle_answer(it.tag, it.answer))?;
+        finished.into_iter().try_for_each(|it| lane.handle_answer(it))?;
         // Answers are timed as they come, but requests leave once a tick, in one batch.
         if now >= next_tick {
             lane.advance()?;

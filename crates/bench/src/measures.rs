@@ -122,6 +122,8 @@ pub enum Count {
     Finished,
     Unanswered,
     Requests,
+    /// Further attempts that the client made by itself.
+    Retries,
     Signatures,
     Probes,
     Events,

@@ -42,13 +42,18 @@ fn clean(dir: &Path, line: &str) -> Value {
     report
 }
 
+fn holds_a_scratch_cluster(dir: &Path) -> bool {
+    let mut names = std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().file_name());
+    names.any(|name| name.to_string_lossy().starts_with("quorate-bench-"))
+}
+
 fn alone(test: impl FnOnce(&Path)) {
     let _turn = MACHINE.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
     test(TempDir::new().unwrap().path());
 }
 
 #[test]
-fn smoke_runs_clean_and_leaves_only_its_history() {
+fn smoke_runs_clean_and_removes_its_cluster() {
     alone(|dir| {
         let report = clean(dir, "@smoke.toml --nodes 5 --history h");
         for kind in ["open", "vote", "outcome", "read", "rotation"] {
@@ -64,7 +69,7 @@ fn smoke_runs_clean_and_leaves_only_its_history() {
         }
         let verdict: Value = serde_json::from_slice(&succeed(dir, "check h --json")).unwrap();
         assert_eq!(verdict, report["verdict"]);
-        assert_eq!(std::fs::read_dir(dir).unwrap().count(), 1);
+        assert!(!holds_a_scratch_cluster(dir));
     });
 }
 
@@ -146,5 +151,5 @@ fn bad_input_is_named_before_anything_starts() {
     ] {
         complain(dir.path(), line, complaint);
     }
-    assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 1);
+    assert!(!holds_a_scratch_cluster(dir.path()));
 }

@@ -6,7 +6,7 @@ use crate::measures::{Count, Kind};
 use crate::{MILLISECOND, Micros};
 use anyhow::Result;
 use quorate_check::record::{self, Answer, Ask, Fact};
-use quorate_client::Submission;
+use quorate_client::{Finished, Submission};
 use quorate_crypto::{Signature, loadgen::sign_many};
 use quorate_rules::{
     Choice, Failure, Id, MAX_PAGE, NodeId, Refusal, Reply, Request, Subject, Topic, Unknown, Vote,
@@ -173,7 +173,11 @@ impl Lane<'_> {
         }
     }
 
-    pub fn handle_answer(&mut self, tag: u64, answer: quorate_rules::Answer) -> Result<()> {
+    pub fn handle_answer(&mut self, finished: Finished) -> Result<()> {
+        let Finished { tag, answer, attempts, .. } = finished;
+        if attempts > 1 {
+            self.measures.count(Count::Retries, u64::from(attempts) - 1);
+        }
         let tag = tag as usize;
         let task = self.flights[tag].task;
         let done = match answer {
