@@ -93,7 +93,9 @@ impl Book {
             }
         }
         self.state.roster = salvage.roster;
-        self.state.generation = self.state.generation.max(salvage.generation) + 1;
+        let generation = self.state.generation.max(salvage.generation).checked_add(1);
+        self.state.generation =
+            generation.expect("a generation used twice would let old requests run again");
         self.state.ledger.append(Record::Generation(self.state.generation));
         self.events.clear();
         self.reindex();
