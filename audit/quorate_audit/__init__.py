@@ -1,0 +1,1 @@
+"""An outside check of Quorate's promises, written from its documents alone."""

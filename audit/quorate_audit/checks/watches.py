@@ -1,0 +1,103 @@
+"""W: each event once and in order, on whichever node a cursor is used.
+
+All pages of one committee and generation are merged into one stream. Each page must then be
+exactly the stretch of that stream between its two cursors, and the stream must hold all that
+other replies showed to have happened within it.
+"""
+
+from bisect import bisect_right
+from collections import defaultdict
+
+from ..record import Call
+from ..wire import Json
+from .durability import listed_ids
+from .history import History, precedes
+from .rules import Findings, Rule
+
+Change = tuple[str, object]
+"""An item's id and outcome, or `("epoch", number)`."""
+
+
+def check(history: History, findings: Findings) -> None:
+    streams: defaultdict[tuple[str, int], list[Call]] = defaultdict(list)
+    for call in history.record.calls:
+        if call.done and call.kind in ("events", "pending"):
+            streams[call.committee, call.reply["cursor"]["generation"]].append(call)
+    for calls in streams.values():
+        pages = [call for call in calls if call.kind == "events"]
+        changes = _check_order(findings, pages)
+        for start, end in _watched_stretches(pages):
+            lists = [c for c in calls if c.kind == "pending" and start <= _end_of(c) <= end]
+            if lists:
+                _check_nothing_missed(history, findings, lists, changes)
+
+
+def _check_order(findings: Findings, pages: list[Call]) -> set[Change]:
+    stream: dict[int, tuple[Json, Call]] = {}
+    for page in pages:
+        for event in page.reply["events"]:
+            stream.setdefault(event["cursor"]["sequence"], (event, page))
+    places = sorted(stream)
+    for page in pages:
+        start, end = page.request["sequence"], _end_of(page)
+        due = [stream[at] for at in places[bisect_right(places, start) : bisect_right(places, end)]]
+        holds = (
+            start <= end
+            and page.request["generation"] == page.reply["cursor"]["generation"]
+            and page.reply["events"] == [event for event, _ in due]
+        )
+        findings.expect(Rule.EVENT_ORDER, holds, page, *{by for _, by in due if by is not page})
+
+    changes: set[Change] = set()
+    ended: set[str] = set()
+    newest_epoch = 0
+    for event, page in map(stream.__getitem__, places):
+        subject, state = change = _change_of(event)
+        if subject == "epoch":
+            in_order = event["epoch"] > newest_epoch
+            newest_epoch = event["epoch"]
+        else:
+            in_order = subject not in ended and (state != "open" or event["epoch"] >= newest_epoch)
+            if state != "open":
+                ended.add(subject)
+        findings.expect(Rule.EVENT_ORDER, in_order and change not in changes, page)
+        changes.add(change)
+    return changes
+
+
+def _watched_stretches(pages: list[Call]) -> list[tuple[int, int]]:
+    stretches: list[tuple[int, int]] = []
+    for start, end in sorted((page.request["sequence"], _end_of(page)) for page in pages):
+        if stretches and start <= stretches[-1][1]:
+            stretches[-1] = (stretches[-1][0], max(end, stretches[-1][1]))
+        else:
+            stretches.append((start, end))
+    return stretches
+
+
+def _check_nothing_missed(
+    history: History, findings: Findings, lists: list[Call], changes: set[Change]
+) -> None:
+    """Whatever happened between the first and the last list lies between their cursors."""
+    first, last = lists[0], max(lists, key=lambda call: call.sent)
+    pending_at_first = listed_ids(first)
+    for item in history.items_of[first.committee]:
+        is_new = item.first_sent > first.received
+        if is_new and item.acknowledged and precedes(item.acknowledged, last):
+            seen = (item.id, "open") in changes
+            findings.expect(Rule.EVENT_MISSED, seen, item.acknowledged.call, first, last)
+        if (is_new or item.id in pending_at_first) and item.ended and precedes(item.ended, last):
+            seen = (item.id, item.ended.outcome) in changes
+            if item.ended.outcome == "executed":
+                seen = seen and ("epoch", item.body["next"]["number"]) in changes
+            findings.expect(Rule.EVENT_MISSED, seen, item.ended.call, first, last)
+
+
+def _end_of(call: Call) -> int:
+    return int(call.reply["cursor"]["sequence"])
+
+
+def _change_of(event: Json) -> Change:
+    if event["change"] == "epoch_activated":
+        return "epoch", event["epoch"]
+    return event["change"]["item"]["id"], event["change"]["item"]["outcome"]

@@ -1,0 +1,172 @@
+"""The members of one committee, who rotate it and make decisions, properly and improperly.
+
+Nothing here judges a reply. It only acts on replies, and leaves the verdict to the checks.
+"""
+
+import asyncio
+from random import Random
+
+from . import configs, proofs, wire
+from .client import Client, Request
+from .record import Call, now
+from .signing import LONG_LIFE_MS, Keyring
+from .wire import Json
+
+SHORT_LIFE_MS = 1500
+DECISIONS_IN_FLIGHT = 12
+
+
+class Committee:
+    def __init__(self, network: str, name: str, client: Client, rng: Random) -> None:
+        self.name = name
+        self._client = client
+        self._rng = rng
+        self._keys = Keyring(rng)
+        self.live = configs.genesis(network, name, self._keys, rng)
+        self._generation = 0
+        self._epochs = {wire.epoch_hash(self.live): self.live}
+        self._removed: list[str] = []
+        self._slots = asyncio.Semaphore(DECISIONS_IN_FLIGHT)
+
+        self.submitted: list[Request] = []
+        """Every open and proposal, oldest first."""
+        self.leader = 0
+        self.rotating = asyncio.Lock()
+        """Held during each rotation. Hold it to stop them."""
+        self.last_vote_leaves = asyncio.Event()
+        self.executed = asyncio.Event()
+        self.rotated_since = 0.0
+        """When the latest rotation to execute was proposed."""
+        self.decided_since = 0.0
+        """When the latest decision to end by votes was signed."""
+
+    async def found(self) -> None:
+        await self._client.settle(Request("found", self.name, "", self._keys.found(self.live)))
+
+    async def keep_rotating(self) -> None:
+        while True:
+            async with self.rotating:
+                await self._rotate()
+                while self.live["config"]["frozen"]:
+                    await self._rotate()
+            await asyncio.sleep(self._rng.uniform(0.1, 0.9))
+
+    async def keep_deciding(self) -> None:
+        while True:
+            await self._slots.acquire()
+            self._client.spawn(self._decide()).add_done_callback(lambda _: self._slots.release())
+            await asyncio.sleep(self._rng.uniform(0.05, 0.4))
+
+    async def _read_live(self) -> None:
+        call = await self._client.settle(Request("epoch", self.name))
+        if call.done:
+            self._generation = call.reply["generation"]
+            self._adopt(self._epochs.get(call.reply["hash"], self.live))
+
+    def _adopt(self, epoch: Json) -> None:
+        # An older epoch is adopted too: if the service goes back, building on it exposes a fork.
+        self._removed += [key for key in wire.weights(self.live) if key not in wire.weights(epoch)]
+        self.live = epoch
+
+    async def _rotate(self) -> None:
+        await self._read_live()
+        parent = self.live
+        await asyncio.gather(*(self._campaign(parent) for _ in range(self._rng.randint(1, 2))))
+
+    async def _propose(self, parent: Json) -> tuple[Request, Call]:
+        proposed = configs.successor(parent, self._keys, self._rng)
+        self._epochs[wire.epoch_hash(proposed)] = proposed
+        signed = self._keys.propose(proposed, self._rng.choice(_voters(parent)), self._generation)
+        request = Request("propose", self.name, wire.proposal_id(signed["body"]), signed)
+        self.submitted.append(request)
+        return request, await self._client.settle(request)
+
+    async def _campaign(self, parent: Json) -> None:
+        started = now()
+        request, call = await self._propose(parent)
+        proposed = request.content["body"]["next"]
+        signers = sorted({*_voters(parent), *_voters(proposed), *wire.added(parent, proposed)})
+        self._rng.shuffle(signers)
+        for count, signer in enumerate(signers, start=1):
+            if not call.done or call.reply["outcome"] != "open":
+                break
+            if proofs.approves_rotation(parent, proposed, set(signers[:count])):
+                _pulse(self.last_vote_leaves)
+            call = await self._vote(parent, "proposal", request.item, signer, "approve")
+        if call.done and call.reply["outcome"] == "executed":
+            self._adopt(proposed)
+            self.rotated_since = started
+            _pulse(self.executed)
+            self._probe_after_rotation(parent, request)
+
+    def _probe_after_rotation(self, parent: Json, winner: Request) -> None:
+        """Tries at once all that the new epoch forbids, while other nodes may not know of it."""
+        client = self._client
+        for node in self._rng.sample(list(client.urls), 3):
+            client.spawn(client.attempt(Request("epoch", self.name), node))
+        client.spawn(client.settle(winner))
+        client.spawn(self._propose(parent))
+        client.spawn(self._decide())
+
+    async def _decide(self) -> None:
+        started, rng = now(), self._rng
+        openers = list(wire.weights(self.live))
+        if rng.random() < 0.1:
+            openers = self._removed[-2:] or openers
+        opener = rng.choice(openers)
+        life_ms = SHORT_LIFE_MS if rng.random() < 0.08 else LONG_LIFE_MS
+        signed = self._keys.open(self.live, opener, self._generation, life_ms)
+        request = Request("open", self.name, wire.decision_id(signed["body"]), signed)
+        self.submitted.append(request)
+        call = await self._client.settle(request)
+        judge = self._epochs.get(call.reply["epoch_hash"]) if call.done else None
+        if judge is None:
+            return
+        await self._intrude(judge, request.item)
+        voters = _voters(judge)
+        rng.shuffle(voters)
+        lingers_before = rng.choice(voters) if rng.random() < 0.4 else None
+        for voter in voters:
+            if voter == lingers_before:
+                await asyncio.sleep(rng.expovariate(1 / 1.5))
+                await self._intrude(judge, request.item)
+            if rng.random() < 0.03:
+                await self._vote(judge, "decision", request.item, opener, "withdraw")
+            call = await self._vote_once_or_twice(judge, request.item, voter)
+            if call.done and call.reply["outcome"] != "open":
+                self.decided_since = max(self.decided_since, started)
+            if not call.done or call.reply["outcome"] != "open":
+                break
+
+    async def _vote_once_or_twice(self, judge: Json, item: str, voter: str) -> Call:
+        """Now and then a voter approves and rejects at the same time, through two nodes."""
+        choices = self._rng.choices([["approve"], ["reject"], ["approve", "reject"]], [14, 5, 1])[0]
+        votes = (self._vote(judge, "decision", item, voter, choice) for choice in choices)
+        return max(await asyncio.gather(*votes), key=lambda call: call.done)
+
+    async def _intrude(self, judge: Json, item: str) -> None:
+        """Votes as a removed member or a newcomer, signing for the judge or for the live epoch."""
+        recent = [*self._removed[-2:], *wire.weights(self.live)]
+        if outsiders := [key for key in recent if key not in _voters(judge)]:
+            named = self._rng.choice([judge, self.live])
+            await self._vote(named, "decision", item, self._rng.choice(outsiders), "approve")
+
+    async def _vote(self, judge: Json, subject: str, item: str, voter: str, choice: str) -> Call:
+        vote = self._keys.vote(judge, subject, item, voter, choice)
+        request = Request("vote", self.name, item, vote)
+        call = await self._client.settle(request)
+        if call.done and call.served_by is not None:
+            self.leader = call.served_by
+        if self._rng.random() < 0.05:
+            self._client.spawn(self._client.settle(request))
+        return call
+
+
+def _voters(epoch: Json) -> list[str]:
+    return [key for key, weight in wire.weights(epoch).items() if weight > 0]
+
+
+def _pulse(event: asyncio.Event) -> None:
+    """Wakes whoever waits now, and nobody who comes later."""
+    event.set()
+    event.clear()

@@ -1,0 +1,54 @@
+"""Random configurations. Each differs from its parent, so a mix of two epochs would show."""
+
+from random import Random
+
+from . import wire
+from .signing import Keyring
+from .wire import Json
+
+WEEK_MS = 604_800_000
+
+
+def genesis(network: str, committee: str, keys: Keyring, rng: Random) -> Json:
+    members = [_newcomer(keys, rng) for _ in range(4)]
+    return {
+        "network": network,
+        "committee": committee,
+        "genesis": wire.ZERO_HASH,
+        "number": 1,
+        "parent": wire.ZERO_HASH,
+        "config": _config(members, rng, frozen=False),
+    }
+
+
+def successor(parent: Json, keys: Keyring, rng: Random) -> Json:
+    """Replaces one or two members, redraws the weights and thresholds, and sometimes freezes."""
+    old = parent["config"]["members"]
+    staying = rng.sample(old, len(old) - rng.randint(1, 2))
+    members = [member | {"weight": rng.randint(1, 3), "may_open": True} for member in staying]
+    members += [_newcomer(keys, rng) for _ in range(max(1, rng.randint(3, 5) - len(members)))]
+    if rng.random() < 0.3:
+        members[0] |= rng.choice([{"weight": 0}, {"may_open": False}])
+    return parent | {
+        "genesis": wire.genesis_hash(parent),
+        "number": parent["number"] + 1,
+        "parent": wire.epoch_hash(parent),
+        "config": _config(members, rng, frozen=rng.random() < 0.05),
+    }
+
+
+def _newcomer(keys: Keyring, rng: Random) -> Json:
+    key = keys.new_key()
+    return {"name": "m" + key[-10:], "key": key, "weight": rng.randint(1, 3), "may_open": True}
+
+
+def _config(members: list[Json], rng: Random, frozen: bool) -> Json:
+    total = sum(member["weight"] for member in members)
+    threshold = rng.randint(1, total)
+    return {
+        "members": members,
+        "threshold": threshold,
+        "rotation_threshold": max(threshold, total // 2 + 1),
+        "max_life_ms": WEEK_MS + rng.randrange(1000),
+        "frozen": frozen,
+    }

@@ -1,0 +1,254 @@
+"""The faults. Each starts on a whole fleet, stays within the documented bounds, and is undone.
+
+The first line of each docstring is its name in the report.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from signal import SIGCONT, SIGSTOP
+
+from .record import now
+from .stage import Stage
+
+Fault = Callable[[Stage], Awaitable[None]]
+
+
+def name_of(fault: Fault) -> str:
+    return (fault.__doc__ or "").splitlines()[0].rstrip(".")
+
+
+async def kill_minority(stage: Stage) -> None:
+    """Kill a leader and one more."""
+    victims = await stage.leader_and(1)
+    await stage.cluster.kill(victims)
+    await stage.progress()
+    await stage.cluster.start(victims)
+
+
+async def kill_majority(stage: Stage) -> None:
+    """Kill a majority."""
+    victims = await stage.leader_and(len(stage.nodes) // 2)
+    await stage.cluster.kill(victims)
+    await stage.hold()
+    await stage.cluster.start(victims)
+
+
+async def kill_all(stage: Stage) -> None:
+    """Kill every node."""
+    await stage.rotation(stage.any_committee())
+    await stage.cluster.kill(stage.nodes)
+    await stage.cluster.start(stage.nodes)
+
+
+async def pause_minority(stage: Stage) -> None:
+    """Pause a leader and one more."""
+    victims = await stage.leader_and(1)
+    stage.cluster.signal(victims, SIGSTOP)
+    await stage.progress()
+    stage.cluster.signal(victims, SIGCONT)
+
+
+async def cut_off_minority(stage: Stage) -> None:
+    """Cut off a leader and one more."""
+    await stage.isolate(await stage.leader_and(1))
+    await stage.progress()
+    await stage.heal()
+
+
+async def shifting_cuts(stage: Stage) -> None:
+    """Cut random one-way links, again and again."""
+    links = [(source, target) for source in stage.nodes for target in stage.others([source])]
+    for _ in range(6):
+        await stage.network.cut(stage.rng.sample(links, len(links) // 4))
+        await asyncio.sleep(stage.rng.uniform(0.3, 1.2))
+    await stage.heal()
+
+
+async def spoil_minority(stage: Stage) -> None:
+    """Wipe a leader's disk and damage another."""
+    wiped, damaged = victims = await stage.leader_and(1)
+    await stage.cluster.kill(victims)
+    await stage.cluster.wipe([wiped])
+    stage.cluster.damage(damaged, stage.rng)
+    await stage.cluster.start(victims)
+
+
+async def forgetful_majority(stage: Stage) -> None:
+    """Roll back two disks, and leave them with the two nodes that lagged.
+
+    One node alone then holds the latest writes, and it is cut off from four that do not.
+    """
+    keeper, *rest = stage.others([])
+    lagging, forgetful = rest[:2], rest[2:]
+    await stage.cluster.snapshot(forgetful)
+    await stage.isolate(lagging)
+    await stage.progress()
+    await stage.rotation(stage.any_committee())
+    await stage.cluster.kill(forgetful)
+    await stage.isolate([keeper])
+    await stage.cluster.roll_back(forgetful)
+    await stage.cluster.start(forgetful)
+    await stage.hold()
+    await stage.heal()
+
+
+async def power_cut_with_lost_disks(stage: Stage) -> None:
+    """Kill every node, wipe one and roll one back, and start the sound ones last."""
+    wiped, old, lagging, *sound = stage.others([])
+    await stage.cluster.snapshot([old])
+    await stage.isolate([lagging])
+    await stage.progress()
+    await stage.rotation(stage.any_committee())
+    await stage.cluster.kill(stage.nodes)
+    await stage.heal()
+    await stage.cluster.wipe([wiped])
+    await stage.cluster.roll_back([old])
+    await stage.cluster.start([wiped, old, lagging])
+    await stage.hold()
+    await stage.cluster.start(sound)
+
+
+async def grow(stage: Stage) -> None:
+    """Add three nodes, and kill a leader while shards move."""
+    victims = await stage.leader_and(0)
+
+    async def crash() -> None:
+        await asyncio.sleep(stage.rng.uniform(0.3, 1.0))
+        await stage.cluster.kill(victims)
+        await stage.cluster.start(victims)
+
+    growing = stage.cluster.manage("grow", "--nodes", 3)
+    await stage.expect("the fleet grows", asyncio.gather(growing, crash()))
+
+
+async def shrink(stage: Stage) -> None:
+    """Remove a leader and one more."""
+    victims = await stage.leader_and(1)
+    await stage.expect("the fleet shrinks", stage.cluster.manage("remove", *victims))
+
+
+async def power_cut_with_write_off(stage: Stage) -> None:
+    """Kill every node, and write off a leader that never returns."""
+    gone = await stage.leader_and(0)
+    await stage.cluster.kill(stage.nodes)
+    stage.cluster.give_up(gone)
+    await stage.cluster.start(stage.nodes)
+    await stage.hold()
+    await stage.expect("the write-off is accepted", stage.cluster.order("write-off", *gone))
+
+
+async def kill_shard(stage: Stage) -> None:
+    """Kill all replicas of a shard, and two more nodes."""
+    committee = stage.any_committee()
+    cell = stage.replicas(committee)
+    victims = [*cell, *stage.others(cell)[:2]]
+    await stage.rotation(committee)
+    await stage.cluster.kill(victims)
+    await stage.reads(stage.others(victims))
+    await stage.progress(stage.hosted_by(stage.others(victims)))
+    await stage.cluster.start(victims)
+
+
+async def cut_off_shard(stage: Stage) -> None:
+    """Cut off all replicas of a shard, so that it has a quorum and no witnesses."""
+    committee = stage.any_committee()
+    cell = stage.replicas(committee)
+    await stage.rotation(committee)
+    await stage.isolate(cell)
+    await stage.reads(stage.others(cell))
+    await stage.hold()
+    await stage.heal()
+
+
+async def kill_all_but_one_shard(stage: Stage) -> None:
+    """Kill all nodes but one shard's replicas, which must go on deciding."""
+    cell = stage.replicas(stage.any_committee())
+    victims = stage.others(cell)
+    async with stage.load.without_rotations():
+        await stage.cluster.kill(victims)
+        await stage.decisions(stage.hosted_by(cell), since=now())
+    await stage.hold()
+    await stage.cluster.start(victims)
+
+
+async def wipe_shard(stage: Stage) -> None:
+    """Wipe all replicas of a shard, and two more nodes."""
+    committee = stage.any_committee()
+    cell = stage.replicas(committee)
+    victims = [*cell, *stage.others(cell)[:2]]
+    await stage.rotation(committee)
+    async with stage.losing(victims):
+        await stage.cluster.kill(victims)
+        await stage.cluster.wipe(victims)
+        await stage.cluster.start(victims)
+
+
+async def roll_back_shard(stage: Stage) -> None:
+    """Roll back all replicas of a shard.
+
+    Every committee rotates in between, since a loss that takes no epoch is documented as unseen.
+    """
+    committee = stage.any_committee()
+    cell = stage.replicas(committee)
+    await stage.cluster.snapshot(cell)
+    await stage.progress()
+    await stage.rotation(committee)
+    async with stage.losing(cell):
+        await stage.cluster.kill(cell)
+        await stage.cluster.roll_back(cell)
+        await stage.cluster.start(cell)
+
+
+async def destroy_shard(stage: Stage) -> None:
+    """Destroy a shard and all but one witness of its last epochs, then follow the runbook.
+
+    Seven nodes lag behind a cut, so a bare majority witnesses. Seven of those eight are destroyed.
+    """
+    committee = stage.any_committee()
+    cell = stage.replicas(committee)
+    outside = stage.others(cell)
+    victims, lagging = [*cell, *outside[:2]], outside[3:]
+    await stage.isolate(lagging)
+    await stage.progress([committee])
+    await stage.rotation(committee)
+    async with stage.losing(victims):
+        await stage.cluster.kill(victims)
+        await stage.cluster.wipe(victims)
+        stage.cluster.give_up(victims)
+        await stage.hold()
+        await stage.heal()
+        await stage.reads(stage.nodes)
+        await stage.expect("the write-off is accepted", stage.cluster.order("write-off", *victims))
+        await stage.expect("the rebuild is accepted", stage.cluster.order("rebuild", "--lost"))
+        await stage.expect("all shards serve", stage.cluster.fleet("status", "--wait", "60s"))
+    await stage.expect("the dead nodes are removed", stage.cluster.order("remove", *victims))
+
+
+PLANS: dict[int, list[Fault]] = {
+    5: [
+        kill_minority,
+        pause_minority,
+        cut_off_minority,
+        shifting_cuts,
+        kill_majority,
+        kill_all,
+        spoil_minority,
+        forgetful_majority,
+        power_cut_with_lost_disks,
+        grow,
+        shrink,
+        power_cut_with_write_off,
+    ],
+    15: [
+        pause_minority,
+        kill_shard,
+        cut_off_shard,
+        kill_all_but_one_shard,
+        kill_all,
+        wipe_shard,
+        roll_back_shard,
+        destroy_shard,
+        kill_minority,
+    ],
+}
+"""The faults for each size of cluster, in order."""

@@ -1,0 +1,128 @@
+"""The whole load: committees at work, a reader on every node, watchers, and second looks."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
+from random import Random
+
+from .client import Client, Request
+from .committee import Committee
+from .record import Call
+
+PAGE = 1000
+WATCH_WAIT_MS = 400
+WATCHERS_PER_COMMITTEE = 2
+READS_PER_S = 100
+READS_IN_FLIGHT_PER_NODE = 60
+REVISITS_IN_FLIGHT = 48
+IN_FLIGHT_OVERLAP = 20
+"""How many items before the last revisit may still have been taking votes."""
+
+
+class Load:
+    def __init__(self, committees: list[Committee], client: Client, rng: Random) -> None:
+        self.committees = committees
+        self._client = client
+        self._rng = rng
+        self._revisited = dict.fromkeys(committees, 0)
+
+    async def start(self) -> None:
+        await asyncio.gather(*(committee.found() for committee in self.committees))
+        for committee in self.committees:
+            self._client.spawn(committee.keep_rotating())
+            self._client.spawn(committee.keep_deciding())
+            for _ in range(WATCHERS_PER_COMMITTEE):
+                self._client.spawn(self._keep_watching(committee.name))
+        self._client.spawn(self._keep_reading())
+
+    @asynccontextmanager
+    async def without_rotations(self) -> AsyncIterator[None]:
+        async with AsyncExitStack() as held:
+            for committee in self.committees:
+                await held.enter_async_context(committee.rotating)
+            yield
+
+    async def revisit_recent(self) -> None:
+        """Reads what was submitted since the last time, before a later fault can excuse a loss."""
+        requests: list[Request] = []
+        for committee, count in self._revisited.items():
+            requests += map(_read_of, committee.submitted[max(0, count - IN_FLIGHT_OVERLAP) :])
+            self._revisited[committee] = len(committee.submitted)
+        await self._settle_all(requests)
+
+    async def revisit_all(self) -> None:
+        """Sends every open and proposal again, and fetches every certificate, history and chain."""
+        requests = [request for committee in self.committees for request in committee.submitted]
+        opens = [request for request in requests if request.kind == "open"]
+        proofs = [Request("certificate", request.committee, request.item) for request in opens]
+        await self._settle_all(requests + proofs)
+        for committee in self.committees:
+            await self._read_history(committee.name)
+            await self._read_chain(committee.name)
+
+    async def _settle_all(self, requests: list[Request]) -> None:
+        queue = iter(requests)
+
+        async def drain() -> None:
+            for request in queue:
+                await self._client.settle(request)
+
+        await asyncio.gather(*(drain() for _ in range(REVISITS_IN_FLIGHT)))
+
+    async def _read_history(self, name: str) -> None:
+        page = {"limit": PAGE}
+        while True:
+            call = await self._client.settle(Request("history", name, "", page))
+            if not call.done or not call.reply.get("next"):
+                return
+            page = {"limit": PAGE, "after": call.reply["next"]}
+
+    async def _read_chain(self, name: str) -> None:
+        first = 1
+        while True:
+            call = await self._client.settle(Request("chain", name, "", {"from": first}))
+            if not call.done or (first := first + len(call.reply["links"])) > call.reply["live"]:
+                return
+
+    async def _keep_watching(self, name: str) -> None:
+        """Lists, then follows the list's cursor from node to node for as long as it is honoured."""
+        while True:
+            call = await self._client.settle(Request("pending", name, "", {"limit": PAGE}))
+            while call.done:
+                after = call.reply["cursor"] | {"wait_ms": WATCH_WAIT_MS}
+                await asyncio.sleep(self._rng.uniform(0, 0.3))
+                call = await self._client.settle(Request("events", name, "", after))
+            await asyncio.sleep(0.1)
+
+    async def _keep_reading(self) -> None:
+        """Asks every node in turn, whatever its state, and never waits for an answer."""
+        in_flight: dict[int, set[asyncio.Task[Call]]] = {}
+        while True:
+            for node in list(self._client.urls):
+                tasks = in_flight.setdefault(node, set())
+                if len(tasks) < READS_IN_FLIGHT_PER_NODE:
+                    task = self._client.spawn(self._read(node))
+                    tasks.add(task)
+                    task.add_done_callback(tasks.discard)
+                await asyncio.sleep(1 / READS_PER_S)
+
+    async def _read(self, node: int) -> Call:
+        committee = self._rng.choice(self.committees)
+        name = committee.name
+        recent = self._rng.choice(committee.submitted[-30:] or [Request("epoch", name)])
+        last_links = {"from": max(1, committee.live["number"] - 1)}
+        weights, requests = zip(
+            (10, Request("epoch", name)),
+            (3, _read_of(recent)),
+            (2, recent),
+            (2, Request("pending", name, "", {"limit": PAGE})),
+            (1, Request("epochs", "", "", {"limit": PAGE})),
+            (1, Request("chain", name, "", last_links)),
+            strict=True,
+        )
+        return await self._client.attempt(self._rng.choices(requests, weights)[0], node)
+
+
+def _read_of(submitted: Request) -> Request:
+    kind = {"open": "decision", "propose": "proposal"}.get(submitted.kind, submitted.kind)
+    return Request(kind, submitted.committee, submitted.item)

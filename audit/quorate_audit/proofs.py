@@ -1,0 +1,95 @@
+"""Verifies links, receipts and certificates by the steps in docs/signed-bytes.md."""
+
+from . import wire
+from .record import Trust
+from .signing import is_valid
+from .wire import Json
+
+
+def approves_rotation(parent: Json, proposed: Json, approvers: set[str]) -> bool:
+    return wire.added(parent, proposed) <= approvers and all(
+        wire.weight(epoch, approvers) >= epoch["config"]["rotation_threshold"]
+        for epoch in (parent, proposed)
+    )
+
+
+def supported_outcomes(judge: Json, approvals: int, rejections: int) -> set[str]:
+    threshold = judge["config"]["threshold"]
+    if approvals >= threshold:
+        return {"approved"}
+    if sum(wire.weights(judge).values()) - rejections < threshold:
+        return {"rejected"}
+    return {"open", "expired", "withdrawn"}
+
+
+def signers(endorsements: list[Json]) -> set[str]:
+    return {endorsement["key"] for endorsement in endorsements}
+
+
+def link_is_valid(link: Json, parent: Json | None, trust: Trust) -> bool:
+    epoch = wire.epoch_of_link(link)
+    if epoch["network"] != trust.network or ("genesis" in link) != (parent is None):
+        return False
+    if parent is None:
+        founders = link["genesis"]["founders"]
+        return (
+            epoch["number"] == 1
+            and sorted(founder["key"] for founder in founders) == sorted(wire.weights(epoch))
+            and _all_sign(founders, wire.message("found", wire.epoch_hash(epoch)))
+        )
+    proposal, approvals = link["rotation"]["proposal"], link["rotation"]["approvals"]
+    proposer, item = proposal["body"]["proposer"], wire.proposal_id(proposal["body"])
+    return (
+        epoch["committee"] == parent["committee"]
+        and epoch["genesis"] == wire.genesis_hash(parent)
+        and epoch["number"] == parent["number"] + 1
+        and epoch["parent"] == wire.epoch_hash(parent)
+        and wire.weight(parent, {proposer}) > 0
+        and is_valid(proposer, proposal["signature"], wire.message("propose", item))
+        and _all_sign(approvals, wire.vote_message("proposal", epoch["parent"], item, "approve"))
+        and approves_rotation(parent, epoch, signers(approvals))
+    )
+
+
+def chain_receipt_is_valid(chain: Json, trust: Trust) -> bool:
+    last = wire.epoch_hash(wire.epoch_of_link(chain["links"][-1]))
+    return _is_receipt(chain["receipt"], wire.message("epoch-receipt", last), trust)
+
+
+def certificate_is_valid(certificate: Json, captured: Json, trust: Trust) -> bool:
+    body, outcome = certificate["open"]["body"], certificate["outcome"]
+    item, judge = wire.decision_id(body), wire.epoch_hash(captured)
+    votes = {
+        "approve": certificate["approvals"],
+        "reject": certificate["rejections"],
+        "withdraw": [certificate["withdrawal"]] if certificate.get("withdrawal") else [],
+    }
+    approvals = wire.weight(captured, signers(votes["approve"]))
+    rejections = wire.weight(captured, signers(votes["reject"]))
+    receipt = wire.decision_receipt_message(judge, item, certificate["opened_ms"], outcome)
+    return (
+        wire.epoch_hash(certificate["epoch"]) == judge
+        and body["committee"] == captured["committee"]
+        and body["genesis"] == wire.genesis_hash(captured)
+        and may_open(captured, body["opener"])
+        and is_valid(body["opener"], certificate["open"]["signature"], wire.message("open", item))
+        and all(
+            _all_sign(cast, wire.vote_message("decision", judge, item, choice))
+            for choice, cast in votes.items()
+        )
+        and outcome in supported_outcomes(captured, approvals, rejections)
+        and (outcome != "withdrawn" or signers(votes["withdraw"]) == {body["opener"]})
+        and _is_receipt(certificate["receipt"], receipt, trust)
+    )
+
+
+def may_open(epoch: Json, key: str) -> bool:
+    return any(each["key"] == key and each["may_open"] for each in epoch["config"]["members"])
+
+
+def _all_sign(endorsements: list[Json], message: bytes) -> bool:
+    return all(is_valid(each["key"], each["signature"], message) for each in endorsements)
+
+
+def _is_receipt(receipt: Json, message: bytes, trust: Trust) -> bool:
+    return receipt["key"] in trust.node_keys and _all_sign([receipt], message)

@@ -1,0 +1,137 @@
+"""The bytes that are hashed and signed, as docs/signed-bytes.md gives them."""
+
+from hashlib import sha256
+from typing import Any
+
+Json = Any
+"""A parsed JSON value. The record keeps requests and replies exactly as they travelled."""
+
+ZERO_HASH = "00" * 32
+_ALGORITHMS = {"ed25519": b"\x01", "p256": b"\x02"}
+_SUBJECTS = {"decision": 1, "proposal": 2}
+_CHOICES = {"approve": 1, "reject": 2, "withdraw": 3}
+_OUTCOMES = {"open": 0, "approved": 1, "rejected": 2, "withdrawn": 3, "expired": 4}
+_CONFIG_NUMBERS = ("threshold", "rotation_threshold", "max_life_ms", "frozen")
+
+
+def _tag(name: str) -> bytes:
+    return f"quorate/1/{name}\0".encode()
+
+
+def _u64(number: int) -> bytes:
+    return number.to_bytes(8, "big")
+
+
+def _sized(data: bytes) -> bytes:
+    return _u64(len(data)) + data
+
+
+def _key(key: str) -> bytes:
+    algorithm, point = key.split(":")
+    return _ALGORITHMS[algorithm] + bytes.fromhex(point)
+
+
+def _member(member: Json) -> bytes:
+    name = _sized(member["name"].encode())
+    return name + _key(member["key"]) + _u64(member["weight"]) + _u64(member["may_open"])
+
+
+def _terms(terms: Json) -> bytes:
+    times = _u64(terms["submit_by_ms"]) + _u64(terms["deadline_ms"])
+    return _u64(terms["generation"]) + bytes.fromhex(terms["nonce"]) + times
+
+
+def _id(body: bytes, terms: Json) -> str:
+    stamp = terms["submit_by_ms"] * 65536 + terms["generation"]
+    return (sha256(body).digest() + _u64(stamp)).hex()
+
+
+def generation_of(item_id: str) -> int:
+    return int(item_id[-4:], 16)
+
+
+def epoch_hash(epoch: Json) -> str:
+    config = epoch["config"]
+    fields = [
+        _tag("epoch"),
+        bytes.fromhex(epoch["network"]),
+        _sized(epoch["committee"].encode()),
+        bytes.fromhex(epoch["genesis"]),
+        _u64(epoch["number"]),
+        bytes.fromhex(epoch["parent"]),
+        _u64(len(config["members"])),
+        *map(_member, config["members"]),
+        *(_u64(config[field]) for field in _CONFIG_NUMBERS),
+    ]
+    return sha256(b"".join(fields)).hexdigest()
+
+
+def genesis_hash(epoch: Json) -> str:
+    return epoch_hash(epoch) if epoch["number"] == 1 else str(epoch["genesis"])
+
+
+def epoch_of_read(live: Json) -> Json:
+    """Rebuilds the signed form of an epoch from the flat form that a read returns."""
+    return {
+        "network": live["network"],
+        "committee": live["committee"],
+        "genesis": ZERO_HASH if live["epoch"] == 1 else live["genesis"],
+        "number": live["epoch"],
+        "parent": live["parent"],
+        "config": {field: live[field] for field in ("members", *_CONFIG_NUMBERS)},
+    }
+
+
+def epoch_of_link(link: Json) -> Json:
+    if "genesis" in link:
+        return link["genesis"]["epoch"]
+    return link["rotation"]["proposal"]["body"]["next"]
+
+
+def weights(epoch: Json) -> dict[str, int]:
+    return {member["key"]: member["weight"] for member in epoch["config"]["members"]}
+
+
+def weight(epoch: Json, keys: set[str]) -> int:
+    return sum(each for key, each in weights(epoch).items() if key in keys)
+
+
+def added(parent: Json, proposed: Json) -> set[str]:
+    return weights(proposed).keys() - weights(parent).keys()
+
+
+def decision_id(body: Json) -> str:
+    fields = [
+        _tag("decision"),
+        _sized(body["committee"].encode()),
+        bytes.fromhex(body["genesis"]),
+        _key(body["opener"]),
+        _terms(body["terms"]),
+        _sized(bytes.fromhex(body["payload"])),
+    ]
+    return _id(b"".join(fields), body["terms"])
+
+
+def proposal_id(body: Json) -> str:
+    proposed = bytes.fromhex(epoch_hash(body["next"]))
+    fields = _tag("proposal") + proposed + _key(body["proposer"]) + _terms(body["terms"])
+    return _id(fields, body["terms"])
+
+
+def message(tag: str, subject_hex: str) -> bytes:
+    """The message for `found`, `open`, `propose` and `epoch-receipt`: a tag, then a hash or id."""
+    return _tag(tag) + bytes.fromhex(subject_hex)
+
+
+def vote_message(subject: str, judge_hash: str, item_id: str, choice: str) -> bytes:
+    named = bytes.fromhex(judge_hash + item_id)
+    return _tag("vote") + bytes([_SUBJECTS[subject]]) + named + bytes([_CHOICES[choice]])
+
+
+def decision_receipt_message(judge_hash: str, item_id: str, opened_ms: int, outcome: str) -> bytes:
+    named = message("decision-receipt", judge_hash + item_id)
+    return named + _u64(opened_ms) + _u64(_OUTCOMES[outcome])
+
+
+def shard_of(committee: str, shards: int) -> int:
+    return int.from_bytes(sha256(committee.encode()).digest()[:4], "big") * shards >> 32
