@@ -42,10 +42,10 @@ async def _run_trials(binary: Path, seed: int, out: Path) -> None:
     assert task
     for ending in (signal.SIGTERM, signal.SIGHUP):
         asyncio.get_running_loop().add_signal_handler(ending, task.cancel)
-    for size, plan in faults.PLANS.items():
-        directory = out / f"{size}-nodes"
+    for shape, plan in faults.PLANS.items():
+        directory = out / f"{shape.nodes}-nodes"
         directory.mkdir()
-        await trial.run(binary, size, plan, seed, directory)
+        await trial.run(binary, shape, plan, seed, directory)
 
 
 def _judge(out: Path) -> bool:

@@ -8,6 +8,7 @@ import signal
 import tomllib
 from collections.abc import Collection
 from contextlib import suppress
+from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 
@@ -17,6 +18,13 @@ from .wire import Json
 
 Nodes = Collection[int]
 FLIPPED_BYTES = 8
+
+
+@dataclass(frozen=True)
+class Shape:
+    nodes: int
+    replicas: int = 5
+    heal_after_s: int = 60
 
 
 class CommandFailed(Exception):
@@ -33,12 +41,14 @@ class Cluster:
         self._node_keys: set[str] = set()
         self._gone: set[int] = set()
 
-    async def found(self, size: int, network: Network) -> None:
+    async def found(self, shape: Shape, network: Network) -> None:
         """Founds the cluster, and restarts it with every pair of nodes behind a proxy."""
-        await self.manage("up", "--nodes", size, "--threads", 1)
+        await self.manage(
+            "up", "--nodes", shape.nodes, "--replicas", shape.replicas, "--threads", 1
+        )
         await self.manage("down")
         for source, node in self._nodes().items():
-            lines = ["", "[dial]"]
+            lines = ["", f'heal_after = "{shape.heal_after_s}s"', "[dial]"]
             for target, peer in self._nodes().items():
                 if target != source:
                     lines += [f'{target} = "{await network.link(source, target, peer["peer"])}"']
@@ -59,6 +69,12 @@ class Cluster:
 
     async def fleet(self, *arguments: object) -> None:
         await self._run("fleet", *arguments, "--cluster", self._directory / "cluster.toml")
+
+    async def bench(self, workload: Path) -> None:
+        await self._run("bench", workload, "--cluster", self._directory / "cluster.toml")
+
+    def has_checkpoints(self) -> bool:
+        return all(any(self._data(node).rglob("*.checkpoint")) for node in self.urls)
 
     async def refresh(self) -> None:
         status = await self._run("cluster", "status", "--dir", self._directory, "--json")
@@ -107,7 +123,7 @@ class Cluster:
             self._snapshot(node).rename(self._data(node))
 
     def damage(self, node: int, rng: Random) -> None:
-        """Flips bytes in the written part of every file that holds more than a header."""
+        """Flips bytes in the written part of every file of its stores."""
         for path in sorted(self._data(node).glob("*/**/*")):
             content = bytearray(path.read_bytes() if path.is_file() else b"")
             if written := len(content.rstrip(b"\0")):

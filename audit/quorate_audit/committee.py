@@ -14,6 +14,7 @@ from .wire import Json
 
 SHORT_LIFE_MS = 1500
 DECISIONS_IN_FLIGHT = 12
+WAIT_MS = 500
 
 
 class Committee:
@@ -84,6 +85,9 @@ class Committee:
     async def _campaign(self, parent: Json) -> None:
         started = now()
         request, call = await self._propose(parent)
+        self._client.spawn(
+            self._client.settle(Request("proposal", self.name, request.item, {"wait_ms": WAIT_MS}))
+        )
         proposed = request.content["body"]["next"]
         signers = sorted({*_voters(parent), *_voters(proposed), *wire.added(parent, proposed)})
         self._rng.shuffle(signers)

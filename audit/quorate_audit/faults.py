@@ -5,12 +5,15 @@ The first line of each docstring is its name in the report.
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
+from .cluster import Shape
 from .record import now
-from .stage import Stage
+from .stage import Stage, until
 
 Fault = Callable[[Stage], Awaitable[None]]
+BALLAST = Path(__file__).with_name("ballast.toml")
 
 
 def name_of(fault: Fault) -> str:
@@ -62,6 +65,20 @@ async def shifting_cuts(stage: Stage) -> None:
         await stage.network.cut(stage.rng.sample(links, len(links) // 4))
         await asyncio.sleep(stage.rng.uniform(0.3, 1.2))
     await stage.heal()
+
+
+async def kill_under_ballast(stage: Stage) -> None:
+    """Kill a leader while the bench writes enough to force checkpoints."""
+    bench = asyncio.create_task(stage.cluster.bench(BALLAST))
+    try:
+        await stage.hold()
+        victims = await stage.leader_and(0)
+        await stage.cluster.kill(victims)
+        await stage.expect("the bench finds no fault", bench)
+    finally:
+        bench.cancel()
+    await stage.cluster.start(victims)
+    await stage.expect("every node has a checkpoint", until(stage.cluster.has_checkpoints))
 
 
 async def spoil_minority(stage: Stage) -> None:
@@ -183,6 +200,32 @@ async def wipe_shard(stage: Stage) -> None:
         await stage.cluster.start(victims)
 
 
+async def wipe_shard_majority(stage: Stage) -> None:
+    """Wipe most replicas of a shard while the rest lag, at a time with no rotation to miss."""
+    cell = sorted(stage.replicas(stage.any_committee()))
+    lagging = stage.rng.sample(cell, len(cell) // 2)
+    victims = [node for node in cell if node not in lagging]
+    async with stage.losing(victims), stage.load.without_rotations():
+        await stage.isolate(lagging)
+        await stage.decisions(stage.hosted_by(victims), since=now())
+        await stage.cluster.kill(victims)
+        await stage.cluster.wipe(victims)
+        await stage.heal()
+        await stage.cluster.start(victims)
+        await stage.whole()
+
+
+async def power_cut_with_lost_shard(stage: Stage) -> None:
+    """Kill every node, and wipe all replicas of a shard."""
+    committee = stage.any_committee()
+    cell = stage.replicas(committee)
+    await stage.rotation(committee)
+    async with stage.losing(cell):
+        await stage.cluster.kill(stage.nodes)
+        await stage.cluster.wipe(cell)
+        await stage.cluster.start(stage.nodes)
+
+
 async def roll_back_shard(stage: Stage) -> None:
     """Roll back all replicas of a shard.
 
@@ -224,14 +267,34 @@ async def destroy_shard(stage: Stage) -> None:
     await stage.expect("the dead nodes are removed", stage.cluster.order("remove", *victims))
 
 
-PLANS: dict[int, list[Fault]] = {
-    5: [
+async def outstay_healing(stage: Stage) -> None:
+    """Cut off a leader until its shards have replaced it, then let it back."""
+    victims = await stage.leader_and(0)
+    await stage.isolate(victims)
+    await stage.whole(without=victims)
+    await stage.progress()
+    await stage.heal()
+
+
+async def remove_and_leave_running(stage: Stage) -> None:
+    """Remove a leader from the roster, and go on asking it."""
+    victims = await stage.leader_and(0)
+    await stage.expect("the removal is accepted", stage.cluster.order("remove", *victims))
+    await stage.whole(without=victims)
+    await stage.progress()
+    await stage.cluster.kill(victims)
+    stage.cluster.give_up(victims)
+
+
+PLANS: dict[Shape, list[Fault]] = {
+    Shape(nodes=5): [
         kill_minority,
         pause_minority,
         cut_off_minority,
         shifting_cuts,
         kill_majority,
         kill_all,
+        kill_under_ballast,
         spoil_minority,
         forgetful_majority,
         power_cut_with_lost_disks,
@@ -239,16 +302,22 @@ PLANS: dict[int, list[Fault]] = {
         shrink,
         power_cut_with_write_off,
     ],
-    15: [
+    Shape(nodes=15): [
         pause_minority,
         kill_shard,
         cut_off_shard,
         kill_all_but_one_shard,
         kill_all,
         wipe_shard,
+        wipe_shard_majority,
         roll_back_shard,
+        power_cut_with_lost_shard,
         destroy_shard,
-        kill_minority,
+    ],
+    Shape(nodes=7, replicas=3, heal_after_s=3): [
+        outstay_healing,
+        shifting_cuts,
+        remove_and_leave_running,
     ],
 }
-"""The faults for each size of cluster, in order."""
+"""The faults for each shape of cluster, in order."""

@@ -116,7 +116,7 @@ class Load:
             (3, _read_of(recent)),
             (2, recent),
             (2, Request("pending", name, "", {"limit": PAGE})),
-            (1, Request("epochs", "", "", {"limit": PAGE})),
+            (1, Request("epochs", "", "", {"limit": len(self.committees)})),
             (1, Request("chain", name, "", last_links)),
             strict=True,
         )

@@ -9,6 +9,8 @@ from pathlib import Path
 from .wire import Json
 
 VERSION = 1
+NAME_PREFIX = "audit-"
+"""Tells the recorded committees from the fleet's and the bench's, and sorts before both."""
 _WALL_AT_ZERO = time.time() - time.monotonic()
 
 

@@ -16,8 +16,8 @@ from .record import Loss, Recorder, Wait, now
 from .wire import Json
 
 PATIENCE_S = 45.0
-"""For anything that the documents say happens. It is below `heal_after`, so that a shard cannot
-pass by replacing a replica that is stuck."""
+"""For anything that the documents say happens. It is below the default `heal_after`, so that a
+shard cannot pass by replacing a replica that is stuck."""
 POLL_S = 0.1
 
 
@@ -105,13 +105,13 @@ class Stage:
         """Waits for a whole rotation and a whole decision of each committee."""
         chosen, start = self.load.committees if committees is None else committees, now()
         await self.expect(
-            "committees rotate", _until(lambda: all(c.rotated_since > start for c in chosen))
+            "committees rotate", until(lambda: all(c.rotated_since > start for c in chosen))
         )
         await self.decisions(chosen, since=start)
 
     async def decisions(self, committees: Collection[Committee], since: float) -> None:
         await self.expect(
-            "committees decide", _until(lambda: all(c.decided_since > since for c in committees))
+            "committees decide", until(lambda: all(c.decided_since > since for c in committees))
         )
 
     async def reads(self, nodes: Nodes) -> None:
@@ -124,13 +124,13 @@ class Stage:
         asking = (read(node, committee) for node in nodes for committee in self.load.committees)
         await self.expect("nodes tell every epoch", asyncio.gather(*asking))
 
-    async def whole(self) -> None:
+    async def whole(self, without: Nodes = ()) -> None:
         """Waits until no disk counts as lost, so that the next fault starts within the bounds."""
 
         async def poll() -> None:
             while True:
                 fleet = await self.client.settle(Request("fleet"))
-                if fleet.done and self._is_whole(fleet.reply):
+                if fleet.done and self._is_whole(fleet.reply, {*self.nodes} - {*without}):
                     return
                 await asyncio.sleep(3 * POLL_S)
 
@@ -141,8 +141,8 @@ class Stage:
         await self.progress()
         await self.reads(self.nodes)
 
-    def _is_whole(self, fleet: Json) -> bool:
-        reports = [report for report in fleet["reports"] if report["node"] in self.nodes]
+    def _is_whole(self, fleet: Json, nodes: Nodes) -> bool:
+        reports = [report for report in fleet["reports"] if report["node"] in nodes]
         placement: dict[int, set[int]] = {}
         serving = set()
         for report in reports:
@@ -152,7 +152,12 @@ class Stage:
                 placement.setdefault(replica["shard"], set()).add(report["node"])
                 if replica["leads"] and replica["serving"]:
                     serving.add(replica["shard"])
-        if len(serving) < len(fleet["network"]["shards"]) or len(reports) < len(self.nodes):
+        network = fleet["network"]
+        if (
+            len(reports) < len(nodes)
+            or len(serving) < len(network["shards"])
+            or any(len(replicas) != network["replicas"] for replicas in placement.values())
+        ):
             return False
         self.placement = placement
         return all(report["witness_sure"] for report in reports)
@@ -162,6 +167,6 @@ def _holds_most(nodes: Nodes, replicas: set[int]) -> bool:
     return 2 * len(replicas.intersection(nodes)) > len(replicas)
 
 
-async def _until(condition: Callable[[], bool]) -> None:
+async def until(condition: Callable[[], bool]) -> None:
     while not condition():
         await asyncio.sleep(POLL_S)

@@ -9,11 +9,11 @@ from tempfile import TemporaryDirectory
 
 from . import faults, wire
 from .client import Client
-from .cluster import Cluster
+from .cluster import Cluster, Shape
 from .committee import Committee
 from .load import Load
 from .proxy import Network
-from .record import Fault, Recorder, now
+from .record import NAME_PREFIX, Fault, Recorder, now
 from .stage import Stage, Stuck
 
 RECORD_FILE = "record.jsonl.gz"
@@ -22,7 +22,7 @@ COMMITTEES = 6
 
 async def run(
     binary: Path,
-    size: int,
+    shape: Shape,
     plan: Sequence[faults.Fault],
     seed: int,
     out: Path,
@@ -37,11 +37,11 @@ async def run(
         cleanup.push_async_callback(network.stop)
         cluster = Cluster(binary, scratch / "cluster")
         cleanup.push_async_callback(cluster.destroy, out)
-        await cluster.found(size, network)
+        await cluster.found(shape, network)
         cleanup.callback(lambda: recorder.add(cluster.trust()))
 
         def rng(purpose: str) -> Random:
-            return Random(f"{seed}/{size}/{purpose}")
+            return Random(f"{seed}/{shape.nodes}/{purpose}")
 
         trust = cluster.trust()
         client = Client(trust.network, cluster.urls, recorder, rng("client"))
@@ -57,8 +57,8 @@ async def _play(stage: Stage, plan: Sequence[faults.Fault]) -> None:
     await stage.expect("committees are founded", stage.load.start())
     await stage.recovery()
     for fault in plan:
-        name, start = f"{len(stage.nodes)} nodes: {faults.name_of(fault)}", now()
-        print(name, end=" ... ", file=sys.stderr, flush=True)
+        name, start = faults.name_of(fault), now()
+        print(f"{len(stage.nodes):2} nodes: {name}", end=" ... ", file=sys.stderr, flush=True)
         try:
             await fault(stage)
             await stage.recovery()
@@ -71,5 +71,6 @@ async def _play(stage: Stage, plan: Sequence[faults.Fault]) -> None:
 
 def _spread_names(count: int, shards: int) -> list[str]:
     """Names on evenly spaced shards, so that every part of the fleet hosts some."""
-    candidates = {wire.shard_of(f"audit-{n}", shards): f"audit-{n}" for n in range(50 * shards)}
+    names = (f"{NAME_PREFIX}{number}" for number in range(50 * shards))
+    candidates = {wire.shard_of(name, shards): name for name in names}
     return [candidates[index * shards // count] for index in range(count)]

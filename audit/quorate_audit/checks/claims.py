@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from .. import wire
-from ..record import Call
+from ..record import NAME_PREFIX, Call
 from ..wire import Json
 
 _REFUSALS_NAMING_LIVE = {
@@ -65,7 +65,9 @@ def _of_reply(call: Call, reply: Json) -> Iterator[Claim]:
             content, live = wire.epoch_of_read(reply), call.kind == "epoch"
             yield EpochClaim(call, call.committee, reply["epoch"], reply["hash"], content, live)
         case "epochs":
-            ours = (epoch for epoch in reply["epochs"] if epoch["committee"] != "fleet")
+            ours = (
+                epoch for epoch in reply["epochs"] if epoch["committee"].startswith(NAME_PREFIX)
+            )
             yield from (_whole_epoch(call, epoch, live=True) for epoch in ours)
         case "chain":
             yield from (_whole_epoch(call, wire.epoch_of_link(link)) for link in reply["links"])

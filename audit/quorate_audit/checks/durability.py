@@ -21,11 +21,11 @@ def check(history: History, findings: Findings) -> None:
         for claim in item.claims:
             if claim.outcome == "interrupted":
                 findings.expect(Rule.INTERRUPTED, history.may_be_lost(item, claim.call), claim.call)
-            else:
+            elif not _stale_after_loss(history, item, claim):
                 _check_outcome(findings, item, claim)
             if claim.current:
                 _check_votes_kept(history, findings, item, claim, votes)
-        _check_stays_interrupted(findings, item)
+        _check_stays_interrupted(history, findings, item)
     _check_lists(history, findings)
 
 
@@ -76,12 +76,20 @@ def _check_votes_kept(
                 findings.expect(Rule.VOTE_KEPT, kept, call, *due.values())
 
 
-def _check_stays_interrupted(findings: Findings, item: Item) -> None:
+def _stale_after_loss(history: History, item: Item, claim: ItemClaim) -> bool:
+    """P3 outlives a shard's loss, so a forgotten proposal that did not win is refused as stale.
+
+    The check of epochs makes sure that it did not win.
+    """
+    return claim.call.refusal == "stale" and history.may_be_lost(item, claim.call)
+
+
+def _check_stays_interrupted(history: History, findings: Findings, item: Item) -> None:
     first = next((claim for claim in item.claims if claim.outcome == "interrupted"), None)
     for claim in item.claims:
-        # An executed proposal is a link of the chain, which no loss within the bounds takes.
-        if first and claim.current and precedes(first, claim.call) and claim.outcome != "executed":
-            stays = claim.outcome == "interrupted"
+        if first and claim.current and precedes(first, claim.call):
+            by_chain = claim.outcome == "executed" or _stale_after_loss(history, item, claim)
+            stays = claim.outcome == "interrupted" or by_chain
             findings.expect(Rule.INTERRUPTED, stays, claim.call, first.call)
 
 

@@ -79,6 +79,9 @@ def _check_proposal(history: History, findings: Findings, item: Item, link: Call
 
     shown, proof = history.shown_before(item.committee, item.first_sent)
     for call in filter(lambda call: call.settled, item.submissions):
+        if call.refusal == "stale":
+            replaced = call.reply["details"]["live"] >= proposed["number"]
+            findings.expect(Rule.PROPOSAL_FATE, replaced and on_chain != proposed, call, link)
         if shown >= proposed["number"]:
             refused = call.refusal in ("stale", "wrong_generation", "interrupted")
             findings.expect(Rule.STALE_REFUSED, refused, call, proof)
