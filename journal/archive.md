@@ -44,8 +44,19 @@ every such run. So each run and each file has up to eight ranges, parted at the 
 one run or file still widen a range. A Bloom filter would not have that weakness, but does not help a scan and costs memory per record. I did not build it.
 
 Runs are appended to one file per shard until it has 256 of them or 256 MiB, which at the peak rate works out to about 2,500 files a day.
-Memory holds one summary per file. A lookup took 26 to 28 µs in a 30-second archive that was in the page cache. Months of history, and cold
-lookups, were not measured.
+Memory holds one summary per file. A lookup took 26 to 28 µs in a 30-second archive.
+
+That figure hid a problem. A throwaway test on tmpfs built a month of one shard's history: 400,000 small runs in 1,563 files, with a
+straggler up to a week old in every tenth run. With 25 stragglers to a file, eight ranges cover the whole week, so a miss read the header
+of every run in that week. A full file now ends with a directory of its runs. Medians of 1,000 lookups, one run each, on a heavily loaded machine:
+
+| | Hit | Miss |
+|---|---|---|
+| Reading each run's header | 177 µs | 48.5 ms |
+| Reading one directory per file | 80 µs | 7.4 ms |
+
+A miss still costs one read for each file within the longest decision's life, on the core thread. Lookups from a cold disk were not measured.
+The same store had 40,001 log segments. It opened in 44 to 62 ms, and a random old entry took 150 to 170 µs.
 
 ## Which checkpoints to keep
 

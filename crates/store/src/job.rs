@@ -4,7 +4,7 @@ use crate::archive::{self, Volume};
 use crate::catalog::CheckpointFile;
 use crate::files::{Dir, Name};
 use crate::log::Write;
-use crate::{File, Run, checkpoint};
+use crate::{Error, File, Run, checkpoint};
 use bytes::Bytes;
 use std::{fmt, io, sync::Arc};
 
@@ -27,7 +27,7 @@ pub(crate) enum Work {
 
 pub(crate) enum Outcome {
     Write(io::Result<Arc<dyn File>>),
-    Checkpoint(io::Result<Option<Volume>>),
+    Checkpoint(Result<Option<Volume>, Error>),
     Delete(io::Result<()>),
 }
 
@@ -51,7 +51,7 @@ fn write_checkpoint(
     state: &[u8],
     run: &Run,
     volume: Option<Volume>,
-) -> io::Result<Option<Volume>> {
+) -> Result<Option<Volume>, Error> {
     checkpoint::write(dir, file.number, state)?;
     let volume = volume.map(|volume| archive::append_run(dir, &volume, file.index, run));
     let volume = volume.transpose()?;

@@ -1,4 +1,4 @@
-//! A volume file: the preamble, then runs, oldest first.
+//! A volume file: the preamble, then runs, oldest first, then a directory of them once it is full.
 //!
 //! ```text
 //! run = frame(header) frame(fences) frame(block)...
@@ -12,11 +12,10 @@ use super::{Run, Search, Stamps, stamp};
 use crate::Error;
 use crate::files::{Dir, FRAME_HEADER_BYTES, Name, OpenFile, PREAMBLE_BYTES, encode, preamble};
 use serde::{Deserialize, Serialize};
-use std::io;
 
 const BLOCK_BYTES: usize = 16 << 10;
 const MAX_VOLUME_BYTES: u64 = 256 << 20;
-/// A search reads the header of every run in a volume that it cannot skip.
+/// Until a volume is full, a search reads the header of each of its runs.
 const MAX_VOLUME_RUNS: u32 = 256;
 
 /// What the log records about a volume.
@@ -28,7 +27,11 @@ pub struct Volume {
     pub last_index: u64,
     runs: u32,
     stamps: Stamps,
+    directory_offset: Option<u64>,
 }
+
+/// Each run's stamps, and the offset of its fences.
+type Directory = Vec<(Stamps, u64)>;
 
 #[derive(Serialize, Deserialize)]
 struct RunHeader {
@@ -43,12 +46,12 @@ impl Volume {
     }
 
     pub fn has_room(&self) -> bool {
-        self.size < MAX_VOLUME_BYTES && self.runs < MAX_VOLUME_RUNS
+        self.directory_offset.is_none()
     }
 }
 
 /// Sorts `run`, adds it to `volume` and syncs the file. The caller syncs the directory.
-pub fn append_run(dir: &Dir, volume: &Volume, index: u64, run: &Run) -> io::Result<Volume> {
+pub fn append_run(dir: &Dir, volume: &Volume, index: u64, run: &Run) -> Result<Volume, Error> {
     let mut records: Vec<_> = run.records().collect();
     records.sort_by_key(|(key, _)| *key);
     records.dedup_by_key(|(key, _)| *key);
@@ -70,23 +73,43 @@ pub fn append_run(dir: &Dir, volume: &Volume, index: u64, run: &Run) -> io::Resu
 
     let name = Name::Volume(volume.number);
     let (file, mut buffer) = match volume.size {
-        0 => (dir.create(name)?, preamble()),
-        _ => (dir.disk.open(&dir.path_of(name))?, Vec::new()),
+        0 => (OpenFile { dir: dir.clone(), name, file: dir.create(name)? }, preamble()),
+        _ => (dir.open(name)?, Vec::new()),
     };
+    let end = |buffer: &[u8]| volume.size + buffer.len() as u64;
     name.put_frame(&mut buffer, volume.size, &encode(&header));
+    let fences_offset = end(&buffer);
     buffer.reserve(size as usize);
     for part in [fences].into_iter().chain(blocks) {
         name.put_frame(&mut buffer, volume.size, &part.0);
     }
-    file.write_at(volume.size, &buffer)?;
-    file.sync()?;
-    Ok(Volume {
-        number: volume.number,
-        size: volume.size + buffer.len() as u64,
-        last_index: index,
-        runs: volume.runs + 1,
-        stamps: volume.stamps.union(&header.stamps),
-    })
+
+    let (runs, stamps) = (volume.runs.saturating_add(1), volume.stamps.union(&header.stamps));
+    let is_full = runs >= MAX_VOLUME_RUNS || end(&buffer) >= MAX_VOLUME_BYTES;
+    let directory_offset = is_full.then(|| end(&buffer));
+    if is_full {
+        let mut directory = read_directory(&file, volume)?;
+        directory.push((header.stamps, fences_offset));
+        name.put_frame(&mut buffer, volume.size, &encode(&directory));
+    }
+    file.file.write_at(volume.size, &buffer)?;
+    file.file.sync()?;
+    let (number, size) = (volume.number, end(&buffer));
+    Ok(Volume { number, size, last_index: index, runs, stamps, directory_offset })
+}
+
+/// One read for a full volume; one for each run otherwise.
+fn read_directory(file: &OpenFile, volume: &Volume) -> Result<Directory, Error> {
+    if let Some(offset) = volume.directory_offset {
+        return Ok(file.decode(offset)?.0);
+    }
+    let (mut directory, mut offset) = (Directory::new(), PREAMBLE_BYTES);
+    while offset < volume.size {
+        let (header, fences_offset): (RunHeader, _) = file.decode(offset)?;
+        offset = fences_offset.saturating_add(header.size);
+        directory.push((header.stamps, fences_offset));
+    }
+    Ok(directory)
 }
 
 pub fn search_volume(dir: &Dir, volume: &Volume, search: &mut Search) -> Result<(), Error> {
@@ -94,13 +117,10 @@ pub fn search_volume(dir: &Dir, volume: &Volume, search: &mut Search) -> Result<
         return Ok(());
     }
     let file = dir.open(Name::Volume(volume.number))?;
-    let mut offset = PREAMBLE_BYTES;
-    while offset < volume.size && search.may_want(&volume.stamps) {
-        let (header, fences_offset): (RunHeader, _) = file.decode(offset)?;
-        if search.may_want(&header.stamps) {
+    for (stamps, fences_offset) in read_directory(&file, volume)? {
+        if search.may_want(&stamps) {
             search_run(&file, fences_offset, search)?;
         }
-        offset = fences_offset.saturating_add(header.size);
     }
     Ok(())
 }

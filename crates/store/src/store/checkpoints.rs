@@ -11,7 +11,7 @@ use crate::files::Name;
 use crate::job::Work;
 use crate::{Error, GroupId, Key, Run, checkpoint};
 use bytes::Bytes;
-use std::{io, sync::Arc};
+use std::sync::Arc;
 
 /// Each checkpoint kept costs a copy of the state; each one skipped delays trimming.
 const CHECKPOINTS_PER_RETENTION: u64 = 16;
@@ -216,8 +216,8 @@ impl Store {
 
     pub(super) fn finish_checkpoint(
         &mut self,
-        result: io::Result<Option<Volume>>,
-    ) -> io::Result<()> {
+        result: Result<Option<Volume>, Error>,
+    ) -> Result<(), Error> {
         let Some(Background::Checkpointing(placement)) = self.background.take() else {
             panic!("the job is another store's");
         };

@@ -191,16 +191,15 @@ impl Store {
         let result = match done.0 {
             Outcome::Write(result) => {
                 assert!(std::mem::take(&mut self.write_lane_busy), "the job is another store's");
-                result.map(|tail| self.log.finish_write(tail))
+                result.map(|tail| self.log.finish_write(tail)).map_err(Error::from)
             }
             Outcome::Checkpoint(result) => self.finish_checkpoint(result),
             Outcome::Delete(result) => {
                 self.background = None;
-                result
+                result.map_err(Error::from)
             }
         };
-        let result = result.map_err(Error::from);
-        self.failed = matches!(result, Err(Error::Io(_)));
+        self.failed = !matches!(result, Ok(()) | Err(Error::Full));
         result
     }
 
