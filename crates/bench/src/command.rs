@@ -191,16 +191,10 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
         origin_unix_us: clock.origin_unix_us,
         rebuilds_expected: args.expect_rebuilds,
     };
-    let live =
-        network.nodes.iter().map(|node| node.id).filter(|id| !network.written_off.contains(id));
-    let mut trust = target.file.trust();
-    // Receipts are checked for their sense, not their origin, so nodes that joined later count too.
-    trust.nodes.extend(network.nodes.iter().map(|node| node.key));
     let plan = Plan {
         layout,
-        trust,
+        trust: target.file.trust(),
         verifier: Default::default(),
-        nodes: live.collect(),
         shards: setting.shards,
         part,
         origin_unix_us: clock.origin_unix_us,

@@ -1,19 +1,33 @@
 //! After the load and the faults: is everything that was acknowledged still there?
 
-use super::{Lane, Stage, Task};
+use super::{Lane, Task};
 use crate::measures::Count;
-use quorate_rules::{Reply, Subject};
+use crate::{Micros, SECOND};
+use quorate_rules::{Reply, Subject, reply::NetworkView};
 use rand::seq::{IndexedRandom, IteratorRandom};
 
+const ROSTER_LIFE: Micros = 20 * SECOND;
 /// Each committee's live epoch is read on this many nodes.
 const NODES_PER_COMMITTEE: usize = 3;
 /// Chains, and certificates, that each lane verifies.
 const PROOFS: usize = 32;
 
 impl Lane<'_> {
-    pub(super) fn start_read_back(&mut self) {
-        (self.stage, self.heard) = (Stage::ReadingBack, self.now);
-        let (nodes, rng) = (&self.plan.nodes, &mut self.rng);
+    /// The fleet may change during a run. The read-back starts from the `last` roster.
+    pub(super) fn handle_roster(&mut self, view: &NetworkView, last: bool) {
+        let ids = view.nodes.iter().map(|node| node.id);
+        self.nodes = ids.filter(|id| !view.written_off.contains(id)).collect();
+        self.roster_due = self.now + ROSTER_LIFE;
+        if last {
+            // A real reader must not take this from the service. Here it is the proofs that are
+            // under test, and nodes that joined after the cluster file was read sign them too.
+            self.trust.nodes.extend(view.nodes.iter().map(|node| node.key));
+            self.start_read_back();
+        }
+    }
+
+    fn start_read_back(&mut self) {
+        let (nodes, rng) = (&self.nodes, &mut self.rng);
         for &committee in self.committees.keys() {
             let some = nodes.choose_multiple(rng, NODES_PER_COMMITTEE);
             self.backlog.extend(some.map(|&node| (Task::Committee(committee), Some(node))));
@@ -46,7 +60,7 @@ impl Lane<'_> {
 
     /// Why a chain or certificate does not verify, if it is one and does not.
     pub(super) fn find_flaw(&mut self, task: Task, reply: &Reply) -> Option<String> {
-        let trust = &self.plan.trust;
+        let trust = &self.trust;
         let flaw = match (task, reply) {
             (Task::Chain(_), Reply::Chain(chain)) => chain.verify(trust, None).err(),
             (Task::Certificate(slot), Reply::Certificate(certificate)) => {

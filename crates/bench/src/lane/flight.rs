@@ -4,7 +4,7 @@ use super::item::{News, Slot};
 use super::{Lane, Timer, translate};
 use crate::measures::{Count, Kind};
 use crate::{MILLISECOND, Micros};
-use anyhow::Result;
+use anyhow::{Result, bail};
 use quorate_check::record::{self, Answer, Ask, Fact};
 use quorate_client::{Finished, Submission};
 use quorate_crypto::{Signature, loadgen::sign_many};
@@ -21,6 +21,9 @@ const RETRY_PAUSE: std::ops::Range<Micros> = 10 * MILLISECOND..100 * MILLISECOND
 
 #[derive(Debug, Clone, Copy)]
 pub enum Task {
+    Roster {
+        last: bool,
+    },
     Found(u32),
     /// Read the epoch from which the run starts.
     Begin(u32),
@@ -80,7 +83,7 @@ impl Lane<'_> {
     }
 
     pub(super) fn any_node(&mut self) -> Option<NodeId> {
-        self.plan.nodes.choose(&mut self.rng).copied()
+        self.nodes.choose(&mut self.rng).copied()
     }
 
     pub(super) fn measure(&mut self, kind: Kind, due: Micros) {
@@ -149,6 +152,7 @@ impl Lane<'_> {
                 let (committee, _, id) = about(slot);
                 Request::Certificate { committee, id }
             }
+            Task::Roster { .. } => Request::Network,
             Task::Found(committee) => {
                 Request::Found(Arc::new(layout.genesis(self.plan.trust.network, committee)))
             }
@@ -190,10 +194,13 @@ impl Lane<'_> {
         let flight = self.flights.remove(tag);
         match task {
             Task::Poll { .. } => self.polls -= 1,
+            Task::Roster { .. } => {}
             _ => self.heard = self.now,
         }
         match (task, &done) {
             (Task::Found(_) | Task::Begin(_), _) => return self.handle_founding(task, done),
+            (Task::Roster { last }, Ok(Reply::Network(view))) => self.handle_roster(view, last),
+            (Task::Roster { .. }, _) => bail!("cannot read the roster: the answer is {done:?}"),
             // What an earlier run left pending would show as stray events, so it is not watched.
             (Task::StartWatch(_), Ok(Reply::Items(page)))
                 if page.decisions.len() + page.proposals.len() > 0 => {}
@@ -274,6 +281,7 @@ impl Lane<'_> {
             | Task::Begin(committee)
             | Task::Committee(committee)
             | Task::ReadToOpen { committee, .. } => (committee, Ask::Committee),
+            Task::Roster { .. } => unreachable!("the roster is no committee's business"),
             Task::Chain(committee) => (committee, Ask::Chain),
             Task::StartWatch(committee) => (committee, Ask::Watch { last: false }),
             Task::Poll { committee, last } => {

@@ -47,7 +47,6 @@ pub struct Plan {
     pub layout: Layout,
     pub trust: Trust,
     pub verifier: BulkVerifier,
-    pub nodes: Vec<NodeId>,
     pub shards: u32,
     /// This machine's number, from 0, and how many machines play.
     pub part: (u32, u32),
@@ -109,6 +108,10 @@ pub struct Lane<'a> {
     rng: SmallRng,
     schedule: Schedule<'a>,
     timers: Wheel<Timer>,
+    /// The roster, and whose receipts count, as last read.
+    nodes: Vec<NodeId>,
+    trust: Trust,
+    roster_due: Micros,
     owned: Vec<bool>,
     committees: HashMap<u32, Committee>,
     items: Slab<Item>,
@@ -139,6 +142,9 @@ impl<'a> Lane<'a> {
             rng: workload.rng(&format!("lane/{}/{number}", plan.part.0)),
             schedule: Schedule::new(workload),
             timers: Wheel::new(),
+            nodes: Vec::new(),
+            trust: plan.trust.clone(),
+            roster_due: 0,
             owned,
             committees: HashMap::default(),
             items: Slab::new(),
@@ -172,6 +178,10 @@ impl<'a> Lane<'a> {
             while let Some(arrival) = self.schedule.poll(self.now - self.start) {
                 self.handle_arrival(arrival);
             }
+        }
+        if self.now >= self.roster_due && self.stage != Stage::ReadingBack {
+            self.roster_due = Micros::MAX;
+            self.send(Task::Roster { last: false }, self.now, None);
         }
         for (due, timer) in self.timers.take_due(self.now) {
             self.handle_timer(due, timer);
@@ -209,7 +219,8 @@ impl<'a> Lane<'a> {
                 // A probe's decision starts as late as a rotation can end, so two lives may remain.
                 let overdue = self.now > end + 2 * layout.workload.longest_life() + patience;
                 if self.now > end && waiting + self.active_items == 0 {
-                    self.start_read_back();
+                    (self.stage, self.heard) = (Stage::ReadingBack, self.now);
+                    self.send(Task::Roster { last: true }, self.now, None);
                 } else if overdue {
                     self.give_up(waiting.max(self.active_items));
                 }
