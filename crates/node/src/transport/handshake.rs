@@ -60,8 +60,17 @@ pub(super) struct Welcome(Box<Stream>);
 
 impl Identity {
     pub fn new(id: NodeId, key: &SecretKey, network: Hash) -> anyhow::Result<Self> {
+        Self::showing(key.public_key(), id, key, network)
+    }
+
+    fn showing(
+        shown: PublicKey,
+        id: NodeId,
+        key: &SecretKey,
+        network: Hash,
+    ) -> anyhow::Result<Self> {
         let signer = rustls::crypto::ring::sign::any_eddsa_type(&key.to_pkcs8_der()[..].into())?;
-        let public = [KEY_PREFIX, key.public_key().as_bytes()].concat();
+        let public = [KEY_PREFIX, shown.as_bytes()].concat();
         let own = Arc::new(rustls::sign::CertifiedKey::new(vec![public.into()], signer));
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds anywhere")]
         let mut provider = rustls::crypto::ring::default_provider();
@@ -243,5 +252,25 @@ impl ClientCertVerifier for HoldsKey {
         _: UnixTime,
     ) -> Result<ClientCertVerified, rustls::Error> {
         Ok(ClientCertVerified::assertion())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn showing_a_key_without_holding_it_fails_in_both_roles() {
+        let [honest, absent, other] = [1, 2, 3].map(|seed| SecretKey::from_seed([seed; 32]));
+        let impostor = Identity::showing(absent.public_key(), 2, &other, Hash::ZERO).unwrap();
+        let node = Identity::new(1, &honest, Hash::ZERO).unwrap();
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address: Box<str> = listener.local_addr().unwrap().to_string().into();
+        for (caller, called, key) in [(&impostor, &node, &honest), (&node, &impostor, &absent)] {
+            let peer = Peer { id: called.id, key: key.public_key(), address: address.clone() };
+            let answer = async { called.greet(listener.accept().await?.0).await.map(drop) };
+            let (dialled, greeted) = tokio::join!(caller.dial(&peer), answer);
+            assert!(dialled.is_err() && greeted.is_err());
+        }
     }
 }
