@@ -27,6 +27,16 @@ pub fn count(number: usize, noun: &str) -> String {
     format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }
 
+/// Such as `node 3` or `nodes 0,1,5-9`, which the fleet's commands also read.
+pub fn numbered(noun: &str, numbers: &[u32]) -> String {
+    let run = |run: &[u32]| match run {
+        [first, _, .., last] => format!("{first}-{last}"),
+        _ => list(run).replace(' ', ""),
+    };
+    let runs: Vec<_> = numbers.chunk_by(|a, b| b.checked_sub(*a) == Some(1)).map(run).collect();
+    format!("{noun}{} {}", if numbers.len() == 1 { "" } else { "s" }, runs.join(","))
+}
+
 pub fn time(at: Millis) -> String {
     let at = SystemTime::UNIX_EPOCH + Duration::from_millis(at.min(LATEST_TIME_MS));
     humantime::format_rfc3339_seconds(at).to_string()

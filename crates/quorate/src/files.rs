@@ -89,7 +89,15 @@ impl Draft {
         self.file.write_all(bytes).with_context(|| cannot_write(&self.path))
     }
 
-    pub fn publish(self) -> Result<()> {
+    /// A crash leaves the old contents or the new.
+    pub fn publish(mut self) -> Result<()> {
+        let synced = self.file.flush().and_then(|()| self.file.get_ref().as_file().sync_data());
+        synced.with_context(|| cannot_write(&self.path))?;
+        self.publish_unsynced()
+    }
+
+    /// For a file that is written by the thousand, and whose reader reports damage.
+    pub fn publish_unsynced(self) -> Result<()> {
         let publish = || anyhow::Ok(self.file.into_inner()?.persist(&self.path)?);
         publish().map(drop).with_context(|| cannot_write(&self.path))
     }

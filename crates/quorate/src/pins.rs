@@ -4,7 +4,7 @@
 //! verified epoch saves checking a long chain again, and exposes a rewind or a fork.
 
 use crate::exit::unverified;
-use crate::files::{self, Version};
+use crate::files::{self, Draft, Version};
 use anyhow::{Context, Result};
 use quorate_crypto::Hash;
 use quorate_rules::{Epoch, Name};
@@ -66,7 +66,9 @@ impl Pins {
 
     fn save(&self, epoch: &Epoch, verified: Option<Arc<Epoch>>) -> Result<()> {
         let pin = Pin { version: Version, genesis: epoch.genesis(), verified };
-        files::write_json(&self.path(epoch.network(), epoch.committee()), &pin)
+        let mut file = Draft::new(&self.path(epoch.network(), epoch.committee()))?;
+        file.append(&serde_json::to_vec(&pin)?)?;
+        file.publish_unsynced()
     }
 
     pub fn forget(&self, network: Hash, committee: Name) -> Result<()> {

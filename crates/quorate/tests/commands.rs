@@ -157,11 +157,7 @@ fn files_are_signed_offline_merged_and_never_taken_on_trust() {
     );
     desk.exits(2, "quorate submit a.json", "not signed");
     desk.ok("cp a.json b.json; cp a.json altered.json; cp a.json later.json");
-    desk.exits(
-        0,
-        "QUORATE_HOME=vault quorate sign a.json -k alice.key -y",
-        "does not know this committee",
-    );
+    desk.exits(0, "QUORATE_HOME=vault quorate sign a.json -k alice.key -y", "new to this machine");
     assert!(!desk.ok("QUORATE_HOME=vault quorate sign b.json -k bob.key -y").contains("WARNING"));
     desk.exits(3, "quorate sign b.json -p dana -y", "no vote");
 
@@ -315,7 +311,7 @@ fn the_signer_and_the_watch_miss_nothing_across_restarts_and_failovers() {
 fn the_fleet_grows_rekeys_and_refuses_a_false_write_off() {
     let desk = treasury("--nodes 3 --shards 2");
     let order = |order: &str| format!("quorate fleet {order} -k net/fleet/operator.key");
-    desk.exits(3, &order("write-off 1 -y"), "nodes 1 still answer");
+    desk.exits(3, &order("write-off 1 -y"), "still answering: node 1");
     desk.exits(2, &order("write-off 9 -y"), "node 9 is not in the roster");
     desk.exits(3, &order("rebuild 0 -y"), "not lost");
     desk.exits(3, "quorate fleet remove 1 -y", "no vote");
@@ -325,7 +321,7 @@ fn the_fleet_grows_rekeys_and_refuses_a_false_write_off() {
     desk.exits(0, &order("write-off 2 --out gone.json"), "bare majority");
     desk.json("quorate sign gone.json -k net/fleet/operator.key");
     desk.ok("quorate cluster up --dir net");
-    desk.exits(3, "quorate submit gone.json", "still answer");
+    desk.exits(3, "quorate submit gone.json", "still answering: node 2");
 
     desk.ok("cp net/cluster.toml old.toml; quorate cluster prepare --dir net --nodes 1; quorate cluster start --dir net");
     assert_eq!(desk.json(&order("add net/joining.json"))["results"][0]["roster_version"], 1);
@@ -335,7 +331,6 @@ fn the_fleet_grows_rekeys_and_refuses_a_false_write_off() {
 
     desk.ok("quorate key generate new.key");
     desk.json(&order("rekey 0 new.pub"));
-    desk.write("net/contacts.json", desk.json("quorate fleet nodes --via 1")["nodes"].to_string());
     desk.ok("quorate cluster stop --dir net 0 && cp new.key net/nodes/0/node.key && quorate cluster up --dir net");
     assert_eq!(
         desk.json("quorate fleet nodes --via 0")["nodes"][0]["key"],

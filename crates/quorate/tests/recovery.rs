@@ -123,11 +123,14 @@ async fn carry_on<'a>(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn seven_of_fifteen_are_lost_with_the_fleet_committees_shard() -> Result<()> {
+async fn seven_of_fifteen_are_lost_with_the_fleet_committees_shard() {
+    lose_disks(&Desk::new()).await.unwrap();
+}
+
+async fn lose_disks(desk: &Desk) -> Result<()> {
     const DOOMED: [NodeId; 7] = [0, 1, 5, 6, 7, 8, 9];
-    let desk = Desk::new();
     desk.follow(RUNBOOK, "Before a bad day");
-    let (cluster, client) = (desk.cluster(), connect(&desk)?);
+    let (cluster, client) = (desk.cluster(), connect(desk)?);
     let mut committees = found_committees(&client).await?;
     let shards = (0..).zip(client.network().await?.shards);
     let lost: BTreeSet<u32> = shards
@@ -168,7 +171,7 @@ async fn seven_of_fifteen_are_lost_with_the_fleet_committees_shard() -> Result<(
     // The operators work from machines that have never seen the cluster.
     std::fs::remove_dir_all(desk.path("home"))?;
     desk.follow(RUNBOOK, "After losing disks");
-    let client = connect(&desk)?;
+    let client = connect(desk)?;
     for committee in &committees {
         let recalled = client.decision(committee.name(), committee.approved.unwrap()).await;
         let expected = if committee.is_on(&lost) {
@@ -185,11 +188,14 @@ async fn seven_of_fifteen_are_lost_with_the_fleet_committees_shard() -> Result<(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn all_fifteen_lose_power_and_one_stays_down() -> Result<()> {
+async fn all_fifteen_lose_power_and_one_stays_down() {
+    lose_power(&Desk::new()).await.unwrap();
+}
+
+async fn lose_power(desk: &Desk) -> Result<()> {
     const DEAD: NodeId = 7;
-    let desk = Desk::new();
     desk.follow(RUNBOOK, "Before a bad day");
-    let (cluster, client) = (desk.cluster(), connect(&desk)?);
+    let (cluster, client) = (desk.cluster(), connect(desk)?);
     let mut committees = found_committees(&client).await?;
     let shards = (0..).zip(client.network().await?.shards);
     let waiting: BTreeSet<u32> =

@@ -122,8 +122,8 @@ fn all_reached(unreachable: &[quorate_rules::ShardId]) -> Result<()> {
     Err(Stop::Partly {
         code: quorate_api::exit_code(&quorate_rules::Unknown::NoLeader { shard }.into()),
         summary: format!(
-            "this is incomplete: shards {} did not answer",
-            crate::describe::list(unreachable)
+            "this is incomplete: {} did not answer",
+            crate::describe::numbered("shard", unreachable)
         ),
     }
     .into())

@@ -1,11 +1,11 @@
 //! `quorate sign` and `quorate submit`: the two halves of signing by file.
 
 use crate::describe::{holder, list};
+use crate::pins::Pin;
 use crate::session::Session;
 use crate::signing::{Act, Bundle, Signable, review};
 use crate::{terminal, verified};
 use anyhow::Result;
-use quorate_rules::Epoch;
 use serde_json::json;
 use std::path::PathBuf;
 
@@ -27,25 +27,29 @@ pub struct Submit {
 
 pub async fn sign(session: &Session, args: Sign) -> Result<()> {
     let mut items = Bundle::read(&args.file)?;
-    let mut unpinned: Vec<&Epoch> = Vec::new();
-    let mut shown = String::new();
-    let epochs: Vec<_> = items.iter().map(|item| item.epoch.clone()).collect();
-    for (item, epoch) in items.iter().zip(&epochs) {
-        let pin = session.pins.get(epoch.network(), epoch.committee())?;
+    let mut shown = review(&items);
+    let mut unpinned = Vec::new();
+    for Signable { act, epoch, .. } in &items {
+        let mut pin = session.pins.get(epoch.network(), epoch.committee())?;
         // A founder may be handed a second draft. Only a committee that was seen to exist is fixed.
-        let pin = pin.filter(|pin| item.act != Act::Found || pin.verified.is_some());
-        let known = session.pins.check(epoch, pin.as_ref())? || session.in_cluster_file(epoch)?;
-        if let Some(earlier) = unpinned.iter().find(|it| it.committee() == epoch.committee()) {
-            anyhow::ensure!(
-                earlier.genesis() == epoch.genesis(),
-                "the file holds two committees of one name"
+        let is_draft = |pin: &mut Pin| *act == Act::Found && pin.verified.is_none();
+        if let Some(Pin { genesis, .. }) = pin.take_if(is_draft)
+            && genesis != epoch.genesis()
+        {
+            shown += &format!(
+                "WARNING: this replaces your pin of another {}, {genesis}.\n",
+                epoch.committee()
             );
-        } else if pin.is_none() {
-            unpinned.push(epoch);
         }
-        shown += &review(item);
-        if !known && item.act != Act::Found {
-            shown += "WARNING: this machine does not know this committee. Compare its genesis, or pass --genesis.\n";
+        let known = session.pins.check(epoch, pin.as_ref())? | session.in_cluster_file(epoch)?;
+        if pin.is_none() && !unpinned.contains(epoch) {
+            unpinned.push(epoch.clone());
+            if !known && *act != Act::Found {
+                shown += &format!(
+                    "WARNING: {} is new to this machine. Compare its genesis, or pass --genesis.\n",
+                    epoch.committee()
+                );
+            }
         }
     }
     if args.review {
@@ -57,8 +61,10 @@ pub async fn sign(session: &Session, args: Sign) -> Result<()> {
     session.sign(&mut items)?;
     Bundle::write(&args.file, &items)?;
     for epoch in unpinned {
-        session.pins.pin_genesis(epoch)?;
-        terminal::note(verified::first_use(epoch));
+        session.pins.pin_genesis(&epoch)?;
+        if !session.in_cluster_file(&epoch)? {
+            terminal::note(verified::first_use(&epoch));
+        }
     }
     let lacking = items.iter().find_map(|item| item.check_complete(&item.signed_by()).err());
     let signers = |item: &Signable| {

@@ -92,7 +92,7 @@ impl Session {
         offline: &Offline,
     ) -> Result<Option<Vec<Result<Done>>>> {
         items.iter().try_for_each(Signable::check)?;
-        let shown = items.iter().map(review).collect::<String>() + warnings;
+        let shown = review(&items) + warnings;
         if let Some(path) = &offline.out {
             terminal::note(shown);
             self.write_unsigned(path, &items)?;

@@ -1,12 +1,21 @@
 //! What a signer reads before signing. It is drawn only from the parts that the signature binds.
 
 use super::{Act, Signable};
-use crate::describe::{self, fields, holder, list, moment, verb};
+use crate::describe::{self, fields, holder, list, moment, numbered, verb};
 use crate::terminal::{escape, indent, table};
 use quorate_rules::fleet::{Node, Order};
 use quorate_rules::{Choice, Terms};
 
-pub fn review(item: &Signable) -> String {
+pub fn review(items: &[Signable]) -> String {
+    let parts: Vec<_> = items.iter().map(title_and_details).collect();
+    // Orders for many shards differ only in their titles, so they share their details.
+    let group = |alike: &[(String, String)]| {
+        alike.iter().map(|(title, _)| format!("{title}\n")).collect::<String>() + &alike[0].1
+    };
+    parts.chunk_by(|a, b| a.1 == b.1).map(group).collect()
+}
+
+fn title_and_details(item: &Signable) -> (String, String) {
     let epoch = &*item.epoch;
     let (committee, number) = (epoch.committee(), epoch.number());
     let times = |terms: &Terms| {
@@ -67,20 +76,22 @@ pub fn review(item: &Signable) -> String {
             list(item.signatures.iter().map(|by| holder(&by.key, item.epochs()))),
         ));
     }
-    format!("{title}\n{}{body}", fields(facts))
+    (title, fields(facts) + &body)
 }
 
 /// An order on one line.
 pub fn order(order: &Order) -> String {
     match order {
-        Order::ChangeRoster { from_version, put, remove } => format!(
-            "change roster version {from_version} (add or update: {}; remove: {})",
-            list(put.iter().map(|node| node.id)),
-            list(remove)
-        ),
-        Order::WriteOff { nodes } => format!("write off nodes {}", list(nodes)),
+        Order::ChangeRoster { from_version, put, remove } => {
+            let put: Vec<_> = put.iter().map(|node| node.id).collect();
+            let parts = [("admit or update", &put), ("remove", remove)].into_iter();
+            let parts = parts.filter(|(_, nodes)| !nodes.is_empty());
+            let parts = parts.map(|(what, nodes)| format!("{what} {}", numbered("node", nodes)));
+            format!("{}, from roster version {from_version}", list(parts))
+        }
+        Order::WriteOff { nodes } => format!("write off {}", numbered("node", nodes)),
         Order::Rebuild { shard, lineage, replicas } => {
-            format!("rebuild shard {shard} on nodes {} (lineage {lineage})", list(replicas))
+            format!("rebuild shard {shard} on {} (lineage {lineage})", numbered("node", replicas))
         }
     }
 }
@@ -101,6 +112,6 @@ fn consequences(order: &Order) -> String {
         Order::WriteOff { .. } => {
             "This is final, and each node counts as a lost disk. Sign only if they can never run again.".into()
         }
-        Order::Rebuild { .. } => "Its committees keep every epoch. Its decisions are lost.".into(),
+        Order::Rebuild { .. } => "Committees keep every epoch. A rebuilt shard's decisions are lost.".into(),
     })
 }

@@ -108,8 +108,7 @@ impl Drop for Desk {
     fn drop(&mut self) {
         if let Ok(cluster) = LocalCluster::open(Path::new(BINARY), &self.path("net")) {
             cluster.down().ok();
-            // The test harness shows this only for a test that failed.
-            for node in cluster.status().into_iter().filter(|_| cfg!(test)) {
+            for node in cluster.status().into_iter().filter(|_| std::thread::panicking()) {
                 println!("node {}:\n{}", node.id, fs::read_to_string(node.log).unwrap_or_default());
             }
         }

@@ -1,12 +1,12 @@
 //! `quorate fleet status`: from every node's report to what an operator must act on.
 
-use super::is_lost;
-use crate::describe::{count, fields, list};
+use super::is_majority;
+use crate::describe::{count, fields, numbered};
 use crate::exit::Stop;
 use crate::session::Session;
 use crate::terminal;
 use anyhow::Result;
-use quorate_rules::reply::{FleetView, ReplicaReport};
+use quorate_rules::reply::{FleetView, ReplicaReport, ShardView};
 use quorate_rules::{NodeId, ShardId, Unknown};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,6 +41,8 @@ struct Shard {
     unsure: Vec<NodeId>,
     /// Replicas that must come back, or be written off, before it can serve.
     waiting_for: Vec<NodeId>,
+    /// Replicas that are up, but that another replica does not hear.
+    unheard: Vec<NodeId>,
     moving: bool,
 }
 
@@ -92,13 +94,7 @@ impl Health {
         let shards: Vec<_> = (0..)
             .zip(&network.shards)
             .map(|(shard, view)| {
-                Shard::of(
-                    shard,
-                    &view.replicas,
-                    &by_shard.remove(&shard).unwrap_or_default(),
-                    &up,
-                    &gone,
-                )
+                Shard::of(shard, view, &by_shard.remove(&shard).unwrap_or_default(), &up, &gone)
             })
             .collect();
         let down: Vec<_> = down.iter().copied().filter(|node| !gone.contains(node)).collect();
@@ -137,7 +133,7 @@ impl Health {
             count(self.nodes, "node"),
             count(self.shards.len(), "shard"),
             self.roster_version,
-            fields(nodes.map(|(label, nodes)| (label, format!("nodes {}", list(nodes))))),
+            fields(nodes.map(|(label, nodes)| (label, numbered("node", nodes)))),
         );
         // Shards of one cell fail alike, so they share a line.
         let mut troubles = BTreeMap::<_, Vec<_>>::new();
@@ -150,7 +146,7 @@ impl Health {
             }
         }
         for ((_, trouble), shards) in troubles {
-            text += &format!("  shards {}: {trouble}\n", list(shards));
+            text += &format!("  {}: {trouble}\n", numbered("shard", &shards));
         }
         text
     }
@@ -159,12 +155,12 @@ impl Health {
 impl Shard {
     fn of(
         shard: ShardId,
-        replicas: &[NodeId],
+        view: &ShardView,
         reports: &[(NodeId, &ReplicaReport)],
         up: &BTreeSet<NodeId>,
         gone: &BTreeSet<NodeId>,
     ) -> Self {
-        let mut replicas = replicas.to_vec();
+        let mut replicas = view.replicas.clone();
         replicas.sort_unstable();
         let among = |test: &dyn Fn(&NodeId) -> bool| {
             replicas.iter().copied().filter(test).collect::<Vec<_>>()
@@ -173,15 +169,15 @@ impl Shard {
             reports.iter().filter(|(_, it)| it.leads).max_by_key(|(_, it)| (it.serving, it.term));
         let sure = |node: &NodeId| reports.iter().any(|(by, it)| by == node && it.sure);
         let named = |node: &NodeId| reports.iter().any(|(_, it)| it.waiting_for.contains(node));
-        let waiting_for =
-            among(&|node| !gone.contains(node) && (!up.contains(node) || named(node)));
+        // Only nodes that are down: the advice is to write them off, and one that is up may just be slow.
+        let waiting_for = among(&|node| !gone.contains(node) && !up.contains(node));
         // A leader may not have noticed yet that it has lost its majority.
-        let has_majority = !is_lost(&replicas, |node| !up.contains(node));
+        let has_majority = !is_majority(&replicas, |node| !up.contains(node));
         let state = match leader.filter(|_| has_majority) {
-            _ if is_lost(&replicas, |node| gone.contains(node)) => State::Lost,
+            _ if view.lost => State::Lost,
             Some((_, report)) if report.serving => State::Serving,
             Some(_) => State::AwaitingWitnesses,
-            None if waiting_for.is_empty() || !is_lost(&replicas, |node| !sure(node)) => {
+            None if waiting_for.is_empty() || !is_majority(&replicas, |node| !sure(node)) => {
                 State::Electing
             }
             None => State::Waiting,
@@ -193,6 +189,7 @@ impl Shard {
             missing: among(&|node| !up.contains(node)),
             unsure: among(&|node| up.contains(node) && !sure(node)),
             waiting_for: if state == State::Waiting { waiting_for } else { Vec::new() },
+            unheard: among(&|node| up.contains(node) && named(node)),
             moving: leader.is_some_and(|(_, report)| report.moving),
             replicas,
         }
@@ -203,8 +200,8 @@ impl Shard {
             State::Lost => return Some("LOST; run `quorate fleet rebuild --lost`".into()),
             State::Waiting => {
                 return Some(format!(
-                    "WAITING for nodes {}; start them, or write them off",
-                    list(&self.waiting_for)
+                    "WAITING for {} to be started or written off",
+                    numbered("node", &self.waiting_for)
                 ));
             }
             State::Electing => "electing a leader".into(),
@@ -213,8 +210,14 @@ impl Shard {
             }
             State::Serving => "serving".to_owned(),
         }];
-        for (what, nodes) in [("short of", &self.missing), ("unsure on", &self.unsure)] {
-            parts.extend((!nodes.is_empty()).then(|| format!("{what} nodes {}", list(nodes))));
+        let ailing = [
+            ("short of", &self.missing),
+            ("unsure on", &self.unsure),
+            ("not hearing", &self.unheard),
+        ];
+        for (what, nodes) in ailing {
+            parts
+                .extend((!nodes.is_empty()).then(|| format!("{what} {}", numbered("node", nodes))));
         }
         parts.extend(self.moving.then(|| "moving".into()));
         (parts.len() > 1 || self.state != State::Serving).then(|| parts.join("; "))

@@ -4,7 +4,7 @@ mod health;
 mod rebuild;
 mod trust;
 
-use crate::describe::list;
+use crate::describe::numbered;
 use crate::exit::{failure, usage};
 use crate::session::{IN_FLIGHT, Session, now_ms};
 use crate::signing::{Act, Offline, Signable};
@@ -12,9 +12,9 @@ use crate::{edits, files, terminal};
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use quorate_crypto::PublicKey;
-use quorate_rules::fleet::{Node, Order};
+use quorate_rules::fleet::{MAX_NODES, Node, Order};
 use quorate_rules::reply::{FleetView, NetworkView};
-use quorate_rules::{Epoch, Millis, Name, NodeId, Refusal, Request, ShardId, Unknown};
+use quorate_rules::{Epoch, Millis, Name, NodeId, Refusal, Request, Unknown};
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 /// How long a node gets to show that it is alive.
@@ -40,8 +40,9 @@ pub enum Command {
     },
     /// Order nodes to leave; their replicas move first
     Remove {
-        #[arg(required = true, value_delimiter = ',')]
-        nodes: Vec<NodeId>,
+        /// Numbers or ranges, such as 3 5-9
+        #[arg(required = true, value_delimiter = ',', value_parser = numbers)]
+        nodes: Vec<Numbers>,
         #[command(flatten)]
         how: How,
     },
@@ -56,15 +57,17 @@ pub enum Command {
     },
     /// Declare nodes and their disks gone for good, so that shards stop waiting for them
     WriteOff {
-        #[arg(required = true, value_delimiter = ',')]
-        nodes: Vec<NodeId>,
+        /// Numbers or ranges, such as 3 5-9
+        #[arg(required = true, value_delimiter = ',', value_parser = numbers)]
+        nodes: Vec<Numbers>,
         #[command(flatten)]
         how: How,
     },
     /// Restart shards that lost most of their replicas: epochs are kept, decisions are lost
     Rebuild {
-        #[arg(required_unless_present = "lost", value_delimiter = ',')]
-        shards: Vec<ShardId>,
+        /// Numbers or ranges, such as 3 5-9
+        #[arg(required_unless_present = "lost", value_delimiter = ',', value_parser = numbers)]
+        shards: Vec<Numbers>,
         /// Every shard that has a majority of its replicas written off
         #[arg(long, conflicts_with = "shards")]
         lost: bool,
@@ -86,6 +89,19 @@ pub struct How {
     life: Millis,
     #[command(flatten)]
     offline: Offline,
+}
+
+type Numbers = std::ops::RangeInclusive<u32>;
+
+/// As `fleet status` prints them.
+fn numbers(text: &str) -> Result<Numbers, &'static str> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    match (first.trim().parse::<u32>(), last.trim().parse()) {
+        (Ok(first), Ok(last)) if first <= last && ((last - first) as usize) < MAX_NODES => {
+            Ok(first..=last)
+        }
+        _ => Err("expected a number, or a range such as 5-9"),
+    }
 }
 
 pub async fn run(session: &Session, command: Command) -> Result<()> {
@@ -122,7 +138,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         }
         Command::Rebuild { shards, how, .. } => {
             let fleet = client.fleet().await?;
-            let orders = rebuild::plan(&fleet, &shards)?;
+            let orders = rebuild::plan(&fleet, &Vec::from_iter(shards.into_iter().flatten()))?;
             if orders.is_empty() {
                 return session
                     .print(&serde_json::json!({"results": []}), || "no shard is lost".into());
@@ -149,8 +165,9 @@ fn find(network: &NetworkView, id: NodeId) -> Result<&Node> {
 }
 
 /// Sorted, and each named once.
-fn in_roster(network: &NetworkView, nodes: Vec<NodeId>) -> Result<Vec<NodeId>> {
-    BTreeSet::from_iter(nodes).into_iter().map(|id| Ok(find(network, id)?.id)).collect()
+fn in_roster(network: &NetworkView, nodes: Vec<Numbers>) -> Result<Vec<NodeId>> {
+    let ids: BTreeSet<_> = nodes.into_iter().flatten().collect();
+    ids.into_iter().map(|id| Ok(find(network, id)?.id)).collect()
 }
 
 async fn change_roster(
@@ -194,19 +211,18 @@ async fn give(
     }
 }
 
-/// Whether `gone` holds so many of a shard's replicas that the rest cannot vouch for its log.
-fn is_lost(replicas: &[NodeId], gone: impl Fn(&NodeId) -> bool) -> bool {
-    replicas.iter().filter(|node| gone(node)).count() * 2 > replicas.len()
+fn is_majority(replicas: &[NodeId], counts: impl Fn(&NodeId) -> bool) -> bool {
+    replicas.iter().filter(|node| counts(node)).count() * 2 > replicas.len()
 }
 
 fn write_off_warning(network: &NetworkView, nodes: &[NodeId]) -> String {
     let gone: BTreeSet<_> = network.written_off.iter().chain(nodes).collect();
     let (mut lost, mut bare) = (Vec::new(), Vec::new());
-    for (shard, view) in network.shards.iter().enumerate() {
+    for (shard, view) in (0..).zip(&network.shards) {
         let left = view.replicas.iter().filter(|node| !gone.contains(node)).count();
         if !view.replicas.iter().any(|node| nodes.contains(node)) {
             continue;
-        } else if is_lost(&view.replicas, |node| gone.contains(node)) {
+        } else if is_majority(&view.replicas, |node| gone.contains(node)) {
             lost.push(shard);
         } else if left == view.replicas.len() / 2 + 1 {
             bare.push(shard);
@@ -215,14 +231,14 @@ fn write_off_warning(network: &NetworkView, nodes: &[NodeId]) -> String {
     let mut text = String::new();
     if !lost.is_empty() {
         text += &format!(
-            "WARNING: shards {} lose their majority. They will need `quorate fleet rebuild`, which loses their decisions.\n",
-            list(lost)
+            "WARNING: this costs {} the majority. Only a rebuild helps then, and it loses the decisions.\n",
+            numbered("shard", &lost)
         );
     }
     if !bare.is_empty() {
         text += &format!(
-            "WARNING: shards {} keep a bare majority. If one more of their disks is lost or old, decisions may be too.\n",
-            list(bare)
+            "WARNING: this leaves {} a bare majority. One more lost or old disk may lose decisions.\n",
+            numbered("shard", &bare)
         );
     }
     text
@@ -251,8 +267,8 @@ impl Session {
             return Ok(());
         }
         Err(failure(Refusal::order(format!(
-            "nodes {} still answer; stop them for good first, or use `quorate fleet remove`",
-            list(alive)
+            "still answering: {}; a node that runs leaves by `quorate fleet remove`",
+            numbered("node", &alive)
         ))))
     }
 }

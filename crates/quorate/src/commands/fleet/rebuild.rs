@@ -1,6 +1,5 @@
 //! Chooses the nodes on which lost shards start again.
 
-use super::is_lost;
 use crate::exit::{failure, usage};
 use anyhow::Result;
 use quorate_rules::fleet::{Node, Order};
@@ -12,9 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub fn plan(fleet: &FleetView, shards: &[ShardId]) -> Result<Vec<Order>> {
     let network = &fleet.network;
     let gone: BTreeSet<_> = network.written_off.iter().collect();
-    let lost = |shard: &ShardId| {
-        is_lost(&network.shards[*shard as usize].replicas, |node| gone.contains(node))
-    };
+    let lost = |shard: &ShardId| network.shards[*shard as usize].lost;
     let all = 0..network.shards.len() as ShardId;
     if let Some(shard) = shards.iter().find(|shard| !all.contains(shard)) {
         return Err(usage(format!("there is no shard {shard}; the network has {}", all.end)));
