@@ -56,6 +56,9 @@ pub struct Witness {
     early: VecDeque<(NodeId, Delegation)>,
     has_input: bool,
     deadline: u64,
+    /// Whether this node has not yet been sure of half of the shards.
+    is_booting: bool,
+    rests_until: u64,
     /// No disk job is handed out before this, after the disk was found full.
     disk_retry_at: u64,
 }
@@ -96,6 +99,8 @@ impl Witness {
             early: VecDeque::new(),
             has_input: true,
             deadline: now,
+            is_booting: true,
+            rests_until: 0,
             disk_retry_at: 0,
         };
         witness.greet();

@@ -150,6 +150,11 @@ impl Peers {
         self.round_trip = (3 * self.round_trip + round_trip.min(MAX_ROUND_TRIP_SAMPLE_MS)) / 4;
     }
 
+    /// Expects round trips to take at least this long, for a while.
+    pub fn allow_for(&mut self, round_trip: u64) {
+        self.round_trip = self.round_trip.max(round_trip);
+    }
+
     pub fn suspect(&mut self, peer: NodeId) {
         self.watched.remove(&peer);
         self.familiar.remove(&peer);

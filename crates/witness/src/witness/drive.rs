@@ -17,6 +17,7 @@ use crate::{Effect, Error, Event, Message, Token, catch_up, fetch, gossip};
 
 /// Waves kept while their roster is fetched. The oldest is dropped, and its origin retries.
 const MAX_EARLY_WAVES: usize = 1_024;
+const BOOT_REST_MS_PER_100_NODES: u64 = 10;
 const FULL_DISK_RETRY_MS: u64 = 250;
 /// Fallback reads are routed to this position, or to the live node nearest to it.
 const READER_POSITION: u32 = 0;
@@ -67,7 +68,7 @@ impl Witness {
                     return Ok(Some(Effect::Send { to, message: Message(body) }));
                 }
                 self.handle_message(now, to, Message(body))?;
-            } else if self.has_input || now >= self.deadline {
+            } else if now >= self.next_deadline() {
                 self.wake(now);
                 self.advance()?;
             } else if now < self.disk_retry_at {
@@ -84,7 +85,7 @@ impl Witness {
 
     /// When to poll again, given that the last poll returned `None`.
     pub fn next_deadline(&self) -> u64 {
-        self.deadline
+        if self.has_input { self.rests_until } else { self.deadline.max(self.rests_until) }
     }
 
     fn dispatch(&mut self, from: NodeId, body: Body) -> Result<(), Error> {
@@ -173,7 +174,7 @@ impl Witness {
     /// One pass over everything in progress.
     fn advance(&mut self) -> Result<(), Error> {
         self.has_input = false;
-        let lateness = self.cx.now.saturating_sub(self.deadline);
+        let lateness = self.cx.now.saturating_sub(self.deadline.max(self.rests_until));
         if lateness > self.cx.peers.round_trip() {
             self.cx.peers.note_delay(lateness);
         }
@@ -196,8 +197,23 @@ impl Witness {
         fetch::advance(&mut self.cx, &changes);
         self.follow_ledgers()?;
 
+        self.rest_if_booting();
         self.deadline = self.earliest_deadline().max(self.cx.now);
         Ok(())
+    }
+
+    /// When a whole fleet starts, every node takes part in a sweep, a gate and a catch-up for every
+    /// shard, and packets are most of the cost. Such a node counts for little anyway, so it lets its
+    /// work pile up between passes.
+    fn rest_if_booting(&mut self) {
+        let cx = &mut self.cx;
+        let unsure = cx.ledgers.shards().filter(|&shard| !cx.ledgers.get(shard).is_sure());
+        self.is_booting = self.is_booting && 2 * unsure.count() > cx.ledgers.shards().len();
+        if self.is_booting {
+            let rest = cx.peers.fleet_size * BOOT_REST_MS_PER_100_NODES / 100;
+            self.rests_until = cx.now + rest;
+            cx.peers.allow_for(2 * rest);
+        }
     }
 
     fn follow_ledgers(&mut self) -> Result<(), Error> {
