@@ -179,6 +179,9 @@ fn files_are_signed_offline_merged_and_never_taken_on_trust() {
 
     desk.json("quorate audit export treasury --out audit.jsonl");
     desk.ok("quorate verify audit.jsonl --approved");
+    let auditor = "QUORATE_HOME=auditor quorate verify audit.jsonl -c net/cluster.toml";
+    desk.exits(0, auditor, "NOT PINNED");
+    desk.exits(2, &format!("{auditor} --approved"), "needs --genesis");
     desk.exits(7, "sed '$d' audit.jsonl > cut.jsonl; quorate verify cut.jsonl", "cut short");
     desk.exits(7, "sed 3d audit.jsonl > thin.jsonl; quorate verify thin.jsonl", "taken out");
     desk.exits(7, ": > empty.json; quorate verify empty.json", "no proof");

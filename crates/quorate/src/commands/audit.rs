@@ -18,6 +18,7 @@ use std::{path::PathBuf, time::SystemTime};
 pub enum Command {
     /// Write the chain, every decision's certificate and every proposal, for `quorate verify`
     Export {
+        /// The committee's name
         #[arg(value_parser = edits::name)]
         committee: Name,
         #[arg(long, value_name = "FILE", value_parser = files::new_path)]

@@ -19,6 +19,7 @@ use std::{path::PathBuf, sync::Arc};
 pub enum Command {
     /// Found a committee; every member signs, with --key for each or in a file made with --out
     Found {
+        /// The committee's name
         #[arg(value_parser = edits::name)]
         committee: Name,
         /// A voter: NAME=KEY, or a file such as alice.pub
@@ -31,6 +32,7 @@ pub enum Command {
     },
     /// Verify and show the live epoch
     Show {
+        /// The committee's name
         #[arg(value_parser = edits::name)]
         committee: Name,
         /// Show this past epoch
@@ -41,6 +43,7 @@ pub enum Command {
     List,
     /// Verify and show every epoch, with what it changed and who signed
     History {
+        /// The committee's name
         #[arg(value_parser = edits::name)]
         committee: Name,
         /// Write the chain to a file, for `quorate verify`
@@ -49,6 +52,7 @@ pub enum Command {
     },
     /// Drop this machine's pin of a committee
     Forget {
+        /// The committee's name
         #[arg(value_parser = edits::name)]
         committee: Name,
     },

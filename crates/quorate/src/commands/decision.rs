@@ -55,6 +55,7 @@ pub enum Command {
 #[group(skip)]
 #[command(group(clap::ArgGroup::new("payload").required(true)))]
 pub struct Open {
+    /// The committee's name
     #[arg(value_parser = edits::name)]
     committee: Name,
     /// The payload, as text

@@ -39,7 +39,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             let key = SecretKey::generate(algorithm);
             let public = quorate_keys::write_secret_key(&file, &key, passphrase.as_deref())?;
             session.print(
-                &json!({"key": key.public_key(), "file": file, "public_file": public}),
+                &json!({"key": key.public_key(), "file": file.to_string_lossy(), "public_file": public.to_string_lossy()}),
                 || {
                     format!(
                         "{}\nkeep {} secret, and hand out {}",

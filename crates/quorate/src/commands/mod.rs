@@ -28,6 +28,7 @@ use std::time::Duration;
 /// One decision or proposal.
 #[derive(clap::Args)]
 pub struct Target {
+    /// The committee's name
     #[arg(value_parser = edits::name)]
     committee: Name,
     /// The id, or its first digits
@@ -76,6 +77,7 @@ impl Wait {
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct List {
+    /// The committee's name
     #[arg(value_parser = edits::name)]
     committee: Name,
     /// Include those that have ended

@@ -71,7 +71,7 @@ pub async fn sign(session: &Session, args: Sign) -> Result<()> {
         item.signed_by().iter().map(|key| holder(key, item.epochs())).collect::<Vec<_>>()
     };
     let json = json!({
-        "file": args.file, "complete": lacking.is_none(),
+        "file": args.file.to_string_lossy(), "complete": lacking.is_none(),
         "signed_by": items.iter().map(signers).collect::<Vec<_>>(),
     });
     session.print(&json, || {

@@ -39,11 +39,12 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Propose {
+    /// The committee's name
     #[arg(value_parser = edits::name)]
     committee: Name,
     #[command(flatten)]
     edits: Edits,
-    /// Propose although nothing changes, as a drill that shows who still holds their key
+    /// Propose although nothing changes, to practise a rotation
     #[arg(long)]
     drill: bool,
     /// How long it stays open [default: 3d, or as long as the epoch allows]

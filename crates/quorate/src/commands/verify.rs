@@ -28,7 +28,7 @@ pub struct Args {
     /// Audit exports, chains and certificates; a chain comes before its certificates
     #[arg(required = true)]
     files: Vec<PathBuf>,
-    /// Exit with code 8 unless there is a certificate and every one is an approval
+    /// Exit with code 8 unless every certificate is an approval; needs --genesis or a pin
     #[arg(long)]
     approved: bool,
 }
@@ -84,6 +84,13 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     let Verifier { committees, seen, latest, unproven, not_approved, .. } = verifier;
     if args.approved && seen.is_empty() {
         return Err(usage("--approved needs a certificate, and these files hold none"));
+    }
+    // Anyone can found a committee and approve what they like in it.
+    if let Some(stranger) = committees.values().find(|it| args.approved && !it.pinned) {
+        return Err(usage(format!(
+            "--approved needs --genesis, or a pin of {}",
+            stranger.committee
+        )));
     }
     let only = latest.filter(|_| seen.len() == 1);
     let json = json!({

@@ -38,9 +38,10 @@ pub async fn run(session: &Session, prune: bool) -> Result<()> {
         session.confirm("Trust receipts from these nodes?")?;
         files::write(path, new.to_toml())?;
     }
-    session.print(&json!({"file": path, "added": added, "dropped": dropped}), || {
-        format!("{} {}", path.display(), if changed { "is updated" } else { "is up to date" })
-    })
+    session
+        .print(&json!({"file": path.to_string_lossy(), "added": added, "dropped": dropped}), || {
+            format!("{} {}", path.display(), if changed { "is updated" } else { "is up to date" })
+        })
 }
 
 impl Session {
