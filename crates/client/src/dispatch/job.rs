@@ -8,6 +8,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 /// Stands for any longer deadline, so that none overflows.
 const LONGEST_DEADLINE: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+const PAYLOAD_BYTES_PER_WEIGHT: usize = 256;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(4);
 const SHORTEST_BUSY_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -35,7 +36,7 @@ pub(crate) struct State {
     /// Attempts that were given up because their node made no progress.
     pub stalls: u32,
     /// Why the request is unfinished, as far as the client knows.
-    pub obstacle: Unknown,
+    obstacle: Unknown,
     sink: Sink,
     waits_until: Instant,
     failing_since: Option<Instant>,
@@ -90,6 +91,14 @@ impl Job {
         matches!(self.request, Vote(_) | Open(_) | Propose(_) | Found(_))
     }
 
+    /// Its share of a window. A read that waits takes none, since it is meant to stay out.
+    pub fn weight(&self) -> usize {
+        match &self.request {
+            Request::Open(open) => 1 + open.body.payload.0.len() / PAYLOAD_BYTES_PER_WEIGHT,
+            request => usize::from(request.wait_ms() == 0),
+        }
+    }
+
     pub fn is_wanted(&self) -> bool {
         !matches!(&self.sink, Sink::Caller(caller) if caller.is_closed())
     }
@@ -108,17 +117,21 @@ impl Job {
             self.failing_since = Some(now);
             Duration::ZERO
         };
-        if telling(&why) >= telling(&self.obstacle) {
-            self.obstacle = why;
-        }
+        self.note(why);
         pause.min(LONGEST_PAUSE)
     }
 
-    /// A read that is sent again waits only for what is left of its time.
+    pub fn note(&mut self, why: Unknown) {
+        if telling(&why) >= telling(&self.obstacle) {
+            self.obstacle = why;
+        }
+    }
+
+    /// A read that is sent late or again waits only for what is left of its time.
     pub fn shorten_wait(&mut self, now: Instant) {
-        let left = (self.waits_until - now).as_millis() as u32;
-        if let Request::Item { wait_ms, .. } | Request::Events { wait_ms, .. } = &mut self.request {
-            *wait_ms = left;
+        let State { request, waits_until, .. } = &mut *self.0;
+        if let Request::Item { wait_ms, .. } | Request::Events { wait_ms, .. } = request {
+            *wait_ms = (*waits_until - now).as_millis() as u32;
         }
     }
 

@@ -1,7 +1,7 @@
 //! The task that owns a client's connections and sees each job through.
 //!
-//! A job is always in one place: out on a node's [`Link`], or pausing before its next attempt. It
-//! goes to its shard's leader, and elsewhere when that node
+//! A job is always in one place: in the [`Backlog`], out on a node's [`Link`], or pausing before its
+//! next attempt. It goes to its shard's leader, and elsewhere when that node
 //!
 //! - drops the connection, which a killed node does at once;
 //! - is silent for `patience` even to an empty batch, as a paused node is;
@@ -9,12 +9,14 @@
 //!
 //! A node that is merely slow keeps making progress, so overload causes no resending.
 
+mod backlog;
 mod dialer;
 mod job;
 mod link;
 mod routes;
 
 use crate::{ClusterFile, ConfigError, Options};
+use backlog::Backlog;
 use bytes::BytesMut;
 use dialer::{Broken, Dialer, News};
 use foldhash::HashMap;
@@ -48,6 +50,7 @@ pub(crate) fn spawn(
         options,
         news,
         now: Instant::now(),
+        backlog: Backlog::default(),
         links: HashMap::default(),
         pausing: BTreeMap::new(),
         serial: 0,
@@ -69,6 +72,7 @@ struct Dispatcher {
     options: Options,
     news: UnboundedSender<News>,
     now: Instant,
+    backlog: Backlog,
     links: HashMap<NodeId, Link>,
     /// By the time of the next attempt.
     pausing: BTreeMap<(Instant, u64), Job>,
@@ -92,7 +96,7 @@ impl Dispatcher {
     ) {
         let mut alarm = pin!(sleep_until(self.now));
         let mut has_clients = true;
-        while has_clients || !self.pausing.is_empty() || self.links.values().any(Link::has_jobs) {
+        while has_clients || self.unsent() > 0 || self.links.values().any(Link::has_jobs) {
             let retry_at = self.pausing.first_key_value().map(|((at, _), _)| *at);
             let wake_at = [retry_at, self.flush_at, self.tick_at].into_iter().flatten().min();
             if let Some(at) = wake_at.filter(|at| *at != alarm.deadline()) {
@@ -110,10 +114,15 @@ impl Dispatcher {
             // Only what is here already, so that busy threads cannot keep this task from its timers.
             let more_news = (0..arrived.len()).map_while(|_| arrived.try_recv().ok());
             news.into_iter().chain(more_news).for_each(|news| self.handle_news(news));
+            self.fill_windows();
             let more_jobs = (0..submitted.len()).map_while(|_| submitted.try_recv().ok());
             jobs.into_iter().chain(more_jobs).flatten().for_each(|job| self.accept(job));
             self.handle_time();
         }
+    }
+
+    fn unsent(&self) -> usize {
+        self.backlog.len() + self.pausing.len()
     }
 
     fn accept(&mut self, job: Job) {
@@ -122,7 +131,7 @@ impl Dispatcher {
             _ if job.request.is_governance() => self.options.max_pending.saturating_mul(2),
             _ => self.options.max_pending,
         };
-        if self.tags_in_use + self.pausing.len() >= room {
+        if self.tags_in_use + self.unsent() >= room {
             return job.finish(Err(Unknown::Busy.into()), None);
         }
         if job.request == Request::Network {
@@ -131,17 +140,35 @@ impl Dispatcher {
         self.attempt(job);
     }
 
+    fn fill_windows(&mut self) {
+        while let Some(job) = self.backlog.pop_ready() {
+            self.resume(job);
+        }
+    }
+
+    fn resume(&mut self, mut job: Job) {
+        if job.deadline <= self.now || !job.is_wanted() {
+            return job.give_up();
+        }
+        job.shorten_wait(self.now);
+        self.attempt(job);
+    }
+
     fn attempt(&mut self, mut job: Job) {
+        job.shard = match job.request.route(self.routes.shards()) {
+            Route::Shard(shard) => Some(shard),
+            Route::AnyNode => None,
+        };
+        let Some(mut job) = self.backlog.admit(job) else { return };
         if self.encoding.capacity() < ENCODING_BYTES / 64 {
             self.encoding = BytesMut::with_capacity(ENCODING_BYTES);
         }
         let encoded = match encode_request(&job.request, &mut self.encoding) {
             Ok(encoded) => encoded,
-            Err(refusal) => return job.finish(Err(refusal.into()), None),
-        };
-        job.shard = match job.request.route(self.routes.shards()) {
-            Route::Shard(shard) => Some(shard),
-            Route::AnyNode => None,
+            Err(refusal) => {
+                self.backlog.settle(&job, None);
+                return job.finish(Err(refusal.into()), None);
+            }
         };
         let node = self.routes.pick(&job, self.now);
         job.entry = Some(node);
@@ -190,6 +217,11 @@ impl Dispatcher {
             let reason = format!("node {node} sent a malformed response: {why}");
             Response { answer: Err(Unknown::Disconnected { reason }.into()), served_by: node }
         });
+        let obstacle = match &answer {
+            Err(Failure::Unknown(why)) => Some(why),
+            _ => None,
+        };
+        self.backlog.settle(&job, obstacle);
         let answer = match answer {
             Err(Failure::Unknown(Unknown::Busy))
                 if self.options.retry_busy_opens || !matches!(job.request, Request::Open(_)) =>
@@ -242,6 +274,7 @@ impl Dispatcher {
         for mut job in link.take_if(|_| true) {
             job.stalls += u32::from(stalled);
             let why = Unknown::Disconnected { reason: reason.clone() };
+            self.backlog.settle(&job, Some(&why));
             match (denied, job.attempts) {
                 (false, _) => self.retry(job, why),
                 (true, 1) => job.finish(Err(Refusal::invalid(&reason).into()), None),
@@ -255,15 +288,11 @@ impl Dispatcher {
         let now = self.now;
         if self.tick_at.take_if(|at| *at <= now).is_some() {
             self.tick();
+            self.fill_windows();
         }
         while let Some(entry) = self.pausing.first_entry().filter(|entry| entry.key().0 <= now) {
-            match entry.remove() {
-                mut job if job.deadline > now && job.is_wanted() => {
-                    job.shorten_wait(now);
-                    self.attempt(job);
-                }
-                job => job.give_up(),
-            }
+            let job = entry.remove();
+            self.resume(job);
         }
         self.refresh_map();
         if self.flush_at.take_if(|at| *at <= now).is_some() {
@@ -290,9 +319,13 @@ impl Dispatcher {
 
     fn tick(&mut self) {
         let patience = self.options.patience.div_duration_f32(TICK).round() as u32;
+        self.backlog.expire(self.now);
         let mut troubled = Vec::new();
         for (node, link) in &mut self.links {
-            link.take_expired(self.now).into_iter().for_each(Job::give_up);
+            for job in link.take_expired(self.now) {
+                self.backlog.settle(&job, Some(&Unknown::TimedOut));
+                job.give_up();
+            }
             match link.tick(patience) {
                 Condition::Fine => {}
                 condition => troubled.push((*node, condition)),
@@ -319,6 +352,7 @@ impl Dispatcher {
         for mut job in self.link(node).take_movable() {
             job.stalls += 1;
             self.routes.doubt(node, job.shard, self.now);
+            self.backlog.settle(&job, Some(&Unknown::TimedOut));
             self.retry(job, Unknown::TimedOut);
         }
     }

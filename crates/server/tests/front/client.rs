@@ -240,6 +240,28 @@ async fn each_bulk_submission_is_answered_once_across_a_failover() {
 }
 
 #[tokio::test]
+async fn a_backlog_stays_in_the_client_and_leaves_governance_first_and_opens_last() {
+    let cluster = Cluster::of(1).await;
+    cluster.script(0, |_| None);
+    let (mock, client) = (&cluster.nodes[0].mock, cluster.client().await);
+    let (sender, mut answers) = client.bulk();
+    let last =
+        [Request::Open(open(0).into()), read(), Request::Propose(proposal(&genesis()).into())];
+    sender.submit(votes(5000));
+    sender.submit(last.map(|request| Submission { tag: 5000, request, via: None }));
+    // This shares the stream but not the window, so it follows whatever was sent.
+    client.network().await.unwrap();
+    assert_eq!(cluster.seen(), [4096]);
+
+    cluster.script(0, |_| Some(counted(0)));
+    mock.release();
+    assert!(gather(&mut answers, 5003).await.iter().all(|finished| finished.answer.is_ok()));
+    let seen = mock.seen();
+    assert!(seen[4096..4096 + 512].iter().any(Request::is_governance));
+    assert!(matches!(seen[5001..], [Request::Committee { .. }, Request::Open(_)]));
+}
+
+#[tokio::test]
 async fn a_hot_shard_is_spread_over_its_replicas() {
     let cluster = Cluster::of(3).await;
     (0..3).for_each(|id| cluster.script(id, |_| Some(counted(0))));

@@ -1,0 +1,129 @@
+//! A window on each shard's requests, and the jobs that wait for room in it.
+//!
+//! Without it, an outage ends with the whole backlog on the wire at once, where it times out and is
+//! sent again for ever. Each answer widens the window by its request and each failure narrows it,
+//! so a failing shard is soon probed with a few requests, and a healed one doubles at each round trip.
+
+use super::Job;
+use foldhash::HashMap;
+use quorate_rules::{Request, ShardId, Unknown};
+use std::collections::BTreeMap;
+use tokio::time::Instant;
+
+/// In units of [`Job::weight`].
+const FIRST_WINDOW: usize = 4096;
+const LEAST_WINDOW: usize = 64;
+const MOST_WINDOW: usize = 16_384;
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    /// `None` is for what any node answers.
+    lanes: HashMap<Option<ShardId>, Lane>,
+    /// Lanes that have both jobs and room.
+    ready: Vec<Option<ShardId>>,
+    len: usize,
+    /// Orders jobs with the same deadline.
+    serial: u64,
+}
+
+type ByDeadline = BTreeMap<(Instant, u64), Job>;
+
+struct Lane {
+    window: usize,
+    sent: usize,
+    governance: ByDeadline,
+    ordinary: ByDeadline,
+    opens: ByDeadline,
+    /// What the jobs that were sent ran into, which also explains those that were not.
+    obstacle: Option<Unknown>,
+}
+
+impl Default for Lane {
+    fn default() -> Self {
+        let [governance, ordinary, opens] = Default::default();
+        Self { window: FIRST_WINDOW, sent: 0, governance, ordinary, opens, obstacle: None }
+    }
+}
+
+impl Lane {
+    fn has_room(&self) -> bool {
+        self.sent < self.window
+    }
+
+    fn has_jobs(&self) -> bool {
+        !(self.governance.is_empty() && self.ordinary.is_empty() && self.opens.is_empty())
+    }
+
+    /// In the order in which nodes shed. The newest open goes first, because under lasting overload
+    /// the oldest has no time left for its votes.
+    fn pop(&mut self) -> Option<Job> {
+        let first = self.governance.pop_first().or_else(|| self.ordinary.pop_first());
+        first.or_else(|| self.opens.pop_last()).map(|(_, job)| job)
+    }
+}
+
+impl Backlog {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Returns the job if it may be sent now. Its attempt must then be settled.
+    pub fn admit(&mut self, job: Job) -> Option<Job> {
+        let lane = self.lanes.entry(job.shard).or_default();
+        if lane.has_room() {
+            lane.sent += job.weight();
+            return Some(job);
+        }
+        let queue = match job.request {
+            Request::Open(_) => &mut lane.opens,
+            _ if job.request.is_governance() => &mut lane.governance,
+            _ => &mut lane.ordinary,
+        };
+        self.serial += 1;
+        self.len += 1;
+        queue.insert((job.deadline, self.serial), job);
+        None
+    }
+
+    /// Ends an attempt, which got an answer unless there is an obstacle.
+    pub fn settle(&mut self, job: &Job, obstacle: Option<&Unknown>) {
+        let lane = self.lanes.entry(job.shard).or_default();
+        let (was_full, weight) = (!lane.has_room(), job.weight());
+        lane.sent -= weight;
+        lane.window = match obstacle {
+            None => MOST_WINDOW.min(lane.window + weight),
+            Some(_) => LEAST_WINDOW.max(lane.window.saturating_sub(weight)),
+        };
+        lane.obstacle = obstacle.cloned();
+        if was_full && lane.has_room() && lane.has_jobs() {
+            self.ready.push(job.shard);
+        }
+    }
+
+    /// A job for which room has been made. The caller offers it to [`Backlog::admit`] again.
+    pub fn pop_ready(&mut self) -> Option<Job> {
+        loop {
+            let lane = self.lanes.get_mut(self.ready.last()?)?;
+            if lane.has_room()
+                && let Some(job) = lane.pop()
+            {
+                self.len -= 1;
+                return Some(job);
+            }
+            self.ready.pop();
+        }
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        for lane in self.lanes.values_mut() {
+            for queue in [&mut lane.governance, &mut lane.ordinary, &mut lane.opens] {
+                while let Some(first) = queue.first_entry().filter(|first| first.key().0 <= now) {
+                    let mut job = first.remove();
+                    job.note(lane.obstacle.clone().unwrap_or(Unknown::Busy));
+                    job.give_up();
+                    self.len -= 1;
+                }
+            }
+        }
+    }
+}
