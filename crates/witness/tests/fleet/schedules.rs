@@ -318,3 +318,45 @@ fn an_answer_to_an_earlier_start_makes_nobody_sure() {
     world.run(200);
     assert!(!world.witness(node).is_sure(0));
 }
+
+/// A relay already has a question with the leader, whose answer is on its way. A witness that
+/// restarts after that must wait for the next round.
+#[test]
+fn a_question_that_arrives_late_is_not_given_the_earlier_answer() {
+    let mut world = five_nodes();
+    let relay = world.founding.planned(0)[0];
+    let others: Vec<_> = world.nodes().filter(|&node| node != relay).collect();
+    let (leader, early, late) = (others[0], others[1], others[2]);
+    world.elect(0, leader);
+    world.set_links(
+        move |from, to| if (from, to) == (leader, relay) { Link::Held } else { Link::Open },
+    );
+    world.restart(early);
+    world.run(20);
+
+    let head = world.rotate(0);
+    world.run(20);
+    world.restart_wiped(late);
+    world.run(20);
+    world.set_links(
+        move |from, to| if (from, to) == (relay, leader) { Link::Cut } else { Link::Open },
+    );
+    world.run(50);
+    assert_eq!(world.shards[0].reported, head);
+    assert!(world.witness(early).is_sure(0) && !world.witness(late).is_sure(0));
+}
+
+/// A witness may have made a promise to the sweep and lost it. Until the shard has the sweep's
+/// ballot, there is nothing for it to catch up to that would restore the promise.
+#[test]
+fn a_witness_does_not_catch_up_during_a_sweep() {
+    let mut world = five_nodes();
+    world.isolate([0, 1]);
+    world.elect_unanimously(0, 0);
+    world.run(10);
+    let head = world.shards[0].head();
+    world.call(0).publish(0, Default::default(), head, Vec::new());
+    world.restart_wiped(1);
+    world.run(5_000);
+    assert!(!world.witness(1).is_sure(0));
+}
