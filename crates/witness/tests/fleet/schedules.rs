@@ -19,6 +19,13 @@ fn five_nodes() -> World {
     world
 }
 
+/// The five nodes, beginning with the one through which catch-up questions go.
+fn relay_first(world: &World) -> [NodeId; 5] {
+    let mut nodes = [0, 1, 2, 3, 4];
+    nodes.sort_by_key(|&node| node != world.founding.planned(0)[0]);
+    nodes
+}
+
 fn order(world: &mut World, node: NodeId, order: Order) {
     let now = world.now;
     world.call(node).add_order(now, fixtures::signed(order));
@@ -56,20 +63,27 @@ fn row_09_a_link_that_lands_after_the_sweep_is_never_reported() {
     assert_eq!(world.refresh(2, 0), Some(parent));
 }
 
-/// Node 1 acknowledges N and loses its disk. Its old acknowledgement later completes the gate.
+/// A witness acknowledges N and loses its disk. Its old acknowledgement later completes the gate.
 /// If it caught up only to what had passed the gate, a majority without N would be sure.
 #[test]
 fn row_10_catch_up_includes_links_still_at_the_gate() {
     let mut world = five_nodes();
-    world.isolate([0, 1]);
+    let [relay, leader, witness, ..] = relay_first(&world);
+    world.elect(0, leader);
+    world.isolate([leader, witness]);
     let head = world.rotate(0);
     world.run(10);
-    world.restart_wiped(1);
-    world.expect_within(5_000, "catch-up", |world| world.witness(1).is_sure(0));
-    assert!(world.witness(1).view(0, head).unwrap().is_some());
+
+    // It can reach the leader only through a node that does not have N either.
+    world.set_links(
+        move |from, to| if from == relay || to == relay { Link::Open } else { Link::Cut },
+    );
+    world.restart_wiped(witness);
+    world.expect_within(5_000, "catch-up", |world| world.witness(witness).is_sure(0));
+    assert!(world.witness(witness).view(0, head).unwrap().is_some());
 }
 
-/// The same, but the wiped node can reach only witnesses that never had N.
+/// The same, but the wiped witness can reach only witnesses that never had N.
 #[test]
 fn row_10_other_witnesses_cannot_make_a_witness_sure() {
     let mut world = five_nodes();
@@ -306,8 +320,7 @@ fn an_acknowledgement_waits_for_the_disk() {
 #[test]
 fn an_answer_to_an_earlier_start_makes_nobody_sure() {
     let mut world = five_nodes();
-    let node =
-        world.nodes().find(|&node| node != 0 && node != world.founding.planned(0)[0]).unwrap();
+    let node = relay_first(&world)[4];
     world.set_links(move |_, to| if to == node { Link::Held } else { Link::Open });
     world.restart(node);
     world.run(50);
@@ -324,9 +337,7 @@ fn an_answer_to_an_earlier_start_makes_nobody_sure() {
 #[test]
 fn a_question_that_arrives_late_is_not_given_the_earlier_answer() {
     let mut world = five_nodes();
-    let relay = world.founding.planned(0)[0];
-    let others: Vec<_> = world.nodes().filter(|&node| node != relay).collect();
-    let (leader, early, late) = (others[0], others[1], others[2]);
+    let [relay, leader, early, late, _] = relay_first(&world);
     world.elect(0, leader);
     world.set_links(
         move |from, to| if (from, to) == (leader, relay) { Link::Held } else { Link::Open },
@@ -354,8 +365,7 @@ fn a_witness_does_not_catch_up_during_a_sweep() {
     world.isolate([0, 1]);
     world.elect_unanimously(0, 0);
     world.run(10);
-    let head = world.shards[0].head();
-    world.call(0).publish(0, Default::default(), head, Vec::new());
+    world.publish(0);
     world.restart_wiped(1);
     world.run(5_000);
     assert!(!world.witness(1).is_sure(0));

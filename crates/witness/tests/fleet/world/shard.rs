@@ -231,7 +231,7 @@ impl World {
         self.publish(id);
     }
 
-    fn publish(&mut self, id: ShardId) {
+    pub fn publish(&mut self, id: ShardId) {
         let shard = &self.shards[id as usize];
         let tail = shard.records().skip(shard.marked.length as usize).cloned().collect();
         let (ballot, marked) = (shard.ballot, shard.marked);
