@@ -58,6 +58,17 @@ class Committee:
             self._client.spawn(self._decide()).add_done_callback(lambda _: self._slots.release())
             await asyncio.sleep(self._rng.uniform(0.05, 0.4))
 
+    async def open_one(self, life_ms: int) -> tuple[Request, Json]:
+        """Opens a decision on which nobody votes until `approve`."""
+        while True:
+            request, judge = await self._open(self._rng.choice(_voters(self.live)), life_ms)
+            if judge:
+                return request, judge
+
+    async def approve(self, opened: Request, judge: Json) -> None:
+        for voter in _voters(judge):
+            await self._vote(judge, "decision", opened.item, voter, "approve")
+
     async def _read_live(self) -> None:
         call = await self._client.settle(Request("epoch", self.name))
         if call.done:
@@ -112,6 +123,14 @@ class Committee:
         client.spawn(self._propose(parent))
         client.spawn(self._decide())
 
+    async def _open(self, opener: str, life_ms: int) -> tuple[Request, Json]:
+        """Returns the request, and the epoch that it captured or `None` if it was refused."""
+        signed = self._keys.open(self.live, opener, self._generation, life_ms)
+        request = Request("open", self.name, wire.decision_id(signed["body"]), signed)
+        self.submitted.append(request)
+        call = await self._client.settle(request)
+        return request, self._epochs.get(call.reply["epoch_hash"]) if call.done else None
+
     async def _decide(self) -> None:
         started, rng = now(), self._rng
         openers = list(wire.weights(self.live))
@@ -119,11 +138,7 @@ class Committee:
             openers = self._removed[-2:] or openers
         opener = rng.choice(openers)
         life_ms = SHORT_LIFE_MS if rng.random() < 0.08 else LONG_LIFE_MS
-        signed = self._keys.open(self.live, opener, self._generation, life_ms)
-        request = Request("open", self.name, wire.decision_id(signed["body"]), signed)
-        self.submitted.append(request)
-        call = await self._client.settle(request)
-        judge = self._epochs.get(call.reply["epoch_hash"]) if call.done else None
+        request, judge = await self._open(opener, life_ms)
         if judge is None:
             return
         await self._intrude(judge, request.item)

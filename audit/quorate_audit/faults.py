@@ -5,14 +5,17 @@ The first line of each docstring is its name in the report.
 
 import asyncio
 from collections.abc import Awaitable, Callable
+from itertools import starmap
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 from .cluster import Shape
 from .record import now
+from .signing import LONG_LIFE_MS
 from .stage import Stage, until
 
 Fault = Callable[[Stage], Awaitable[None]]
+BRIEF_LIFE_S = 4
 BALLAST = Path(__file__).with_name("ballast.toml")
 
 
@@ -230,15 +233,21 @@ async def roll_back_shard(stage: Stage) -> None:
     """Roll back all replicas of a shard.
 
     Every committee rotates in between, since a loss that takes no epoch is documented as unseen.
+    Two decisions are open on the old disks and approved since; one's deadline passes meanwhile.
     """
     committee = stage.any_committee()
     cell = stage.replicas(committee)
+    lives_ms = (BRIEF_LIFE_S * 1000, LONG_LIFE_MS)
+    opened = await stage.expect("two opens", asyncio.gather(*map(committee.open_one, lives_ms)))
+    deadline = now() + BRIEF_LIFE_S
     await stage.cluster.snapshot(cell)
+    await stage.expect("their votes", asyncio.gather(*starmap(committee.approve, opened)))
     await stage.progress()
     await stage.rotation(committee)
     async with stage.losing(cell):
         await stage.cluster.kill(cell)
         await stage.cluster.roll_back(cell)
+        await asyncio.sleep(deadline - now())
         await stage.cluster.start(cell)
 
 

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
 from random import Random
+from typing import TypeVar
 
 from . import wire
 from .client import Client, Request
@@ -19,6 +20,8 @@ PATIENCE_S = 45.0
 """For anything that the documents say happens. It is below the default `heal_after`, so that a
 shard cannot pass by replacing a replica that is stuck."""
 POLL_S = 0.1
+
+T = TypeVar("T")
 
 
 class Stuck(Exception):
@@ -91,15 +94,16 @@ class Stage:
         finally:
             self.recorder.add(Loss(shards, start, now()))
 
-    async def expect(self, what: str, happening: Awaitable[object]) -> None:
+    async def expect(self, what: str, happening: Awaitable[T]) -> T:
         start = now()
         try:
             async with asyncio.timeout(PATIENCE_S):
-                await happening
+                result = await happening
         except (TimeoutError, CommandFailed) as error:
             self.recorder.add(Wait(f"{what}: {error!r}", start, now(), happened=False))
             raise Stuck from error
         self.recorder.add(Wait(what, start, now(), happened=True))
+        return result
 
     async def progress(self, committees: Collection[Committee] | None = None) -> None:
         """Waits for a whole rotation and a whole decision of each committee."""
