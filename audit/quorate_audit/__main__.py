@@ -31,7 +31,9 @@ def main() -> int:
     if not options.recheck:
         print(f"Seed {options.seed}. Records go to {out}", file=sys.stderr)
         try:
-            asyncio.run(_run_trials(options.binary.resolve(), options.seed, options.only or names, out))
+            asyncio.run(
+                _run_trials(options.binary.resolve(), options.seed, options.only or names, out)
+            )
         except (KeyboardInterrupt, asyncio.CancelledError):
             shutil.rmtree(out)
             return 130
