@@ -77,6 +77,12 @@ def test_a_short_longest_life_shortens_the_default(committee, rotate, alice):
     assert view.deadline_ms - view.opened_ms <= 600_000
 
 
+def test_a_request_is_void_after_submit_within(cluster, committee, alice):
+    late = Client(cluster, submit_within=timedelta(minutes=-1))
+    with late, pytest.raises(Refused, match="too_late"):
+        late.committee(committee.name).open(b"slow", alice)
+
+
 def test_what_is_missing_or_pinned_otherwise_is_an_error(client, committee):
     with pytest.raises(NotFound):
         client.committee("nobody")

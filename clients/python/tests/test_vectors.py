@@ -6,11 +6,23 @@ from contextlib import nullcontext
 import pytest
 from conftest import REPOSITORY
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519
+from msgspec.structs import replace
 
 import quorate
-from quorate import Certificate, Chain, Epoch, Invalid, Open, PrivateKey, Proposal, Trust, Vote
+from quorate import (
+    Certificate,
+    Chain,
+    Endorsement,
+    Epoch,
+    Invalid,
+    Open,
+    PrivateKey,
+    Proposal,
+    Trust,
+    Vote,
+)
 from quorate.keys import check_enrollable, check_signature
-from quorate.messages import epoch_receipt_message, vote_message
+from quorate.messages import Link, PassedProposal, epoch_receipt_message, vote_message
 
 
 def load(name):
@@ -107,7 +119,9 @@ def test_invalid_epoch(case):
 
 
 @each(CHAINS["cases"])
-def test_chain(case):
+@pytest.mark.parametrize("links_per_run", [1, 2, 50])
+def test_chain(case, links_per_run, monkeypatch):
+    monkeypatch.setattr("quorate.verify.LINKS_PER_RUN", links_per_run)
     trust, chain = parse(CHAINS["trust"], Trust), parse(case["chain"], Chain)
     trusted = case["trusted"] and parse(case["trusted"], Epoch)
     with verdict(case["valid"]):
@@ -121,6 +135,48 @@ def test_certificate(case):
     certificate = parse(case["certificate"], Certificate)
     with verdict(case["valid"]):
         quorate.verify_certificate(certificate, chain, trust)
+
+
+def endorsements(message):
+    return tuple(Endorsement.by(key_named(name), message) for name in ("alice", "bob", "carol"))
+
+
+@pytest.mark.parametrize(
+    "change", [{}, {"number": 3}, {"committee": "x"}, {"genesis": "1" * 64}, {"parent": "1" * 64}]
+)
+def test_a_fully_signed_rotation_must_follow_its_parent(change):
+    trust, parent = parse(CHAINS["trust"], Trust), parse(CERTIFICATES["captured"], Epoch)
+    epoch = replace(parent.successor(parent.config), **change)
+    body = replace(parse(MESSAGES["proposal"]["body"], Proposal), next=epoch)
+    signed = quorate.SignedProposal(body, key_named("alice").sign(body.message).hex())
+    approvals = endorsements(vote_message("proposal", parent.hash, body.id, "approve"))
+    receipt = Endorsement.by(key_named("node"), epoch_receipt_message(epoch.hash))
+    chain = Chain((Link(rotation=PassedProposal(signed, approvals)),), receipt, epoch.number)
+    with verdict(not change):
+        quorate.verify_chain(chain, trust, trusted=parent, genesis=parent.hash)
+    with pytest.raises(Invalid):
+        quorate.verify_chain(chain, trust, trusted=parent, genesis="2" * 64)
+
+
+@pytest.mark.parametrize(
+    ("in_request", "in_epoch"),
+    [({}, {}), ({"committee": "x"}, {}), ({"genesis": "1" * 64}, {}), ({}, {"threshold": 1})],
+)
+def test_a_fully_signed_certificate_must_belong_to_the_chain(in_request, in_epoch):
+    trust, first = parse(CHAINS["trust"], Trust), parse(CERTIFICATES["captured"], Epoch)
+    epoch = first.successor(first.config.changed(**in_epoch))
+    body = replace(parse(MESSAGES["open"]["body"], Open), **in_request)
+    certificate = replace(
+        parse(CERTIFICATES["cases"][0]["certificate"], Certificate),
+        open=quorate.SignedOpen(body, key_named("bot").sign(body.message).hex()),
+        epoch=epoch,
+        approvals=endorsements(vote_message("decision", epoch.hash, body.id, "approve")),
+        rejections=(),
+    )
+    receipt = Endorsement.by(key_named("node"), certificate.receipt_message)
+    chain = quorate.VerifiedChain.trusting(first.successor(first.config))
+    with verdict(not (in_request or in_epoch)):
+        quorate.verify_certificate(replace(certificate, receipt=receipt), chain, trust)
 
 
 def leaves(value, path=()):

@@ -6,6 +6,7 @@ import os
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from datetime import timedelta
 from functools import cached_property
 
 from . import writes
@@ -37,7 +38,8 @@ class Client:
     """Persistent connections to one network. Threads may share it.
 
     Each request is retried, from node to node, for `timeout` seconds. `via` is the id of the node
-    to ask first, which is otherwise drawn at random.
+    to ask first, which is otherwise drawn at random. An open or a proposal is void unless it is
+    signed and reaches the service in `submit_within`.
     """
 
     def __init__(
@@ -46,10 +48,12 @@ class Client:
         *,
         timeout: float = 10.0,
         via: int | None = None,
+        submit_within: timedelta = timedelta(seconds=60),
     ) -> None:
         if not isinstance(cluster, Cluster):
             cluster = Cluster.load(cluster)
         self.trust = cluster.trust
+        self.submit_within = submit_within
         self.transport = Transport(cluster, timeout, via)
 
     def __enter__(self) -> Client:

@@ -159,8 +159,8 @@ class Committee:
         if life is None:
             longest = min(self.epoch.config.max_life_ms, self.client.network.limits.max_life_ms)
             # A tenth is left over, in case this clock is ahead of the service's.
-            life = min(usual, longest * 9 // 10 * MILLISECOND)
-        return Terms.fresh(generation, life)
+            life = min(usual // MILLISECOND, longest * 9 // 10) * MILLISECOND
+        return Terms.fresh(generation, life, self.client.submit_within)
 
     def _opened(self, request: SignedOpen, reply: Opened) -> Decision:
         try:
@@ -192,6 +192,8 @@ class Committee:
 
     def _reach(self, number: int) -> VerifiedChain:
         """Grows the verified chain, at either end, until it spans `number`."""
+        if (chain := self._chain).first <= number <= chain.head.number:
+            return chain
         with self._growing:
             chain = self._chain
             if number > chain.head.number:

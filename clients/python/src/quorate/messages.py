@@ -34,7 +34,6 @@ from .errors import Invalid
 from .keys import Signer, signature_by
 
 MAX_PAYLOAD_BYTES = 131_072
-SUBMIT_WITHIN = timedelta(seconds=60)
 
 Subject = Literal["decision", "proposal"]
 Choice = Literal["approve", "reject", "withdraw"]
@@ -61,9 +60,7 @@ class Terms(Signable, frozen=True):
             raise Invalid("the terms need 0 <= submit_by_ms <= deadline_ms < 2^48")
 
     @classmethod
-    def fresh(
-        cls, generation: int, life: timedelta, submit_within: timedelta = SUBMIT_WITHIN
-    ) -> Terms:
+    def fresh(cls, generation: int, life: timedelta, submit_within: timedelta) -> Terms:
         now = time.time_ns() // 1_000_000
         submit_by = now + min(submit_within, life) // MILLISECOND
         return cls(generation, secrets.token_hex(16), submit_by, now + life // MILLISECOND)
