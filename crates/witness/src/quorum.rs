@@ -9,6 +9,7 @@ use crate::Error;
 use crate::context::Context;
 use crate::ledger::Stamp;
 use crate::message::Ask;
+use crate::relay::positions::Positions;
 use crate::relay::waves::WaveId;
 use crate::tally::Tally;
 
@@ -44,12 +45,20 @@ impl Count {
 /// One request, put to every roster that turns out to matter.
 pub(crate) struct Poll {
     ask: Arc<Ask>,
-    waves: BTreeMap<u64, WaveId>,
+    /// By roster version.
+    canvasses: BTreeMap<u64, Canvass>,
+}
+
+struct Canvass {
+    wave: WaveId,
+    written_off: Positions,
+    /// The size of the fleet's set of write-offs when `written_off` was drawn from it.
+    write_offs_seen: usize,
 }
 
 impl Poll {
     pub fn new(ask: Ask) -> Self {
-        Self { ask: Arc::new(ask), waves: BTreeMap::new() }
+        Self { ask: Arc::new(ask), canvasses: BTreeMap::new() }
     }
 
     /// Whether `is_enough` holds in every roster that witnesses the first `length` records of the
@@ -88,33 +97,39 @@ impl Poll {
     }
 
     pub fn tallies<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = &'a Tally> + Clone {
-        self.waves.values().map(|&wave| cx.waves.tally(wave))
+        self.canvasses.values().map(|canvass| cx.waves.tally(canvass.wave))
     }
 
     /// Stops the retries. Every poll must end this way.
     pub fn release(&mut self, cx: &mut Context) {
-        for wave in std::mem::take(&mut self.waves).into_values() {
-            cx.waves.release(wave);
+        for canvass in std::mem::take(&mut self.canvasses).into_values() {
+            cx.waves.release(canvass.wave);
         }
     }
 
     /// `None` while this node has not heard of that roster.
     fn count(&mut self, cx: &mut Context, shard: ShardId, roster: u64) -> Option<Count> {
         let overlay = cx.fleet.overlay(roster)?;
-        let wave = *self.waves.entry(roster).or_insert_with(|| {
-            cx.waves.launch(cx.now, &mut cx.peers, (roster, overlay.clone()), self.ask.clone())
+        let canvass = self.canvasses.entry(roster).or_insert_with(|| Canvass {
+            wave: cx.waves.launch(
+                cx.now,
+                &mut cx.peers,
+                (roster, overlay.clone()),
+                self.ask.clone(),
+            ),
+            written_off: Positions::default(),
+            write_offs_seen: 0,
         });
-        let tally = cx.waves.tally(wave);
-        let unsure = tally.findings.get(&shard).map(|finding| &finding.unsure);
-        let mut answered = tally.answered.len();
-        let mut restarted = unsure.map_or(0, |unsure| unsure.len());
-        let mut written_off = 0;
-        for position in cx.fleet.written_off().iter().filter_map(|&node| overlay.position(node)) {
-            written_off += 1;
-            answered -= u32::from(tally.answered.contains(position));
-            restarted -= u32::from(unsure.is_some_and(|unsure| unsure.contains(position)));
+        let nodes = cx.fleet.written_off();
+        if canvass.write_offs_seen != nodes.len() {
+            canvass.write_offs_seen = nodes.len();
+            canvass.written_off = nodes.iter().filter_map(|&node| overlay.position(node)).collect();
         }
+        let (tally, written_off) = (cx.waves.tally(canvass.wave), &canvass.written_off);
+        let answered = tally.answered.len_without(written_off);
+        let restarted =
+            tally.findings.get(&shard).map_or(0, |found| found.unsure.len_without(written_off));
         let sure = answered.saturating_sub(restarted);
-        Some(Count { size: overlay.len(), sure, restarted, written_off })
+        Some(Count { size: overlay.len(), sure, restarted, written_off: written_off.len() })
     }
 }

@@ -82,6 +82,10 @@ impl Directory {
         Ok(())
     }
 
+    pub fn entries(&self) -> u64 {
+        (self.chains.len() + self.enrolments.len() + self.landmarks.len()) as u64
+    }
+
     /// A committee's last link in the whole copy.
     pub fn newest(&self, committee: &Name) -> Option<Place> {
         self.chains.get(committee).map(|chain| chain.newest)

@@ -29,8 +29,10 @@ pub use view::View;
 
 /// The records in one offer, unless a single one is larger.
 const MAX_OFFER_BYTES: usize = 128 << 10;
-/// The records of one shard that a restart reads again, roughly.
+/// The least number of records between two checkpoints of a shard's directory.
 const CHECKPOINT_RECORDS: u64 = 64;
+/// A large directory is checkpointed less often, so that a record never pays for more entries than this.
+const CHECKPOINT_ENTRIES_PER_RECORD: u64 = 64;
 /// Small segments bound what a restart verifies. A witness writes little.
 const SEGMENT_BYTES: u64 = 16 << 20;
 
@@ -234,8 +236,10 @@ impl Ledgers {
         }
         let must_save = ledger.reshapes_fleet_up_to(stamp.head.length);
         let checkpointed = self.store.checkpoint_index(shard.into()).unwrap_or(0);
+        let interval =
+            CHECKPOINT_RECORDS.max(ledger.directory.entries() / CHECKPOINT_ENTRIES_PER_RECORD);
         let may_checkpoint =
-            ledger.end == stamp.head && stamp.head.length >= checkpointed + CHECKPOINT_RECORDS;
+            ledger.end == stamp.head && stamp.head.length >= checkpointed + interval;
         if ledger.witnessed.head != stamp.head {
             self.changed.insert(shard);
         }

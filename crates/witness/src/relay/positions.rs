@@ -19,9 +19,14 @@ impl Positions {
         self.words.iter().map(|word| word.count_ones()).sum()
     }
 
-    pub fn contains(&self, position: u32) -> bool {
-        let at = (position as usize / 64).checked_sub(self.first_word.into());
-        at.and_then(|at| self.words.get(at)).is_some_and(|word| word >> (position % 64) & 1 == 1)
+    /// How many of these positions are not in `other`.
+    pub fn len_without(&self, other: &Self) -> u32 {
+        let others = |word: usize| {
+            let at = word.checked_sub(other.first_word.into());
+            at.and_then(|at| other.words.get(at).copied()).unwrap_or(0)
+        };
+        let words = (usize::from(self.first_word)..).zip(&self.words);
+        words.map(|(at, word)| (word & !others(at)).count_ones()).sum()
     }
 
     /// Adds the positions of `other`, and says whether any was new.
@@ -47,6 +52,16 @@ impl Positions {
     }
 }
 
+impl FromIterator<u32> for Positions {
+    fn from_iter<I: IntoIterator<Item = u32>>(positions: I) -> Self {
+        let mut set = Self::default();
+        for position in positions {
+            set.merge(&Self::of(position));
+        }
+        set
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -59,11 +74,12 @@ mod tests {
         let (mut bitmap, mut plain) = (Positions::default(), std::collections::BTreeSet::new());
         for _ in 0..500 {
             let (a, b) = (rng.random_range(0..700), rng.random_range(0..700));
-            let mut pair = Positions::of(a);
-            pair.merge(&Positions::of(b));
+            let pair = Positions::from_iter([a, b]);
             assert_eq!(bitmap.merge(&pair), plain.insert(a) | plain.insert(b));
             assert_eq!(bitmap.len() as usize, plain.len());
-            assert!((0..800).all(|at| bitmap.contains(at) == plain.contains(&at)));
+            let probe = rng.random_range(0..800);
+            let rest = plain.len() - usize::from(plain.contains(&probe));
+            assert_eq!(bitmap.len_without(&Positions::of(probe)) as usize, rest);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Liveness and cost: founding, dead nodes and idle traffic. Times are simulated.
 
 use quorate_rules::NodeId;
-use quorate_witness::Event;
+use quorate_witness::{Effect, Event};
 
 use crate::world::World;
 
@@ -135,4 +135,19 @@ fn a_witness_catches_up_to_records_queued_behind_an_open_gate() {
     world.rotate(0);
     world.start(2);
     world.expect_within(2_000, "both rotations", World::is_settled);
+}
+
+#[test]
+fn a_message_about_an_unknown_shard_is_ignored() {
+    let (mut small, mut large) = (World::founded(1, 5, 1), World::founded(1, 5, 9));
+    large.restart(0);
+    let (now, mut messages) = (large.now, 0);
+    while let Some(effect) = large.call(0).poll_effect(now).unwrap() {
+        if let Effect::Send { message, .. } = effect {
+            small.call(1).handle_message(now, 0, message).unwrap();
+            messages += 1;
+        }
+    }
+    small.rotate_and_wait(0);
+    assert!(messages > 0 && small.is_settled());
 }

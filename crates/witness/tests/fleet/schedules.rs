@@ -370,3 +370,42 @@ fn a_witness_does_not_catch_up_during_a_sweep() {
     world.run(5_000);
     assert!(!world.witness(1).is_sure(0));
 }
+
+/// Past the bound of the three-quarters rule: N's only surviving copy is cut off while everyone else
+/// restarts. N is lost, but the node that had it must not stay on a chain of its own.
+#[test]
+fn past_the_bound_a_witness_drops_its_history_for_the_shards() {
+    let mut world = five_nodes();
+    let parent = world.shards[0].head();
+    world.isolate([0, 1, 2]);
+    let lost = world.rotate_and_wait(0);
+
+    world.isolate([0]);
+    (1..5).for_each(|node| world.stop(node));
+    (1..3).for_each(|node| world.hosts[node].disk.wipe());
+    (1..5).for_each(|node| world.start(node));
+    world.lose_records(0, 0);
+    world.shards[0].reported = parent;
+    world.elect_unanimously(0, 3);
+    world.expect_within(5_000, "the sweep", World::is_settled);
+    world.rotate_and_wait(0);
+
+    world.heal();
+    world.expect_within(10_000, "gossip", World::has_converged);
+    assert!(world.witness(0).view(0, lost).unwrap().is_none());
+    world.run(100);
+    world.restart(0);
+    assert!(world.witness(0).view(0, world.shards[0].head()).unwrap().is_some());
+}
+
+#[test]
+fn of_two_rebuilds_for_one_lineage_every_node_keeps_the_same() {
+    let mut world = five_nodes();
+    order(&mut world, 0, Order::Rebuild { shard: 0, lineage: 1, replicas: vec![0, 1, 2] });
+    order(&mut world, 4, Order::Rebuild { shard: 0, lineage: 1, replicas: vec![2, 3, 4] });
+    let (now, loser) = (world.now, world.witness(0).placement(0));
+    world.call(0).sweep(now, 0, loser);
+    world.run(1_000);
+    assert!(world.nodes().all(|node| world.witness(node).placement(0).voters == [2, 3, 4]));
+    assert_eq!(superseded_by(&world, 0), world.witness(4).rebuild(0));
+}
