@@ -8,7 +8,7 @@ use quorate_rules::{EpochNumber, Name, ShardId};
 use quorate_store::Store;
 use serde::{Deserialize, Serialize};
 
-use super::format::{Earlier, Entry, skip_from};
+use super::format::{Earlier, Header, skip_from};
 use crate::Error;
 
 /// Half of a key's hash, which is too long to collide and halves the index.
@@ -157,7 +157,7 @@ impl Place {
         wanted: EpochNumber,
     ) -> Result<Option<Self>, Error> {
         while self.position > 0 && too_new(self) {
-            let Earlier { parent, skip } = Entry::read(store, shard, self.position)?.earlier;
+            let Earlier { parent, skip } = Header::read(store, shard, self.position)?.earlier;
             let far = Self { number: skip_from(self.number), position: skip };
             let may_skip = skip > 0 && (too_new(far) || far.number == wanted);
             self = if may_skip { far } else { Self { number: self.number - 1, position: parent } };

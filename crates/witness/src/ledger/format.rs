@@ -23,10 +23,16 @@ pub(super) struct State {
 /// One entry of a shard's group: the record at that position of its ledger.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Entry {
+    pub header: Header,
+    pub record: Record,
+}
+
+/// The start of an entry. It can be read alone, since decoding a link checks and hashes its epoch.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Header {
     /// Of the prefix that ends here.
     pub digest: Hash,
     pub earlier: Earlier,
-    pub record: Record,
 }
 
 /// Where a committee's earlier links are, or 0. They make each chain a skip list on disk, so that
@@ -42,6 +48,12 @@ pub(super) fn skip_from(number: u64) -> u64 {
     number & number.saturating_sub(1)
 }
 
+impl Header {
+    pub fn read(store: &Store, shard: ShardId, position: u64) -> Result<Self, Error> {
+        decode(&store.entry(shard.into(), position)?)
+    }
+}
+
 impl Entry {
     pub fn read(store: &Store, shard: ShardId, position: u64) -> Result<Self, Error> {
         decode(&store.entry(shard.into(), position)?)
@@ -53,7 +65,7 @@ impl Entry {
         position: u64,
     ) -> Result<(std::sync::Arc<Link>, Earlier), Error> {
         match Self::read(store, shard, position)? {
-            Self { record: Record::Link(link), earlier, .. } => Ok((link, earlier)),
+            Self { header, record: Record::Link(link) } => Ok((link, header.earlier)),
             _ => Err(damaged(format!("record {position} of shard {shard} should be a link"))),
         }
     }

@@ -23,7 +23,7 @@ use quorate_store::{Disk, Options, Run, Store};
 use crate::message::Offer;
 use crate::{Error, STORE_DIR};
 use directory::{Directory, witnesses_named};
-use format::{Entry, State, decode, encode};
+use format::{Entry, Header, State, decode, encode};
 pub(crate) use stamp::{Rank, Stamp};
 pub use view::View;
 
@@ -152,7 +152,7 @@ impl Ledgers {
             for length in ledger.end.length + 1..=group.last_index {
                 let entry = Entry::read(&store, shard, length)?;
                 ledger.directory.add(length, &entry.record);
-                ledger.end = Head { length, digest: entry.digest };
+                ledger.end = Head { length, digest: entry.header.digest };
             }
             ledgers.push(ledger);
         }
@@ -306,7 +306,8 @@ impl Ledgers {
     fn append(&mut self, shard: ShardId, head: Head, record: &Record) -> Result<(), Error> {
         let ledger = &mut self.ledgers[shard as usize];
         let earlier = ledger.directory.earlier(&self.store, shard, record)?;
-        let entry = Entry { digest: head.digest, earlier, record: record.clone() };
+        let entry =
+            Entry { header: Header { digest: head.digest, earlier }, record: record.clone() };
         self.store.append(shard.into(), head.length, &encode(&entry));
         ledger.directory.add(head.length, record);
         ledger.end = head;
@@ -342,7 +343,7 @@ impl Ledgers {
         let at_hand = [ledger.end, ledger.witnessed.head, ledger.accepted.head, Head::EMPTY];
         match at_hand.into_iter().find(|head| head.length == length) {
             Some(head) => Ok(head),
-            None => Ok(Head { length, digest: Entry::read(&self.store, shard, length)?.digest }),
+            None => Ok(Head { length, digest: Header::read(&self.store, shard, length)?.digest }),
         }
     }
 
