@@ -8,6 +8,8 @@ use quorate_rules::{Choice, Config, Epoch, Id, JointTally, Member, Millis, Paylo
 use std::fmt::Display;
 use std::time::{Duration, SystemTime};
 
+/// Enough of an id that two in one committee do not share them by chance.
+pub const SHOWN_DIGITS: usize = 12;
 /// Narrow enough that a terminal does not wrap a payload out from behind its margin.
 const PAYLOAD_COLUMNS: usize = 72;
 const PREVIEW_CHARS: usize = 40;
@@ -15,7 +17,7 @@ const PREVIEW_CHARS: usize = 40;
 const LATEST_TIME_MS: Millis = 253_402_300_799_999;
 
 pub fn short(id: Id) -> String {
-    format!("{id:.12}")
+    format!("{id:.SHOWN_DIGITS$}")
 }
 
 pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {

@@ -1,6 +1,7 @@
 //! Reads that do not take the server's word: each result descends from the pinned genesis, and
 //! each id is recomputed from the request that it names.
 
+use crate::describe::SHOWN_DIGITS;
 use crate::exit::{failure, unverified, usage};
 use crate::session::Session;
 use crate::terminal;
@@ -171,7 +172,7 @@ impl Session {
                 let page = client.history(committee, after, MAX_PAGE).await?;
                 found.extend(id.among(&page, subject));
                 after = page.next;
-                if after.is_none() {
+                if after.is_none() || (id.0.len() >= SHOWN_DIGITS && !found.is_empty()) {
                     break;
                 }
             }

@@ -117,9 +117,13 @@ fn proposal(next: &Epoch, proposer: &str) -> Signed<Proposal> {
 }
 
 fn rotation(next: &Epoch, proposer: &str, approvers: &[&str]) -> Link {
+    rotation_from(next.parent(), next, proposer, approvers)
+}
+
+fn rotation_from(parent: Hash, next: &Epoch, proposer: &str, approvers: &[&str]) -> Link {
     let proposal = proposal(next, proposer);
     let message =
-        Vote::message_for(Subject::Proposal, &next.parent(), &proposal.body.id(), Choice::Approve);
+        Vote::message_for(Subject::Proposal, &parent, &proposal.body.id(), Choice::Approve);
     Link::Rotation { proposal, approvals: endorse(approvers, &message) }
 }
 
@@ -144,20 +148,24 @@ fn open(opener: &str) -> Signed<Open> {
     .sign(&key)
 }
 
-/// A certificate of epoch 1, with who approved, rejected and withdrew.
-fn certificate(opener: &str, outcome: Outcome, [yes, no, out]: [&[&str]; 3]) -> Certificate {
-    let ([epoch, ..], open) = (epochs(), open(opener));
+/// A certificate with who approved, rejected and withdrew.
+fn certificate(
+    epoch: &Epoch,
+    open: Signed<Open>,
+    outcome: Outcome,
+    [yes, no, out]: [&[&str]; 3],
+) -> Certificate {
     let votes = |who, choice| {
         endorse(who, &Vote::message_for(Subject::Decision, &epoch.hash(), &open.body.id(), choice))
     };
-    let receipt = Certificate::receipt_message(&open.body, &epoch, OPENED_MS, outcome);
+    let receipt = Certificate::receipt_message(&open.body, epoch, OPENED_MS, outcome);
     Certificate {
         approvals: votes(yes, Choice::Approve),
         rejections: votes(no, Choice::Reject),
         withdrawal: votes(out, Choice::Withdraw).pop(),
         receipt: Endorsement::new(&key("node"), &receipt),
         open,
-        epoch: epoch.into(),
+        epoch: epoch.clone().into(),
         opened_ms: OPENED_MS,
         outcome,
     }
@@ -338,7 +346,22 @@ fn chains() {
     let served = |links: &[&Link]| chain(links, "node");
     let founded = |founders: &[&str]| served(&[&genesis(first, founders)]);
     let rotated = |proposer, approvers| served(&[one, &rotation(second, proposer, approvers)]);
+    // Signed in full and with a good receipt, so that only the check of ancestry can refuse it.
+    let misplaced = |committee, genesis, number, parent| {
+        let config = second.config().clone();
+        let next = Epoch::new(first.network(), name(committee), genesis, number, parent, config);
+        served(&[
+            one,
+            &rotation_from(first.hash(), &next.unwrap(), "alice", &["alice", "carol", "dana"]),
+        ])
+    };
+    let (right, wrong) = (first.hash(), Hash([9; 32]));
     let cases = [
+        ("signed, and in its place", misplaced("treasury", right, 2, right), None, true),
+        ("signed, but for another committee", misplaced("payroll", right, 2, right), None, false),
+        ("signed, but with another genesis", misplaced("treasury", wrong, 2, right), None, false),
+        ("signed, but skipping a number", misplaced("treasury", right, 3, right), None, false),
+        ("signed, but with another parent", misplaced("treasury", right, 2, wrong), None, false),
         ("a whole chain", served(&[one, two, three]), None, true),
         ("a whole chain through a trusted epoch", served(&[one, two, three]), Some(second), true),
         ("the links after a trusted epoch", served(&[three]), Some(second), true),
@@ -390,7 +413,12 @@ fn certificates() {
     use Outcome::{Approved, Expired, Open, Rejected, Withdrawn};
     let [first, second, _] = &epochs();
     let (quorum, alone): (&[&str], &[&str]) = (&["alice", "carol"], &["alice"]);
-    let of = |outcome, votes| certificate("bot", outcome, votes);
+    let of = |outcome, votes| certificate(first, open("bot"), outcome, votes);
+    let approved = |epoch, open| certificate(epoch, open, Approved, [quorum, &[], &[]]);
+    let elsewhere = |committee, genesis| {
+        let body = quorate_rules::Open { committee: name(committee), genesis, ..open("bot").body };
+        approved(first, body.sign(&key("bot")))
+    };
     let altered = |change: &dyn Fn(&mut Certificate)| {
         let mut certificate = of(Approved, [quorum, &[], &[]]);
         change(&mut certificate);
@@ -410,7 +438,10 @@ fn certificates() {
         ("too few rejections", of(Rejected, [&[], alone, &[]]), false),
         ("expired though approved", of(Expired, [quorum, &[], &[]]), false),
         ("withdrawn by another", of(Withdrawn, [&[], &[], alone]), false),
-        ("the opener may not open", certificate("carol", Approved, [quorum, &[], &[]]), false),
+        ("the opener may not open", approved(first, open("carol")), false),
+        ("signed, but under another epoch", approved(second, open("bot")), false),
+        ("signed, but opened in another committee", elsewhere("payroll", first.hash()), false),
+        ("signed, but opened under another genesis", elsewhere("treasury", Hash([9; 32])), false),
         (
             "another payload",
             altered(&|it| it.open.body.payload = Payload("pay more".into())),
