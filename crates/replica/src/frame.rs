@@ -1,6 +1,6 @@
 //! What nodes say to each other. The transport states the wire version when it connects.
 
-use crate::shard::Group;
+use crate::shard::{EntryId, Group};
 use bytes::Bytes;
 use quorate_rules::{Answer, Millis, NodeId, Unknown, Verified};
 use serde::{Deserialize, Serialize};
@@ -53,10 +53,10 @@ pub(crate) enum Message {
         call: Call,
     },
     Witness(Box<quorate_witness::Message>),
-    /// The hash of the sender's checkpoint at `index`.
+    /// The hash of the sender's checkpoint after an entry.
     StateHash {
         group: Group,
-        index: u64,
+        entry: EntryId,
         hash: u64,
     },
     Ping,

@@ -209,11 +209,11 @@ impl Replica {
                 }
             }
             Message::Witness(message) => self.host.witness.handle_message(now, from, *message)?,
-            Message::StateHash { group, index, hash } => {
+            Message::StateHash { group, entry, hash } => {
                 if let Some(shard) =
                     self.shards.get_mut(&group.shard).filter(|shard| shard.core.group == group)
                 {
-                    shard.handle_state_hash(&self.host, from, index, hash)?;
+                    shard.handle_state_hash(&self.host, from, entry, hash)?;
                 }
             }
             Message::Ping => self.host.outbox.send(from, Message::Pong),

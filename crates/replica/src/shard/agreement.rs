@@ -6,9 +6,12 @@ use std::collections::BTreeMap;
 
 const KEPT_CHECKPOINTS: usize = 8;
 
+/// An index and a hash of the entry there. A shard that has lost its log uses an index twice.
+pub(crate) type EntryId = (Index, u64);
+
 #[derive(Default)]
 pub(super) struct Agreement {
-    hashes: BTreeMap<Index, BTreeMap<NodeId, u64>>,
+    hashes: BTreeMap<EntryId, BTreeMap<NodeId, u64>>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -21,16 +24,16 @@ pub(super) enum Verdict {
 }
 
 impl Agreement {
-    pub fn record(&mut self, index: Index, node: NodeId, hash: u64) {
-        self.hashes.entry(index).or_default().insert(node, hash);
+    pub fn record(&mut self, entry: EntryId, node: NodeId, hash: u64) {
+        self.hashes.entry(entry).or_default().insert(node, hash);
         if self.hashes.len() > KEPT_CHECKPOINTS {
             self.hashes.pop_first();
         }
     }
 
-    pub fn judge(&self, index: Index, own: NodeId, membership: &Membership) -> Verdict {
+    pub fn judge(&self, entry: EntryId, own: NodeId, membership: &Membership) -> Verdict {
         let Some((hashes, own)) =
-            self.hashes.get(&index).and_then(|all| Some((all, all.get(&own)?)))
+            self.hashes.get(&entry).and_then(|all| Some((all, all.get(&own)?)))
         else {
             return Verdict::Agreed;
         };
@@ -52,8 +55,8 @@ mod tests {
     fn only_a_majority_outvotes_a_replica() {
         let (mut agreement, voters) = (Agreement::default(), Membership::founding(0..5));
         let mut hear = |node, hash| {
-            agreement.record(9, node, hash);
-            agreement.judge(9, 0, &voters)
+            agreement.record((9, 1), node, hash);
+            agreement.judge((9, 1), 0, &voters)
         };
         assert_eq!(hear(0, 7), Verdict::Agreed);
         assert_eq!(hear(1, 7), Verdict::Agreed);

@@ -12,6 +12,7 @@ mod waiters;
 use crate::frame::Message;
 use crate::host::{Host, Pending};
 use crate::{Stop, format};
+pub(crate) use agreement::EntryId;
 use agreement::{Agreement, Verdict};
 use bytes::Bytes;
 use leader::Leader;
@@ -191,16 +192,16 @@ impl Shard {
         &mut self,
         host: &Host,
         from: NodeId,
-        index: Index,
+        entry: EntryId,
         hash: u64,
     ) -> Result<(), Stop> {
-        self.agreement.record(index, from, hash);
-        let shard = self.core.group.shard;
+        self.agreement.record(entry, from, hash);
+        let (shard, (index, _)) = (self.core.group.shard, entry);
         match self
             .core
             .raft
             .membership()
-            .map(|voters| self.agreement.judge(index, host.id(), voters))
+            .map(|voters| self.agreement.judge(entry, host.id(), voters))
         {
             Some(Verdict::Outvoted) => return Err(Stop::Diverged { shard, index }),
             Some(Verdict::Disputed) => {
@@ -319,7 +320,7 @@ impl Shard {
                 core.book.apply(entry.index, batch);
                 core.checkpointed.logged_since += entry.size() as u64;
                 if checkpoint {
-                    self.checkpoint(host)?;
+                    self.checkpoint(host, (entry.index, xxh3_64(data) ^ entry.term))?;
                 }
             }
             Payload::Elected { unanimous: true, .. } => core.book.ledger_mut().require_sweep(),
@@ -331,7 +332,7 @@ impl Shard {
         Ok(())
     }
 
-    fn checkpoint(&mut self, host: &mut Host) -> Result<(), Stop> {
+    fn checkpoint(&mut self, host: &mut Host, entry: EntryId) -> Result<(), Stop> {
         let Core { group, raft, book, applied: index, checkpointed } = &mut self.core;
         let (group, index) = (*group, *index);
         let (mut bytes, mut run) =
@@ -356,9 +357,9 @@ impl Shard {
         for node in
             raft.membership().into_iter().flat_map(Membership::members).filter(|node| *node != own)
         {
-            host.outbox.send(node, Message::StateHash { group, index, hash });
+            host.outbox.send(node, Message::StateHash { group, entry, hash });
         }
-        self.handle_state_hash(host, own, index, hash)
+        self.handle_state_hash(host, own, entry, hash)
     }
 
     /// The work that is done a few times a second. `moves` counts this node's shards that are moving.

@@ -99,7 +99,7 @@ impl Mover {
 
     /// The voters that the shard should have, the preferred leader first.
     fn target(&mut self, host: &mut Host, core: &Core, membership: &Membership) -> Vec<NodeId> {
-        let (now, roster) = (host.clock(), host.witness.roster().clone());
+        let (now, own, roster) = (host.clock(), host.id(), host.witness.roster().clone());
         let planned = roster.planned(core.group.shard);
         let is_fit = |host: &Host, node: NodeId| {
             let in_service =
@@ -127,7 +127,9 @@ impl Mover {
         let mut target = fit(host, &candidates);
         if now >= self.pinged_at + PING_EVERY_MS {
             self.pinged_at = now;
-            for node in candidates.iter().filter(|node| !membership.contains(**node)) {
+            for node in
+                candidates.iter().filter(|node| **node != own && !membership.contains(**node))
+            {
                 host.outbox.send(*node, Message::Ping);
             }
         }

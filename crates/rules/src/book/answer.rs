@@ -149,11 +149,13 @@ impl Book {
 
     fn answer_proposal(&self, proposal: &Proposal, now: Millis, past: &impl Past) -> Standing {
         let Err(refusal) = self.check_proposal(proposal, now) else { return Ok(None) };
-        let view = match self.recall_proposal(proposal.next.committee(), &proposal.id(), past)? {
+        let (committee, id) = (proposal.next.committee(), proposal.id());
+        let view = match self.recall_proposal(committee, &id, past)? {
             Some(rotation) => rotation.view(),
-            None if matches!(refusal, Refusal::Stale { .. }) => {
-                self.recall_winner(proposal, past)?.ok_or(refusal)?.view()
-            }
+            None if matches!(refusal, Refusal::Stale { .. }) => self
+                .recall_winner(committee, proposal.next.number(), &id, past)?
+                .ok_or(refusal)?
+                .view(),
             None => return Err(refusal.into()),
         };
         Ok(Some(Reply::Proposal(Box::new(view))))

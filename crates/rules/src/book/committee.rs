@@ -68,9 +68,13 @@ impl Committee {
         self.epochs.retain(|pinned| pinned.holders > 0 || Some(pinned.epoch.number()) == live);
     }
 
-    /// Forgets the epochs past `position` of the ledger.
+    /// Forgets its decisions and proposals, and the epochs past `position` of the ledger.
     pub fn rewind(&mut self, position: u64) {
         self.epochs.retain(|pinned| pinned.position <= position);
+        for pinned in &mut self.epochs {
+            pinned.holders = 0;
+            pinned.open.fill(0);
+        }
         self.rivals.clear();
     }
 }

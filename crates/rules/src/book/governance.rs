@@ -3,7 +3,6 @@
 use super::{Adoption, Book, Committee, Salvage, Slot};
 use crate::fleet::{Roster, SignedOrder};
 use crate::ledger::Record;
-use crate::reply::Outcome;
 use crate::{Epoch, Link, Millis, Name, Refusal};
 use std::sync::Arc;
 
@@ -69,19 +68,13 @@ impl Book {
 
     /// Takes the witnesses' word for every chain, and starts a new generation.
     ///
-    /// Whatever is open here may have ended in the part of the log that was lost, so it is dropped.
-    /// Its id names the old generation, so it reads as interrupted and can never be opened again.
+    /// Whatever is in memory may have ended otherwise in the part of the log that was lost, even if it
+    /// has ended here: this log's last entries need never have been committed before. So all of it is
+    /// dropped. Its id names the old generation, so it reads as interrupted and cannot be opened again.
     fn salvage(&mut self, salvage: Salvage) {
         let trusted = self.state.ledger.witnessed().length;
-        let committees = &mut self.state.committees;
-        self.state.decisions.retain(|decision| {
-            let pinned = committees[decision.slot as usize].pinned_mut(decision.epoch);
-            let keep = decision.outcome != Outcome::Open && pinned.position <= trusted;
-            pinned.holders -= u32::from(!keep);
-            pinned.open.fill(0);
-            keep
-        });
-        committees.iter_mut().for_each(|committee| committee.rewind(trusted));
+        self.state.committees.iter_mut().for_each(|committee| committee.rewind(trusted));
+        self.state.decisions.clear();
         self.state.proposals.clear();
 
         let position = self.state.ledger.replace(&salvage);

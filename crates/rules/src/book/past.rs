@@ -4,11 +4,12 @@ use super::checkpoint::Item;
 use super::{Batch, Book, Command, Decision, LogIndex, Rotation, Slot};
 use crate::proof::{Certificate, Receipt};
 use crate::reply::Outcome;
-use crate::{
-    Choice, Endorsement, Epoch, EpochNumber, Failure, Id, Link, Name, Proposal, Refusal, Unknown,
-};
+use crate::{Choice, Endorsement, Epoch, EpochNumber, Failure, Id, Link, Name, Refusal, Unknown};
 use std::borrow::Cow;
 use std::sync::Arc;
+
+/// An id does not say which epoch its proposal made, so only the newest links are searched for it.
+const WINNERS_SEARCHED: usize = 64;
 
 /// The host's disk, as a book reads it. Only answers depend on it, never the state.
 pub trait Past {
@@ -93,32 +94,40 @@ impl Book {
         if let Some(rotation) = self.proposal_of(committee, id) {
             return Ok(Some(Cow::Borrowed(rotation)));
         }
-        let Some(Item::Proposal(rotation)) = self.retired(committee, id, past)? else {
-            return Ok(None);
-        };
-        Ok(Some(rotation))
+        if let Some(Item::Proposal(rotation)) = self.retired(committee, id, past)? {
+            return Ok(Some(rotation));
+        }
+        // Whoever waited on a winner while its shard was lost must not hear that it was interrupted.
+        if id.generation() < self.state.generation {
+            let live = self.committee(self.slot_of(committee)?).live().epoch.number();
+            for number in (2..=live).rev().take(WINNERS_SEARCHED) {
+                if let Some(winner) = self.recall_winner(committee, number, id, past)? {
+                    return Ok(Some(Cow::Owned(winner)));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// The chain outlasts a retention and a rebuild, so a retried winner says "executed" for ever.
     pub(super) fn recall_winner(
         &self,
-        proposal: &Proposal,
+        committee: Name,
+        number: EpochNumber,
+        id: &Id,
         past: &impl Past,
     ) -> Result<Option<Rotation>, Failure> {
-        let (committee, number) = (proposal.next.committee(), proposal.next.number());
         let link = past.link(committee, number)?;
-        let Some(Link::Rotation { proposal: winner, approvals }) = link.as_deref() else {
-            return Ok(None);
-        };
-        if winner.body != *proposal {
+        let Some(Link::Rotation { proposal, approvals }) = link.as_deref() else { return Ok(None) };
+        if proposal.body.id() != *id {
             return Ok(None);
         }
         Ok(Some(Rotation {
-            id: proposal.id(),
+            id: *id,
             slot: self.slot_of(committee)?,
             outcome: Outcome::Executed,
             parent: witnessed_link(past, committee, number - 1)?.epoch().clone(),
-            proposal: winner.clone(),
+            proposal: proposal.clone(),
             votes: approvals.iter().map(|by| (Choice::Approve, *by)).collect(),
         }))
     }

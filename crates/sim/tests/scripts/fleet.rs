@@ -98,6 +98,28 @@ fn a_whole_shard_rolled_back_adopts_the_epoch_that_it_lost() {
 }
 
 #[test]
+fn a_decision_whose_end_was_lost_is_interrupted_and_never_expires() {
+    let (mut script, shard, _) = fifteen();
+    let (open, vote) = script.decision(shard[0]);
+    script.insist(shard[0], open.clone()).unwrap();
+    script.world.sleep(1000);
+    let backups: Vec<_> =
+        shard.iter().map(|id| script.world.machine(*id).disk.snapshot()).collect();
+    script.insist(shard[0], vote).unwrap();
+    let (_, consent) = script.prepare_rotation(shard[0]);
+    script.execute(shard[0], consent.clone());
+    script.cut_power(&shard);
+    shard
+        .iter()
+        .zip(&backups)
+        .for_each(|(id, backup)| script.world.machine(*id).disk.restore(backup));
+    script.world.sleep(130_000);
+    script.start(&shard);
+    assert_eq!(script.insist(shard[0], open), Err(Refusal::Interrupted));
+    script.execute(shard[0], consent);
+}
+
+#[test]
 fn retired_replicas_that_are_rolled_back_do_not_revive_their_shard() {
     let mut scenario = Scenario::calm(9, 3, 1);
     scenario.tuning.heal_after_ms = 2000;
