@@ -119,9 +119,7 @@ def test_invalid_epoch(case):
 
 
 @each(CHAINS["cases"])
-@pytest.mark.parametrize("links_per_run", [1, 2, 50])
-def test_chain(case, links_per_run, monkeypatch):
-    monkeypatch.setattr("quorate.verify.LINKS_PER_RUN", links_per_run)
+def test_chain(case):
     trust, chain = parse(CHAINS["trust"], Trust), parse(case["chain"], Chain)
     trusted = case["trusted"] and parse(case["trusted"], Epoch)
     with verdict(case["valid"]):

@@ -7,6 +7,7 @@ from __future__ import annotations
 
 import threading
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from typing import TYPE_CHECKING, cast
 
@@ -217,10 +218,18 @@ class Committee:
         return VerifiedChain(chain.head, (*hashes[:-1], *chain.hashes))
 
     def _pages(self, first: int, last: int) -> Iterator[Chain]:
-        while first <= last:
-            page = chain_page(self.client.transport, self.name, first, min(last - first + 1, PAGE))
-            yield page
-            first += len(page.links)
+        """Fetches each page while the caller verifies the one before."""
+
+        def fetch(start: int) -> Chain:
+            return chain_page(self.client.transport, self.name, start, min(last - start + 1, PAGE))
+
+        page = fetch(first)
+        with ThreadPoolExecutor(1) as ahead:
+            while (first := first + len(page.links)) <= last:
+                coming = ahead.submit(fetch, first)
+                yield page
+                page = coming.result()
+        yield page
 
 
 def chain_page(transport: Transport, name: str, first: int, limit: int) -> Chain:

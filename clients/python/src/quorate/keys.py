@@ -9,7 +9,8 @@ from typing import Literal, Protocol
 from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, utils
-from nacl.bindings import crypto_core_ed25519_is_valid_point
+from nacl.bindings import crypto_core_ed25519_is_valid_point, crypto_sign_open
+from nacl.exceptions import BadSignatureError
 
 from .encoding import BOM, check_key
 from .errors import Invalid
@@ -17,7 +18,6 @@ from .errors import Invalid
 MAX_KEY_FILE_BYTES = 64 * 1024
 MAX_CACHED_KEYS = 16_384
 
-_IDENTITY = b"\1" + bytes(31)
 _ECDSA = ec.ECDSA(hashes.SHA256())
 _UNREADABLE = (ValueError, TypeError, UnsupportedAlgorithm)
 
@@ -129,26 +129,25 @@ def check_signature(key: str, message: bytes, signature: str) -> None:
     try:
         if len(raw) != 64:
             raise InvalidSignature
-        if isinstance(point, ed25519.Ed25519PublicKey):
-            # OpenSSL applies the rest of the rule: S is reduced, and R is compared as bytes.
-            if raw[:32] == _IDENTITY:
-                raise InvalidSignature
-            point.verify(raw, message)
+        if isinstance(point, bytes):
+            # libsodium is twice as fast as OpenSSL here, and applies the whole rule: S is reduced,
+            # R is compared as bytes, and R is not of small order.
+            crypto_sign_open(raw + message, point)
         else:
             r, s = int.from_bytes(raw[:32], "big"), int.from_bytes(raw[32:], "big")
             point.verify(utils.encode_dss_signature(r, s), message, _ECDSA)
-    except InvalidSignature:
+    except (InvalidSignature, BadSignatureError):
         raise Invalid(f"the signature of {key} is not valid") from None
 
 
 @lru_cache(MAX_CACHED_KEYS)
-def _decode(key: str) -> ed25519.Ed25519PublicKey | ec.EllipticCurvePublicKey:
+def _decode(key: str) -> bytes | ec.EllipticCurvePublicKey:
     algorithm, _, digits = check_key(key).partition(":")
     raw = bytes.fromhex(digits)
     if algorithm == "ed25519":
         if not crypto_core_ed25519_is_valid_point(raw):
             raise Invalid(f"{key} is not a point of the prime-order subgroup")
-        return ed25519.Ed25519PublicKey.from_public_bytes(raw)
+        return raw
     try:
         return ec.EllipticCurvePublicKey.from_encoded_point(ec.SECP256R1(), raw)
     except ValueError:

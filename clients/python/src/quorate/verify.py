@@ -6,7 +6,6 @@ Every function either returns or raises `Invalid`, so a forgotten `if` cannot ac
 from __future__ import annotations
 
 from collections.abc import Sequence
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from msgspec import Struct
@@ -24,9 +23,6 @@ from .messages import (
     epoch_receipt_message,
     vote_message,
 )
-
-LINKS_PER_RUN = 50
-VERIFYING_THREADS = 4
 
 
 class Trust(Struct, frozen=True):
@@ -68,9 +64,15 @@ def verify_chain(
     """
     _require(bool(chain.links), "the chain has no links")
     parent = trusted if chain.links[0].epoch.number > 1 else None
-    _check_links(chain.links, parent, trust)
-    epochs = [parent, *(link.epoch for link in chain.links)]
-    verified = VerifiedChain(chain.links[-1].epoch, tuple(epoch.hash for epoch in epochs if epoch))
+    hashes = [parent.hash] if parent else []
+    for link in chain.links:
+        try:
+            _check_link(link, parent, trust)
+        except Invalid as error:
+            raise Invalid(f"epoch {link.epoch.number}: {error}") from None
+        parent = link.epoch
+        hashes.append(parent.hash)
+    verified = VerifiedChain(chain.links[-1].epoch, tuple(hashes))
     if trusted:
         _require(verified.holds(trusted.number, trusted.hash), "the chain lacks the trusted epoch")
     _require(genesis in (None, verified.head.genesis_hash), "the chain has another genesis")
@@ -107,28 +109,6 @@ def verify_certificate(certificate: Certificate, chain: VerifiedChain, trust: Tr
         supported = {"open", "expired"}
     _require(certificate.outcome in supported, "the votes do not support the outcome")
     _check_receipt(certificate.receipt, certificate.receipt_message, trust)
-
-
-def _check_links(links: Sequence[Link], start: Epoch | None, trust: Trust) -> None:
-    """A link is judged against the epoch before it, not that epoch's verdict, so runs of links can
-    be checked at once. Signatures are most of the work, and `cryptography` frees the GIL for them.
-    """
-
-    def check_run(first: int) -> None:
-        parent = links[first - 1].epoch if first else start
-        for link in links[first : first + LINKS_PER_RUN]:
-            try:
-                _check_link(link, parent, trust)
-            except Invalid as error:
-                raise Invalid(f"epoch {link.epoch.number}: {error}") from None
-            parent = link.epoch
-
-    if len(links) <= LINKS_PER_RUN:
-        check_run(0)
-        return
-    with ThreadPoolExecutor(VERIFYING_THREADS) as pool:
-        # Results come in order, so the earliest bad link is the one reported.
-        list(pool.map(check_run, range(0, len(links), LINKS_PER_RUN)))
 
 
 def _check_link(link: Link, parent: Epoch | None, trust: Trust) -> None:
