@@ -49,7 +49,7 @@ groups:
           summary: "{{ $labels.instance }} found damaged data. It repairs itself; check the disk."
 
       - alert: QuorateFrequentElections
-        expr: delta(quorate_terms[10m]) / quorate_replicas > 5
+        expr: delta(quorate_elections_won[10m]) / quorate_replicas > 1
         for: 10m
         labels: { severity: warning }
         annotations:

@@ -204,8 +204,18 @@ impl Raft {
         if sure_majority && self.timer.patient_polls < PATIENCE_POLLS {
             self.timer.patient_polls += 1;
         } else {
-            self.campaign(term, membership.clone(), Some(starts));
+            let membership = membership.clone();
+            let term = self.leap(term);
+            self.campaign(term, membership, Some(starts));
         }
+    }
+
+    /// If every disk that knew the newest terms was lost, the next term has been used before. An old
+    /// disk that turns up later would then match this leader's entries by term and index, and yet
+    /// differ. The random part prevents that. The clock only makes the newer log the one that wins.
+    fn leap(&mut self, term: Term) -> Term {
+        let Some(time_ms) = self.local.time_of_day_ms else { return term };
+        term.max(time_ms.min(1 << 48) << 10) + self.rng.random_range(0..1 << 20)
     }
 
     pub(crate) fn handle_take_over(&mut self) {

@@ -56,8 +56,9 @@ impl Follower {
         if previous.index > log.commit() && !log.contains(previous) {
             return Err(log.last_possible_match(previous));
         }
-        // Past a minority of lost disks, a leader can lack committed entries. Keep ours.
+        // Past a minority of lost disks, a leader can lack committed entries. The host decides what then.
         if log.contradicts_commit(previous) {
+            local.is_contradicted = true;
             return Ok(());
         }
         // Each rewind and each new leader opens a fresh window, so those alone do not bound memory.
@@ -68,6 +69,7 @@ impl Follower {
         for entry in entries {
             let position = entry.position();
             if log.contradicts_commit(position) {
+                local.is_contradicted = true;
                 return Ok(());
             }
             if position.index > log.commit() && !log.contains(position) {
@@ -88,7 +90,8 @@ impl Follower {
         let Chunk { summary, total, offset, data } = chunk;
         let (log, last) = (&mut local.log, summary.last());
         self.owes_reply = true;
-        if total > local.config.limits.base_bytes || log.contradicts_commit(last) {
+        local.is_contradicted |= log.contradicts_commit(last);
+        if total > local.config.limits.base_bytes || local.is_contradicted {
             return Ok(());
         }
         // A log that reaches the base stays, because entries after it may have been acknowledged.

@@ -51,6 +51,8 @@ pub(crate) struct Local {
     pub sure: bool,
     pub known_membership: Option<Membership>,
     pub written_off: BTreeSet<NodeId>,
+    pub time_of_day_ms: Option<u64>,
+    pub is_contradicted: bool,
     /// Milliseconds spent running. It stands still while the process is paused.
     pub awake: u64,
     /// The newest round asked for. It rises across terms, so no number is used twice.
@@ -78,6 +80,8 @@ impl Local {
             sure: false,
             known_membership: None,
             written_off: BTreeSet::new(),
+            time_of_day_ms: None,
+            is_contradicted: false,
             awake: 0,
             round: 0,
             effects: VecDeque::new(),

@@ -106,6 +106,18 @@ impl Raft {
         self.local.written_off = BTreeSet::from_iter(nodes);
     }
 
+    /// Gives the time of day, right or wrong. With it, a unanimous election starts from a term that
+    /// no lost disk has seen, so that [`Raft::is_contradicted`] can be relied on.
+    pub fn set_time_of_day(&mut self, unix_ms: u64) {
+        self.local.time_of_day_ms = Some(unix_ms);
+    }
+
+    /// Whether a leader's log differs from what this replica has committed. That takes the loss of
+    /// most disks. The replica can never follow again, unless the host starts it anew, empty.
+    pub fn is_contradicted(&self) -> bool {
+        self.local.is_contradicted
+    }
+
     /// Takes a message from an authenticated peer. One that makes no sense is dropped.
     pub fn handle_message(&mut self, now: u64, from: NodeId, message: Message) {
         self.advance_clock(now);

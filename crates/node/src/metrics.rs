@@ -37,7 +37,7 @@ fn of_replica(it: &Metrics) -> Vec<Metric> {
         replicas_leading = it.leading, "Shards that this node leads.";
         replicas_unsure = it.unsure, "Voting replicas that have not caught up since the start.";
         replicas_leaderless = it.leaderless, "Voting replicas that know of no leader.";
-        terms = it.terms, "The sum of the replicas' terms, which rises with every election.";
+        elections_won = it.elections_won, "Elections that this node has won since it started.";
         open_items = it.open_items, "Decisions and proposals that are open.";
         resident_items = it.resident_items, "Decisions and proposals in memory, open or not.";
         resident_epochs = it.resident_epochs, "Epochs that the replicas hold in memory.";

@@ -34,6 +34,7 @@ pub(crate) struct Host {
     pub returned: Vec<Pending>,
     /// What is left of this step's allowance for answers that scan or read the disk.
     pub effort_left: u32,
+    pub elections_won: u64,
     /// Set before a planned stop.
     pub handing_over: bool,
 }

@@ -15,8 +15,8 @@ pub struct Metrics {
     pub leading: usize,
     pub unsure: usize,
     pub leaderless: usize,
-    /// The sum of the replicas' terms, which rises with every election.
-    pub terms: u64,
+    /// Since it started. This one is a counter.
+    pub elections_won: u64,
     /// Decisions and proposals that are open.
     pub open_items: usize,
     /// Decisions and proposals in memory, open or not.
@@ -47,7 +47,7 @@ impl Metrics {
             leading: sum(|shard| shard.leads().into()),
             unsure,
             leaderless,
-            terms: shards.values().map(|shard| shard.core.raft.term()).sum(),
+            elections_won: host.elections_won,
             open_items: sum(|shard| shard.core.book.open_items()),
             resident_items: sum(|shard| shard.core.book.resident_items()),
             resident_epochs: sum(|shard| shard.core.book.resident_epochs()),

@@ -99,6 +99,7 @@ impl Replica {
                 outbox: Default::default(),
                 returned: Vec::new(),
                 effort_left: 0,
+                elections_won: 0,
                 handing_over: false,
             },
             shards: Shards::new(),
@@ -206,6 +207,15 @@ impl Replica {
             Message::Consensus { group, message } => {
                 if let Some(shard) = self.host_group(group)? {
                     shard.handle_message(now, from, message);
+                    if shard.core.raft.is_contradicted() {
+                        tracing::error!(
+                            shard = group.shard,
+                            "the shard lost what this replica holds; copying it anew"
+                        );
+                        self.close(group.shard);
+                        self.host.disk.store.drop_group(group.id());
+                        self.host_group(group)?;
+                    }
                 }
             }
             Message::Witness(message) => self.host.witness.handle_message(now, from, *message)?,

@@ -243,6 +243,7 @@ impl Shard {
         {
             self.core.raft.handle_durable(sequence);
         }
+        self.core.raft.set_time_of_day(host.now.wall_ms);
         self.core.raft.tick(host.clock());
         self.follow_role(host);
         while let Some(committed) = self
@@ -284,6 +285,7 @@ impl Shard {
         let term = matches!(raft.role(), Role::Leader | Role::Provisional).then(|| raft.term());
         if self.leader.as_ref().map(|leader| leader.term) != term {
             self.resign(host);
+            host.elections_won += u64::from(term.is_some());
             self.leader = term.map(|term| Box::new(Leader::new(host, &self.core, term)));
         }
     }

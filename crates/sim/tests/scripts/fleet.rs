@@ -119,6 +119,33 @@ fn a_decision_whose_end_was_lost_is_interrupted_and_never_expires() {
     script.execute(shard[0], consent);
 }
 
+/// The shard starts again from nothing, and then one disk from its first life comes back.
+#[test]
+fn a_disk_from_before_a_loss_is_not_mistaken_for_part_of_the_new_log() {
+    let mut scenario = Scenario::calm(7, 3, 1);
+    scenario.tuning.checkpoint_bytes = 1;
+    let mut script = Script::new(scenario);
+    let shard = script.replicas(0);
+    (0..5).for_each(|_| script.decide(shard[0]));
+    script.world.sleep(1000);
+    let first_life = script.world.machine(shard[1]).disk.snapshot();
+    script.cut_power(&shard);
+    shard.iter().for_each(|id| script.world.machine(*id).disk.wipe());
+    script.start(&shard);
+    script.rotate(shard[0]);
+    script.world.sleep(5000);
+
+    script.cut_power(&shard[1..2]);
+    script.world.machine(shard[1]).disk.restore(&first_life);
+    script.start(&shard);
+    (0..20).for_each(|_| script.decide(shard[0]));
+    script.world.sleep(5000);
+    assert!(script.world.metrics(shard[1]).is_some_and(|it| it.ready));
+    script.cut_power(&shard[..1]);
+    assert_eq!(script.read(shard[1]), (2, 1));
+    script.decide(shard[1]);
+}
+
 #[test]
 fn retired_replicas_that_are_rolled_back_do_not_revive_their_shard() {
     let mut scenario = Scenario::calm(9, 3, 1);

@@ -145,10 +145,10 @@ fn a_killed_leader_costs_under_half_a_second_and_a_paused_one_under_a_second() {
 fn eighty_milliseconds_between_zones_cause_no_elections() {
     let mut script =
         Script::new(Scenario { latency_ms: 60, sync_ms: 10, ..Scenario::calm(5, 5, 5) });
-    let terms = |script: &Script| script.world.metrics(0).unwrap().terms;
-    let before = terms(&script);
+    let elections = |script: &Script| ALL.map(|id| script.world.metrics(id).unwrap().elections_won);
+    let before = elections(&script);
     (0..100).for_each(|_| script.decide(0));
-    assert_eq!(terms(&script), before);
+    assert_eq!(elections(&script), before);
 }
 
 #[test]
