@@ -15,7 +15,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant, SystemTime};
-use std::{fs::File, io::BufWriter};
+use std::{fs::File, io::BufWriter, io::IsTerminal};
 
 /// Chunks of history that may wait for the disk before the lanes do.
 const HISTORY_BACKLOG: usize = 1024;
@@ -80,7 +80,10 @@ impl Session<'_> {
                 .collect();
             drop(chunks);
 
+            let workload = &self.plan.layout.workload;
+            tell_terminal(format!("founding {} committees", workload.committees));
             let start = self.guard(self.await_start())?;
+            tell_terminal(format!("playing for {} s, then reading back", workload.duration_s));
             let faults = scope.spawn(move || {
                 let log = injector.map(|it| self.guard(it.run(self.plan, self.clock, start)));
                 cues.healed.get_or_init(|| self.clock.now());
@@ -88,7 +91,7 @@ impl Session<'_> {
             });
             let usage = self.meter(start, || lanes.iter().all(|lane| lane.is_finished()));
 
-            let (mut measures, mut findings) = (Measures::new(&self.plan.layout.workload), vec![]);
+            let (mut measures, mut findings) = (Measures::new(workload), vec![]);
             for lane in lanes {
                 let (measured, found) = join(lane)?;
                 measures.merge(measured);
@@ -148,6 +151,12 @@ impl Session<'_> {
             self.clock.nap(next);
         }
         meter.usage
+    }
+}
+
+fn tell_terminal(progress: String) {
+    if std::io::stderr().is_terminal() {
+        eprintln!("{progress}");
     }
 }
 

@@ -11,7 +11,7 @@ use crate::record::{
 };
 use crate::verdict::Verdict;
 use crate::violation::{Breach, Checked, breach, require};
-use crate::watch::{Watch, check_told};
+use crate::watch::Watch;
 use foldhash::HashMap;
 use std::sync::Arc;
 
@@ -105,11 +105,11 @@ impl Committee {
                 self.handle_answer(ask, answer, Span { sent, at })?;
             }
             Fact::Forgot { item } => {
-                let decision = self.decisions.remove(&item).map(|decision| decision.item);
-                let item = decision.or_else(|| self.proposals.remove(&item).map(|it| it.item));
-                if let (Some(item), Some(_)) = (item, &self.watch) {
-                    check_told(&item, at)?;
+                let told = self.watch.as_ref().map_or(Ok(()), |it| self.check_told(it, item, at));
+                if self.decisions.remove(&item).is_none() {
+                    self.proposals.remove(&item);
                 }
+                told?;
             }
         }
         Ok(())
@@ -135,7 +135,10 @@ impl Committee {
                 self.check_reachable(*live)?;
                 self.chain.show_live(*live, span.sent, span.at)
             }
-            (Ask::Watch { last }, Answer::Events { events, cursor }) => {
+            (Ask::Watch { last, inbox }, Answer::Events { events, cursor }) => {
+                if !std::mem::replace(&mut self.watch_started, true) {
+                    self.watch = Some(Watch::new(*cursor, self.chain.reported_by(span.at), inbox));
+                }
                 self.handle_events(events, *cursor, span)?;
                 if last { self.check_watch_complete(span.sent) } else { Ok(()) }
             }
@@ -228,9 +231,6 @@ impl Committee {
     }
 
     fn handle_events(&mut self, events: &[Event], cursor: Cursor, span: Span) -> Checked {
-        if !std::mem::replace(&mut self.watch_started, true) {
-            self.watch = Some(Watch::new(cursor, self.chain.reported_by(span.at)));
-        }
         let Some(mut watch) = self.watch.take() else { return Ok(()) };
         for event in events {
             watch.step(event)?;
@@ -244,29 +244,43 @@ impl Committee {
     fn handle_event(&mut self, watch: &mut Watch, event: &Event, at: Micros) -> Checked {
         let epoch = self.resolve(event.epoch, event.epoch_hash, at)?;
         let (item, outcome) = match event.change {
-            Change::Activated => return watch.tell_epoch(event.epoch),
+            Change::Activated => return watch.tell_epoch(event.epoch, &self.chain),
             Change::Item(item, outcome) => (item, outcome),
             Change::Stray => return Err(breach!(Watch, "{event:?} repeats, or was never sent")),
         };
         // An event tells the past, so later news does not contradict it.
         let span = Span { sent: 0, at };
         if let Some(decision) = self.decisions.get_mut(&item) {
-            watch.tell_item(&mut decision.item, event, outcome)?;
+            watch.tell_item(
+                &mut decision.item,
+                std::slice::from_ref(&epoch),
+                event,
+                outcome,
+                &self.chain,
+            )?;
             decision.capture(epoch, &self.chain)?;
             return decision.item.show(outcome, span);
         }
         let proposal = proposal(&mut self.proposals, item)?;
-        watch.tell_item(&mut proposal.item, event, outcome)?;
+        let sides = proposal.sides();
+        watch.tell_item(&mut proposal.item, &sides, event, outcome, &self.chain)?;
         proposal.show(outcome, span, &mut self.chain)?;
         self.check_rivals(item)
     }
 
     fn check_watch_complete(&mut self, sent: Micros) -> Checked {
-        let Some(Watch { live, .. }) = self.watch.take() else { return Ok(()) };
-        require!(live >= self.chain.reported_by(sent), Watch, "the watch ends at epoch {live}");
-        let decisions = self.decisions.values().map(|decision| &decision.item);
-        let mut items = decisions.chain(self.proposals.values().map(|proposal| &proposal.item));
-        items.try_for_each(|item| check_told(item, sent))
+        let Some(mut watch) = self.watch.take() else { return Ok(()) };
+        watch.pass_silently_to(self.chain.reported_by(sent).max(watch.live), &self.chain)?;
+        let mut items = self.decisions.keys().chain(self.proposals.keys());
+        items.try_for_each(|&item| self.check_told(&watch, item, sent))
+    }
+
+    fn check_told(&self, watch: &Watch, item: Serial, time: Micros) -> Checked {
+        match (self.decisions.get(&item), self.proposals.get(&item)) {
+            (Some(it), _) => watch.check_told(&it.item, it.captured.as_slice(), time),
+            (_, Some(it)) => watch.check_told(&it.item, &it.sides(), time),
+            (None, None) => Ok(()),
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 pub(crate) struct Decision {
     pub item: Item,
     opener: Operator,
-    captured: Option<Arc<Epoch>>,
+    pub captured: Option<Arc<Epoch>>,
     final_tally: Option<Tally>,
 }
 

@@ -8,11 +8,16 @@ use crate::{Checker, Findings};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::thread;
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: [u8; 8] = *b"QHISTORY";
 const VERSION: u32 = 1;
 const MAX_FRAME_BYTES: usize = 64 << 20;
+/// Lanes that are checked at once, and the chunks that may wait for each.
+const THREADS: u16 = 8;
+const QUEUED_CHUNKS: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 enum Frame<'a> {
@@ -94,23 +99,45 @@ pub fn replay(mut from: impl Read) -> Result<Replayed, Error> {
     let Some(Frame::Header(header)) = read_frame(&mut from, &mut body)? else {
         return Err(Error::Damaged);
     };
-    let mut checkers = BTreeMap::new();
-    let complete = loop {
-        match read_frame(&mut from, &mut body)? {
-            None => break false,
-            Some(Frame::End) if from.read(&mut [0])? == 0 => break true,
-            Some(Frame::End | Frame::Header(_)) => return Err(Error::Damaged),
-            Some(Frame::Records { lane, mut bytes }) => {
-                let checker = checkers.entry(lane).or_insert_with(|| Checker::new(header.clone()));
-                while !bytes.is_empty() {
-                    let record;
-                    (record, bytes) = postcard::take_from_bytes(bytes).or(Err(Error::Damaged))?;
-                    checker.handle(&record);
+    thread::scope(|scope| {
+        let header = &header;
+        let start = || {
+            let (chunks, queue) = sync_channel(QUEUED_CHUNKS);
+            (chunks, scope.spawn(move || check(header, queue)))
+        };
+        let mut workers = BTreeMap::new();
+        let complete = loop {
+            match read_frame(&mut from, &mut body)? {
+                None => break false,
+                Some(Frame::End) if from.read(&mut [0])? == 0 => break true,
+                Some(Frame::End | Frame::Header(_)) => return Err(Error::Damaged),
+                Some(Frame::Records { lane, bytes }) => {
+                    let (queue, _) = workers.entry(lane % THREADS).or_insert_with(start);
+                    queue.send((lane, Chunk(bytes.into()))).or(Err(Error::Damaged))?;
                 }
             }
+        };
+        let mut lanes = Vec::new();
+        for (queue, thread) in workers.into_values() {
+            drop(queue);
+            lanes.extend(thread.join().expect("a checker does not panic")?);
         }
-    };
-    Ok(Replayed { lanes: checkers.into_values().map(Checker::finish).collect(), complete })
+        Ok(Replayed { lanes, complete })
+    })
+}
+
+fn check(header: &Header, chunks: Receiver<(u16, Chunk)>) -> Result<Vec<Findings>, Error> {
+    let mut checkers = BTreeMap::new();
+    for (lane, Chunk(bytes)) in chunks {
+        let checker = checkers.entry(lane).or_insert_with(|| Checker::new(header.clone()));
+        let mut bytes = bytes.as_slice();
+        while !bytes.is_empty() {
+            let record;
+            (record, bytes) = postcard::take_from_bytes(bytes).or(Err(Error::Damaged))?;
+            checker.handle(&record);
+        }
+    }
+    Ok(checkers.into_values().map(Checker::finish).collect())
 }
 
 /// None if the file ends first.

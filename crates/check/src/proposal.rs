@@ -27,6 +27,11 @@ impl Proposal {
         }
     }
 
+    /// The epochs whose members have a say.
+    pub fn sides(&self) -> [Arc<Epoch>; 2] {
+        [self.named.clone(), self.next.clone()]
+    }
+
     /// Whether the votes sent so far could have executed it.
     pub fn may_have_passed(&self) -> bool {
         let approvals = |voters| self.item.ballots.possible(true, voters);

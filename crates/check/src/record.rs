@@ -79,6 +79,8 @@ pub enum Ask {
     /// Start a watch, or go on with it. After the `last` poll it has nothing more to tell.
     Watch {
         last: bool,
+        /// Whose inbox is watched, if not the whole committee. Other committees' events are left out.
+        inbox: Option<Operator>,
     },
 }
 

@@ -95,6 +95,15 @@ impl Story {
         self
     }
 
+    fn with_inbox(mut self, owner: Operator) -> Self {
+        for (_, record) in &mut self.0 {
+            if let Fact::Answered { ask: Ask::Watch { inbox, .. }, .. } = &mut record.fact {
+                *inbox = Some(owner);
+            }
+        }
+        self
+    }
+
     fn check(&self, header: Header) -> Findings {
         let mut checker = Checker::new(header);
         self.0.iter().for_each(|(_, record)| checker.handle(record));
@@ -127,7 +136,7 @@ fn honest() -> Story {
     let (one, two, mut story) = (first(), second(), Story::default());
     let nothing = |cursor| Answer::Events { events: Vec::new(), cursor };
     story.add("", Fact::Began(first()));
-    story.ask("", Ask::Watch { last: false }, nothing((0, 0)));
+    story.ask("", Ask::Watch { last: false, inbox: None }, nothing((0, 0)));
     story.add("", Fact::Opening { item: OLD, opener: LEAVER, deadline: 999 * SECOND });
     story.ask("", Ask::Submit(OLD), opened(&one, Open, 0));
     story.vote("forged", OLD, Vote { forged: true, ..approve(1) }, Refused(BadSignature));
@@ -176,8 +185,12 @@ fn honest() -> Story {
         change,
     };
     let events = (1..).zip(told).map(event).collect();
-    story.ask("events", Ask::Watch { last: false }, Answer::Events { events, cursor: (0, 20) });
-    story.ask("last poll", Ask::Watch { last: true }, nothing((0, 20)));
+    story.ask(
+        "events",
+        Ask::Watch { last: false, inbox: None },
+        Answer::Events { events, cursor: (0, 20) },
+    );
+    story.ask("last poll", Ask::Watch { last: true, inbox: None }, nothing((0, 20)));
     story
 }
 
@@ -331,6 +344,20 @@ fn a_watch_skips_repeats_or_reorders() {
     honest().with_events(|events| events.swap(0, 1)).breaks(Promise::Watch);
     let back = Answer::Events { events: Vec::new(), cursor: (0, 19) };
     honest().with("last poll", back).breaks(Promise::Watch);
+}
+
+#[test]
+fn an_inbox_holds_exactly_what_its_owner_has_a_say_in() {
+    for (owner, places) in [(LEAVER, &[0, 1, 2, 3, 4, 5, 7][..]), (JOINER, &[1, 3, 4, 6])] {
+        let inbox = |doctored: Option<usize>| {
+            let is_told = |place: &usize| places.contains(place) != (doctored == Some(*place));
+            let keep =
+                |all: &mut Vec<Event>| *all = (0..8).filter(is_told).map(|it| all[it]).collect();
+            honest().with_inbox(owner).with_events(keep)
+        };
+        assert_eq!(inbox(None).verdict().violations, 0);
+        (0..8).for_each(|place| inbox(Some(place)).breaks(Promise::Watch));
+    }
 }
 
 #[test]

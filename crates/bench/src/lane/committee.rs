@@ -1,6 +1,6 @@
 //! What a lane knows of each of its committees, how it founds them, and how it watches a few.
 
-use super::item::Slot;
+use super::item::{Role, Slot};
 use super::{Lane, Stage, Task, translate};
 use crate::draw::Rule;
 use crate::layout::digest;
@@ -12,8 +12,9 @@ use quorate_rules::reply::{Change, CommitteeView, Outcome};
 use quorate_rules::{Cursor, Epoch, Generation, Id, Refusal, Reply};
 use std::{rc::Rc, sync::Arc};
 
-/// The committees with these places in the first ranking are watched.
-const WATCHED_PLACES: [usize; 4] = [0, 3, 15, 63];
+/// The committees with these places in the first ranking are watched: whole, or through the inbox
+/// of one member.
+const WATCHED_PLACES: [(usize, bool); 4] = [(0, false), (3, true), (15, false), (63, true)];
 
 /// An epoch, with the operators in its seats and the rule that set its threshold.
 pub struct Seating {
@@ -31,6 +32,8 @@ pub struct Committee {
     /// The decision acknowledged last.
     pub latest: Option<Slot>,
     pub watch: Option<Watch>,
+    /// The member whose inbox its watch follows.
+    pub inbox: Option<Operator>,
 }
 
 pub struct Watch {
@@ -101,17 +104,31 @@ impl Lane<'_> {
             epoch.committee()
         );
         self.recorder.record(self.now, number, Fact::Began(first));
-        let chain = vec![Rc::new(Seating { epoch, members, rule: layout.workload.threshold })];
-        let candidates = Vec::new();
-        let committee = Committee { chain, candidates, generation, latest: None, watch: None };
-        self.committees.insert(number, committee);
         let ranking = self.schedule.ranking();
-        if !self.plan.shed
-            && WATCHED_PLACES.iter().any(|&place| ranking.get(place) == Some(&number))
-        {
+        let watched = WATCHED_PLACES.iter().find(|(place, _)| ranking.get(*place) == Some(&number));
+        if watched.is_some() && !self.plan.shed {
             self.backlog.push_back((Task::StartWatch(number), None));
         }
+        let inbox = watched.is_some_and(|&(_, inbox)| inbox).then(|| members[0]);
+        let chain = vec![Rc::new(Seating { epoch, members, rule: layout.workload.threshold })];
+        let candidates = Vec::new();
+        let committee =
+            Committee { chain, candidates, generation, latest: None, watch: None, inbox };
+        self.committees.insert(number, committee);
         Ok(())
+    }
+
+    /// An inbox owes nothing about an accepted item in which its owner has no say.
+    pub(super) fn narrow_watch(&mut self, slot: Slot) {
+        let item = &self.items[slot];
+        let committee = self.committees.get_mut(&item.committee);
+        if let Some(Committee { watch: Some(watch), inbox: Some(owner), .. }) = committee {
+            let joins =
+                matches!(&item.role, Role::Proposal { next, .. } if next.members.contains(owner));
+            if !joins && !item.epoch.members.contains(owner) {
+                watch.owed.remove(&item.id);
+            }
+        }
     }
 
     /// Goes on with a watch, or lets go of what it was owed if it cannot.

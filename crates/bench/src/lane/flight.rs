@@ -169,11 +169,18 @@ impl Lane<'_> {
                 after: None,
                 limit: 1,
             },
-            Task::Poll { committee, last } => Request::Events {
-                topic: Topic::Committee(layout.name(committee)),
-                after: self.committees[&committee].watch.as_ref().map(|watch| watch.cursor),
-                wait_ms: if last { 0 } else { LONG_POLL_MS },
-            },
+            Task::Poll { committee, last } => {
+                let (name, state) = (layout.name(committee), &self.committees[&committee]);
+                let inbox = |owner| Topic::Inbox {
+                    key: layout.key(owner).public_key(),
+                    shard: name.shard(self.plan.shards),
+                };
+                Request::Events {
+                    topic: state.inbox.map_or(Topic::Committee(name), inbox),
+                    after: state.watch.as_ref().map(|watch| watch.cursor),
+                    wait_ms: if last { 0 } else { LONG_POLL_MS },
+                }
+            }
         }
     }
 
@@ -243,7 +250,9 @@ impl Lane<'_> {
         let answer = match done {
             Ok(reply) => match self.find_flaw(task, reply) {
                 Some(flaw) => Answer::BadProof(flaw),
-                None => translate::reply(&self.plan.layout, reply, |id| self.owed(committee, id)),
+                None => translate::reply(&self.plan.layout, committee, reply, |id| {
+                    self.owed(committee, id)
+                }),
             },
             Err(refusal) => translate::refusal(refusal),
         };
@@ -271,6 +280,9 @@ impl Lane<'_> {
         let on = |slot: Slot, ask: &dyn Fn(u64) -> Ask| {
             (self.items[slot].committee, ask(self.items[slot].serial))
         };
+        let watch = |committee, last| {
+            (committee, Ask::Watch { last, inbox: self.committees[&committee].inbox })
+        };
         match task {
             Task::Vote(slot, vote) => on(slot, &|serial| Ask::Vote(serial, vote)),
             Task::Submit(slot) => on(slot, &Ask::Submit),
@@ -283,10 +295,10 @@ impl Lane<'_> {
             | Task::ReadToOpen { committee, .. } => (committee, Ask::Committee),
             Task::Roster { .. } => unreachable!("the roster is no committee's business"),
             Task::Chain(committee) => (committee, Ask::Chain),
-            Task::StartWatch(committee) => (committee, Ask::Watch { last: false }),
+            Task::StartWatch(committee) => watch(committee, false),
             Task::Poll { committee, last } => {
                 let empty = matches!(done, Ok(Reply::Events(page)) if page.events.is_empty());
-                (committee, Ask::Watch { last: last && empty })
+                watch(committee, last && empty)
             }
         }
     }

@@ -249,6 +249,7 @@ impl Lane<'_> {
             }
             _ => self.end(slot, None),
         }
+        self.narrow_watch(slot);
     }
 
     /// The first counted vote whose answer shows the end is the deciding one, or a retry of an

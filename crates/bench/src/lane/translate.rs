@@ -6,7 +6,12 @@ use quorate_rules::reply::{self, Cast, Outcome, Tally};
 use quorate_rules::{Choice, Cursor, Epoch, Id, Refusal, Reply};
 
 /// `serial_of` names the items that a watch may tell about.
-pub fn reply(layout: &Layout, reply: &Reply, serial_of: impl Fn(&Id) -> Option<Serial>) -> Answer {
+pub fn reply(
+    layout: &Layout,
+    committee: u32,
+    reply: &Reply,
+    serial_of: impl Fn(&Id) -> Option<Serial>,
+) -> Answer {
     let vote = |cast: &Cast| record::Vote {
         voter: layout.operator(&cast.voter, &cast.key),
         approves: cast.choice == Choice::Approve,
@@ -53,10 +58,12 @@ pub fn reply(layout: &Layout, reply: &Reply, serial_of: impl Fn(&Id) -> Option<S
             Answer::Decision { epoch: digest(&captured.hash()), tally, votes: votes.collect() }
         }
         Reply::Items(page) => Answer::Events { events: Vec::new(), cursor: cursor(page.cursor) },
-        Reply::Events(page) => Answer::Events {
-            events: page.events.iter().map(|each| event(each, &serial_of)).collect(),
-            cursor: cursor(page.cursor),
-        },
+        Reply::Events(page) => {
+            let name = layout.name(committee);
+            let ours = page.events.iter().filter(|each| each.committee == name);
+            let events = ours.map(|each| event(each, &serial_of)).collect();
+            Answer::Events { events, cursor: cursor(page.cursor) }
+        }
         other => Answer::Other(format!("{other:?}")),
     }
 }
