@@ -5,6 +5,7 @@ use crate::files::{self, *};
 use crate::founding::Newcomer;
 use crate::health;
 use crate::local::{LocalCluster, ask};
+use crate::process::Process;
 use anyhow::{Context, Result, ensure};
 use quorate_client::ClusterFile;
 use quorate_crypto::SecretKey;
@@ -107,7 +108,10 @@ impl LocalCluster {
         files::create_dir(&removed)?;
         for id in ids {
             self.nodes.write().expect("no holder panics").remove(id);
-            std::fs::rename(self.process(*id).dir, removed.join(id.to_string()))?;
+            let dir = removed.join(id.to_string());
+            std::fs::rename(self.process(*id).dir, &dir)?;
+            // Someone may have started it again meanwhile, and `down` would no longer find it.
+            Process { dir }.signal(Signal::KILL)?;
         }
         let mut contacts: Vec<Node> = read_json(&self.dir.join(CONTACTS))?;
         contacts.retain(|node| !ids.contains(&node.id));
