@@ -85,4 +85,9 @@ A longer run with 800 more seeds, which is 130,764 crashed or failed writes, fou
 The fuzzer, with checksums stubbed out, found one real gap within a minute: a segment's catalog was trusted once its checksum passed, and an
 inconsistent one made a later append panic. It is now validated.
 
+None of that found the worst bug. The witness simulator did, in 2 of about 1,700 seeds: a healthy log was reported as missing its
+next segment. A seal ends with the offset of its directory, and a state that ended in the number 16 pointed at the segment's head, whose
+empty catalog also parses as an empty directory. My model's random bytes almost never hold seven zeros in a row; real states do. A directory
+must now end where the offset begins, and that is the fifteenth planted bug.
+
 Two stores with 20 shards and 1,000 ledgers added 760 KiB of memory. The one with 20 small entries took 12 KiB of disk.

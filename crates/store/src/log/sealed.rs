@@ -53,8 +53,12 @@ pub struct Sealed {
 
 impl Sealed {
     pub fn open(file: OpenFile) -> Result<Self, Error> {
-        let trailer = file.read(file.file.size()?.saturating_sub(8), 8)?;
-        let (directory, _) = file.decode(u64_at(&trailer, 0))?;
+        let trailer_offset = file.file.size()?.saturating_sub(8);
+        let (directory, end) = file.decode(u64_at(&file.read(trailer_offset, 8)?, 0))?;
+        // An unsealed segment can end in a caller's bytes, and those may point at some other frame.
+        if end != trailer_offset {
+            return Err(file.damaged("it does not end with its index"));
+        }
         Ok(Self { file, directory })
     }
 

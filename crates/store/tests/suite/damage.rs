@@ -87,6 +87,19 @@ fn a_bad_last_batch_is_torn_but_a_bad_earlier_one_is_damage() {
     assert!(matches!(try_open(&disk), Err(Error::Damaged { .. })));
 }
 
+/// A seal ends with the offset of a frame, and 16 is where the first frame of every file lies.
+#[test]
+fn a_tail_whose_last_bytes_point_at_a_frame_is_not_sealed() {
+    let disk = SimDisk::new(5);
+    let mut store = open(&disk);
+    store.set_state(1, &16u64.to_le_bytes());
+    store.flush().unwrap();
+    // The first restart removes the padding after the batch.
+    for _ in 0..2 {
+        assert_eq!(open(&disk).state(1), 16u64.to_le_bytes());
+    }
+}
+
 /// A damaged NATS node once deleted a stream because the metadata that named it was gone.
 #[test]
 fn a_missing_log_never_turns_checkpoints_into_garbage() {
