@@ -81,7 +81,7 @@ impl Chain {
         from: EpochNumber,
         limit: u32,
         live: EpochNumber,
-        link: impl Fn(EpochNumber) -> Result<Arc<Link>, Failure>,
+        mut link: impl FnMut(EpochNumber) -> Result<Arc<Link>, Failure>,
         sign: impl FnOnce(&[u8]) -> Receipt,
     ) -> Result<Self, Failure> {
         let (mut links, mut seats) = (Vec::new(), 0);

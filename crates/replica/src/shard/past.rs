@@ -60,11 +60,16 @@ impl Past for Stored<'_> {
         Ok(records.into_iter().map(|(_, record)| record).collect())
     }
 
-    fn link(&self, committee: Name, number: EpochNumber) -> Result<Option<Arc<Link>>, Failure> {
+    fn links(
+        &self,
+        committee: Name,
+        first: EpochNumber,
+        last: EpochNumber,
+    ) -> Result<Vec<Arc<Link>>, Failure> {
         let view = self.check(self.host.witness.view(self.group.shard, self.witnessed))?;
         self.check(
             view.ok_or(Unknown::WaitingForWitnesses { shard: self.group.shard })?
-                .link(&committee, number),
+                .links(&committee, first, last),
         )
     }
 

@@ -1,6 +1,6 @@
 //! How things stand for a request.
 
-use super::past::{Found, witnessed_link};
+use super::past::{Found, ReadAhead};
 use super::{Book, Novelty, Past};
 use crate::fleet::SignedOrder;
 use crate::proof::Chain;
@@ -194,9 +194,8 @@ impl Book {
                 })
                 .cloned()
         };
-        let link = |number| {
-            at_the_gate(number).map_or_else(|| witnessed_link(past, committee, number), Ok)
-        };
+        let mut witnessed = ReadAhead::new(past, committee);
+        let link = |number| at_the_gate(number).map_or_else(|| witnessed.link(number), Ok);
         Ok(Some(Reply::Chain(Box::new(Chain::page(from, limit, live, link, |message| {
             past.receipt(message)
         })?))))

@@ -1,7 +1,7 @@
 //! Pages of decisions and proposals.
 
 use super::checkpoint::Item;
-use super::past::{decode, witnessed_link};
+use super::past::{ReadAhead, decode};
 use super::{Book, Decision, Novelty, Past, Rotation, Slot};
 use crate::reply::{Items, Outcome};
 use crate::{Choice, Epoch, Failure, Id, MAX_PAGE_SEATS, Name, Reply, Topic};
@@ -80,11 +80,12 @@ impl Book {
         );
         let mut epochs: BTreeMap<_, _> =
             self.committee(slot).epochs().map(|it| (it.number(), it.clone())).collect();
+        let mut witnessed = ReadAhead::new(past, name);
         self.page(items, after, limit, |decision| match epochs.entry(decision.epoch) {
             Entry::Occupied(known) => Ok(known.get().clone()),
-            Entry::Vacant(place) => Ok(place
-                .insert(witnessed_link(past, name, decision.epoch)?.epoch().clone())
-                .clone()),
+            Entry::Vacant(place) => {
+                Ok(place.insert(witnessed.link(decision.epoch)?.epoch().clone()).clone())
+            }
         })
     }
 

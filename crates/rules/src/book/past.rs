@@ -22,8 +22,16 @@ pub trait Past {
         after: Option<&Id>,
         limit: usize,
     ) -> Result<Vec<Vec<u8>>, Failure>;
-    /// A link that has passed the gate, or nothing for one that has not.
-    fn link(&self, committee: Name, number: EpochNumber) -> Result<Option<Arc<Link>>, Failure>;
+    /// Those of the links `first..=last` that have passed the gate.
+    fn links(
+        &self,
+        committee: Name,
+        first: EpochNumber,
+        last: EpochNumber,
+    ) -> Result<Vec<Arc<Link>>, Failure>;
+    fn link(&self, committee: Name, number: EpochNumber) -> Result<Option<Arc<Link>>, Failure> {
+        Ok(self.links(committee, number, number)?.pop())
+    }
     fn batch(&self, index: LogIndex) -> Result<Batch, Failure>;
     /// Signs with the node's key.
     fn receipt(&self, message: &[u8]) -> Receipt;
@@ -48,6 +56,34 @@ pub(super) fn witnessed_link(
     number: EpochNumber,
 ) -> Result<Arc<Link>, Failure> {
     Ok(past.link(committee, number)?.ok_or(Unknown::Busy)?)
+}
+
+/// Reads witnessed links for a page. Finding a link costs many reads and its neighbours one each,
+/// so this reads further ahead for as long as the caller goes in order.
+pub(super) struct ReadAhead<'a, P> {
+    past: &'a P,
+    committee: Name,
+    first: EpochNumber,
+    run: Vec<Arc<Link>>,
+}
+
+impl<'a, P: Past> ReadAhead<'a, P> {
+    const LONGEST_RUN: u64 = 64;
+
+    pub fn new(past: &'a P, committee: Name) -> Self {
+        Self { past, committee, first: 0, run: Vec::new() }
+    }
+
+    pub fn link(&mut self, number: EpochNumber) -> Result<Arc<Link>, Failure> {
+        let held = self.first..self.first + self.run.len() as u64;
+        if !held.contains(&number) {
+            let doubled = (2 * self.run.len() as u64).clamp(1, Self::LONGEST_RUN);
+            let length = if number == held.end { doubled } else { 1 };
+            self.run = self.past.links(self.committee, number, number + length - 1)?;
+            self.first = number;
+        }
+        Ok(self.run.get((number - self.first) as usize).ok_or(Unknown::Busy)?.clone())
+    }
 }
 
 impl Book {

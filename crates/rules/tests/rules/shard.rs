@@ -64,8 +64,15 @@ impl Past for Disk {
         Ok(later.take(limit).map(|(_, record)| record.clone()).collect())
     }
 
-    fn link(&self, committee: Name, number: EpochNumber) -> Result<Option<Arc<Link>>, Failure> {
-        Ok(self.links.get(&(committee, number)).cloned())
+    fn links(
+        &self,
+        committee: Name,
+        first: EpochNumber,
+        last: EpochNumber,
+    ) -> Result<Vec<Arc<Link>>, Failure> {
+        Ok((first..=last)
+            .map_while(|number| self.links.get(&(committee, number)).cloned())
+            .collect())
     }
 
     fn batch(&self, index: LogIndex) -> Result<Batch, Failure> {
