@@ -9,6 +9,7 @@ from itertools import starmap
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
+from .client import Request
 from .cluster import Shape
 from .record import now
 from .signing import LONG_LIFE_MS
@@ -58,6 +59,20 @@ async def cut_off_minority(stage: Stage) -> None:
     """Cut off a leader and one more."""
     await stage.isolate(await stage.leader_and(1))
     await stage.progress()
+    await stage.heal()
+
+
+async def wake_alone(stage: Stage) -> None:
+    """Pause a leader, and wake it cut off with reads waiting, so that it still thinks it leads."""
+    victims = await stage.leader_and(0)
+    stage.cluster.signal(victims, SIGSTOP)
+    await stage.isolate(victims)
+    await stage.progress()
+    for committee in stage.load.committees:
+        stage.client.spawn(stage.client.attempt(Request("epoch", committee.name), victims[0]))
+    await asyncio.sleep(0.1)
+    stage.cluster.signal(victims, SIGCONT)
+    await asyncio.sleep(1)
     await stage.heal()
 
 
@@ -300,6 +315,7 @@ PLANS: dict[Shape, list[Fault]] = {
         kill_minority,
         pause_minority,
         cut_off_minority,
+        wake_alone,
         shifting_cuts,
         kill_majority,
         kill_all,
@@ -313,6 +329,7 @@ PLANS: dict[Shape, list[Fault]] = {
     ],
     Shape(nodes=15): [
         pause_minority,
+        wake_alone,
         kill_shard,
         cut_off_shard,
         kill_all_but_one_shard,
