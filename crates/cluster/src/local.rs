@@ -93,15 +93,23 @@ impl LocalCluster {
 
     /// Reads again which nodes live here.
     pub(crate) fn reload(&self) -> Result<()> {
+        let listing = std::fs::read_dir(self.dir.join(NODES));
+        let mut configs = Vec::new();
+        for entry in listing.with_context(|| format!("no nodes live in {}", self.dir.display()))? {
+            let Ok(id) = entry?.file_name().to_string_lossy().parse() else { continue };
+            let path = self.process(id).dir.join(NODE_CONFIG);
+            match Config::load(&path) {
+                // Another command is preparing or removing this node.
+                Err(_) if !path.exists() => {}
+                config => configs.push((id, config?)),
+            }
+        }
+        // Read second, because it is written first.
         let contacts: Vec<Node> = read_json(&self.dir.join(CONTACTS))?;
         let known: BTreeMap<_, _> =
             self.charter.nodes.iter().chain(&contacts).map(|node| (node.id, node)).collect();
         let mut residents = BTreeMap::new();
-        let listing = std::fs::read_dir(self.dir.join(NODES));
-        for entry in listing.with_context(|| format!("no nodes live in {}", self.dir.display()))? {
-            let Ok(id) = entry?.file_name().to_string_lossy().parse() else { continue };
-            let Config { data_dir, tls, .. } =
-                Config::load(&self.process(id).dir.join(NODE_CONFIG))?;
+        for (id, Config { data_dir, tls, .. }) in configs {
             let node = *known.get(&id).with_context(|| format!("{CONTACTS} lacks node {id}"))?;
             residents.insert(id, Resident { node: node.clone(), data_dir, tls: tls.is_some() });
         }

@@ -31,6 +31,8 @@ fn scripts_start_inspect_and_stop_a_local_cluster() {
     assert_eq!(each("http")[1], network.cluster.node(1).unwrap().http);
 
     run("kill", &["-9", &each("pid")[1].to_string()], network.dir.path());
+    // As if another command were halfway through preparing a node.
+    std::fs::create_dir(network.dir.path().join("nodes/3")).unwrap();
     cluster("start --dir . 1");
     cluster("stop --dir . 2");
     assert_eq!(each("up"), [true, true, false]);
