@@ -158,7 +158,14 @@ impl Player {
 
     fn bytes(&mut self) -> Vec<u8> {
         let most = if self.rng.random_ratio(1, 8) { 1200 } else { 40 };
-        (0..self.rng.random_range(0..most)).map(|_| self.rng.random()).collect()
+        let len = self.rng.random_range(0..most);
+        // Real data is full of zeros and small numbers, which can look like padding or offsets.
+        if self.rng.random() {
+            return (0..len / 8)
+                .flat_map(|_| (16 * self.rng.random_range(0..3u64)).to_le_bytes())
+                .collect();
+        }
+        (0..len).map(|_| self.rng.random()).collect()
     }
 
     fn step(&mut self) -> Result<(), Error> {
