@@ -191,9 +191,11 @@ impl Up {
             if LocalCluster::exists(&self.at.dir) { self.reopen()? } else { self.found()? };
         start(&cluster, &[], self.data_root.as_deref())?;
         let (ids, timeout) = (cluster.ids(), self.timeout.unwrap_or(cluster.patience()));
-        cluster.wait(timeout, &ids, |fleet| health::serving(fleet, &ids)).map_err(|error| {
-            error.context("the cluster does not serve; `quorate cluster down` stops its nodes")
-        })?;
+        cluster.wait(timeout, &ids, None, |fleet| health::serving(fleet, &ids)).map_err(
+            |error| {
+                error.context("the cluster does not serve; `quorate cluster down` stops its nodes")
+            },
+        )?;
         Ok(format!(
             "{} nodes serve {} shards, after {:.1} s. Clients read {}",
             ids.len(),

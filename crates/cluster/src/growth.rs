@@ -135,8 +135,9 @@ impl LocalCluster {
     fn change_roster(&self, put: Vec<Node>, remove: Vec<NodeId>) -> Result<()> {
         let network = ask(&self.dir, PATIENCE, async |client| client.network().await)??;
         let from_version = network.roster_version;
+        let staying = network.nodes.iter().map(|node| node.id).find(|id| !remove.contains(id));
         let version = self.order(Order::ChangeRoster { from_version, put, remove })?;
-        self.wait(MOVE_PATIENCE, &[], |fleet| {
+        self.wait(MOVE_PATIENCE, &[], staying, |fleet| {
             health::serving(fleet, &[]).and_then(|()| health::moved(fleet, version))
         })
     }

@@ -243,14 +243,16 @@ impl LocalCluster {
     /// of them exits.
     pub fn wait_until_serving(&self, timeout: Duration) -> Result<()> {
         let running = self.running();
-        self.wait(timeout, &running, |fleet| health::serving(fleet, &running))
+        self.wait(timeout, &running, None, |fleet| health::serving(fleet, &running))
     }
 
     /// Asks the fleet until `check` passes. Each of `ids` must keep running meanwhile.
+    /// `via` should be a member, since a node that has left the roster sees nothing of the fleet.
     pub(crate) fn wait(
         &self,
         timeout: Duration,
         ids: &[NodeId],
+        via: Option<NodeId>,
         check: impl Fn(&FleetView) -> Result<(), String>,
     ) -> Result<()> {
         let deadline = Instant::now() + timeout;
@@ -261,7 +263,9 @@ impl LocalCluster {
             if let Some(&id) = ids.iter().find(|id| self.pid(**id).is_none()) {
                 bail!("node {id} has exited; its log ends:\n{}", self.process(id).last_words());
             }
-            let fleet = ask(&self.dir, ASK_TIMEOUT, async |client| client.fleet().await)?;
+            let fleet = ask(&self.dir, ASK_TIMEOUT, async |client| {
+                via.map_or(client.clone(), |id| client.via(id)).fleet().await
+            })?;
             let verdict = fleet.map_err(|failure| failure.to_string()).and_then(|it| check(&it));
             let Err(why) = verdict else { return Ok(()) };
             ensure!(Instant::now() < deadline, "after {timeout:?}, {why}");
