@@ -13,11 +13,11 @@ use std::ops::{Deref, Range};
 
 /// A well-formed request whose signatures are valid. Only [`admit`] makes one, here or on a peer.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Verified(Request);
+pub struct Verified(Box<Request>);
 
 impl Verified {
     pub fn into_request(self) -> Request {
-        self.0
+        *self.0
     }
 }
 
@@ -53,7 +53,10 @@ pub fn admit(
             verdicts[*at] = Err(Refusal::BadSignature);
         }
     }
-    requests.into_iter().zip(verdicts).map(|(request, verdict)| verdict.map(|()| Verified(request)))
+    requests
+        .into_iter()
+        .zip(verdicts)
+        .map(|(request, verdict)| verdict.map(|()| Verified(Box::new(request))))
 }
 
 /// The single signer of a request, whose message is appended to `messages`.

@@ -2,7 +2,7 @@
 
 use crate::{Losses, World};
 use quorate_replica::Stop;
-use quorate_rules::NodeId;
+use quorate_rules::{NodeId, ShardId};
 use quorate_store::SimImage;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -29,6 +29,10 @@ enum Fault {
     Destroy,
     /// As many disks as may be lost, all at once, starting with one shard's.
     Disaster,
+    /// A shard is cut off from the fleet, goes on for a while, and then meets a disaster.
+    Siege,
+    /// A pause from which the node wakes cut off, so that nobody tells it what it missed.
+    Coma,
 }
 
 use Fault::*;
@@ -51,6 +55,8 @@ const FAULTS: &[Fault] = &[
     FlippedBit,
     Destroy,
     Disaster,
+    Siege,
+    Coma,
 ];
 
 pub(crate) struct Faults {
@@ -64,6 +70,7 @@ pub(crate) struct Faults {
     /// Nodes whose disk was told to fail, so that stopping is right.
     doomed: BTreeSet<NodeId>,
     pub destroyed: BTreeSet<NodeId>,
+    siege: Option<(ShardId, u64)>,
     stop_at: BTreeMap<NodeId, u64>,
     start_at: BTreeMap<NodeId, u64>,
     pub count: usize,
@@ -80,6 +87,7 @@ impl Faults {
             rotting: BTreeSet::new(),
             doomed: BTreeSet::new(),
             destroyed: BTreeSet::new(),
+            siege: None,
             stop_at: BTreeMap::new(),
             start_at: BTreeMap::new(),
             count: 0,
@@ -161,8 +169,22 @@ impl Faults {
                 disk.flip_random_bit();
             }
             Destroy => drop(self.destroyed.insert(id)),
-            Disaster => {
+            Coma => {
+                world.machine(id).paused_until = now + world.rng.random_range(1000..4000);
+                world.cuts.clear();
+                world.isolate(&[id]);
+            }
+            Siege => {
                 let shard = world.rng.random_range(0..world.scenario.shards);
+                self.siege = Some((shard, now + world.rng.random_range(300..2000)));
+                world.cuts.clear();
+                world.isolate(world.charter.roster().planned(shard));
+            }
+            Disaster => {
+                let shard = self.siege.take().map_or_else(
+                    || world.rng.random_range(0..world.scenario.shards),
+                    |(shard, _)| shard,
+                );
                 let fate =
                     *[Rollback, Wipe, Destroy].choose(&mut world.rng).expect("there are fates");
                 let victims = world.charter.roster().planned(shard).to_vec();
@@ -186,6 +208,11 @@ impl Faults {
     /// Restarts what has stopped, and notes who has caught up.
     pub fn tend(&mut self, world: &mut World) {
         let now = world.now();
+        if self.siege.is_some_and(|(_, until)| now >= until) {
+            let standing = world.ids().find(|id| !self.destroyed.contains(id));
+            self.strike(world, Disaster, standing.expect("some node stands"));
+            world.cuts.clear();
+        }
         for id in world.ids().filter(|id| !self.destroyed.contains(id)) {
             match world.machine(id).stopped.take() {
                 Some(Stop::Disk(_)) if self.doomed.remove(&id) => {
@@ -227,6 +254,7 @@ impl Faults {
         tracing::debug!(now = world.now(), "healing");
         world.cuts.clear();
         world.scenario.loss = 0.0;
+        self.siege = None;
         world.machines.iter().for_each(|machine| machine.disk.set_capacity(u64::MAX));
     }
 }

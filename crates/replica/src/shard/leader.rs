@@ -15,7 +15,7 @@ use super::waiters::Waiters;
 use crate::host::{Host, Pending};
 use crate::{Stop, format};
 use quorate_consensus::{Index, Refusal, Role, Round, Term};
-use quorate_rules::book::{Batch, Command, Gated};
+use quorate_rules::book::{Batch, Command, Gated, LoggedVote};
 use quorate_rules::fleet::Order;
 use quorate_rules::{NodeId, Request, Unknown};
 use quorate_witness::{Event, Token};
@@ -53,7 +53,7 @@ struct Sealed {
     index: Index,
     /// Zero when the entry at `index` is the barrier.
     round: Round,
-    requests: Vec<Pending>,
+    requests: Vec<(Pending, Option<LoggedVote>)>,
     confirmations: Vec<Token>,
 }
 
@@ -173,39 +173,42 @@ impl Leader {
         Ok(())
     }
 
-    /// Answers the waiters that have news, and the requests whose barrier has been passed.
+    /// Answers the requests whose barrier has been passed, and the waiters that have news.
     fn release(&mut self, host: &mut Host, core: &Core) -> Result<(), Stop> {
-        let mut passed = Vec::new();
+        let (book, mut due) = (&core.book, Vec::new());
         let is_passed = |sealed: &mut Sealed| {
             sealed.index <= core.applied && sealed.round <= core.raft.confirmed_round()
         };
-        while let Some(sealed) = self.sealed.pop_front_if(is_passed) {
-            sealed
-                .confirmations
-                .into_iter()
-                .for_each(|token| host.witness.head_confirmed(core.group.shard, token));
-            passed.push(sealed.requests);
+        while let Some(Sealed { requests, confirmations, .. }) = self.sealed.pop_front_if(is_passed)
+        {
+            for token in confirmations {
+                host.witness.head_confirmed(core.group.shard, token);
+            }
+            for (pending, vote) in requests {
+                match (vote.and_then(|vote| book.answer_counted(vote)), &mut self.gate) {
+                    (Some(gated), Some(gate)) => gate.pass(host, pending.caller, gated),
+                    _ if book.effort(&pending.request) == 0 => due.push(pending),
+                    _ if self.costly.len() < MAX_COSTLY => self.costly.push_back(pending),
+                    _ => host.reply(pending.caller, Err(Unknown::Busy.into())),
+                }
+            }
         }
+        while let Some(next) = self.costly.pop_front_if(|_| host.effort_left > 0) {
+            host.effort_left = host.effort_left.saturating_sub(book.effort(&next.request));
+            due.push(next);
+        }
+        self.answer(host, core, due)
+    }
+
+    fn answer(&mut self, host: &mut Host, core: &Core, due: Vec<Pending>) -> Result<(), Stop> {
         let Some(gate) = &mut self.gate else { return Ok(()) };
         let (book, now) = (&core.book, host.clock());
         let woken = self.waiters.wake(now, book);
-        for requests in &mut passed {
-            self.costly.extend(requests.extract_if(.., |it| book.effort(&it.request) > 0));
-        }
-        for excess in self.costly.drain(MAX_COSTLY.min(self.costly.len())..) {
-            host.reply(excess.caller, Err(Unknown::Busy.into()));
-        }
-        let mut turns = Vec::new();
-        while let Some(next) = self.costly.pop_front_if(|_| host.effort_left > 0) {
-            host.effort_left = host.effort_left.saturating_sub(book.effort(&next.request));
-            turns.push(next);
-        }
-        passed.extend((!turns.is_empty()).then_some(turns));
-        if passed.is_empty() && woken.is_empty() {
+        if due.is_empty() && woken.is_empty() {
             return Ok(());
         }
         let (time, stored) = (core.time(host), Stored::new(host, core.group, gate.witnessed()));
-        let mut answers: Vec<(_, Gated)> = Vec::with_capacity(passed.iter().map(Vec::len).sum());
+        let mut answers: Vec<(_, Gated)> = Vec::with_capacity(due.len());
         for (Pending { caller, request }, quiet_until) in woken {
             let gated = match &*request {
                 Request::Events { topic, .. } => book.answer_events(topic, Some(quiet_until)),
@@ -215,8 +218,7 @@ impl Leader {
             };
             answers.push((caller, gated));
         }
-        let warmed = |requests: &Vec<Pending>| book.warm(requests.iter().map(|it| &*it.request));
-        for pending in passed.into_iter().inspect(warmed).flatten() {
+        for pending in due {
             match book.answer(&pending.request, time, &stored) {
                 Some(gated) if self.waiters.would_wait(now, &pending, &gated.answer) => {
                     self.waiters.park(pending)
@@ -256,7 +258,11 @@ impl Leader {
             let requests = || self.queue.range(..taken).map(|it| &*it.request);
             core.book.warm(requests());
             commands.reserve(taken);
-            commands.extend(requests().filter_map(|request| core.book.prepare(request, time)));
+            let mut votes = Vec::with_capacity(taken);
+            for command in requests().map(|request| core.book.prepare(request, time)) {
+                votes.push(command.as_ref().and_then(Command::as_vote));
+                commands.extend(command);
+            }
             let barrier = if must_log || !commands.is_empty() {
                 core.propose(host, commands, checkpoint).map(|index| (index, 0))
             } else if taken > 0 || !self.confirmations.is_empty() {
@@ -269,8 +275,10 @@ impl Leader {
             if must_log {
                 self.chores_at = index;
             }
-            let (requests, confirmations) =
-                (self.queue.drain(..taken).collect(), std::mem::take(&mut self.confirmations));
+            let (requests, confirmations) = (
+                self.queue.drain(..taken).zip(votes).collect(),
+                std::mem::take(&mut self.confirmations),
+            );
             self.sealed.push_back(Sealed { index, round, requests, confirmations });
         }
         if let Some(deadline) = core.book.next_deadline().filter(|deadline| *deadline > time) {
@@ -320,7 +328,7 @@ impl Leader {
             host.reply(late.caller, Err(Unknown::Busy.into()));
         }
         for sealed in &mut self.sealed {
-            for late in sealed.requests.extract_if(.., |pending| pending.caller.until <= now) {
+            for (late, _) in sealed.requests.extract_if(.., |(it, _)| it.caller.until <= now) {
                 host.reply(late.caller, Err(why.clone().into()));
             }
         }
@@ -332,7 +340,9 @@ impl Leader {
 
     /// Every request is safe to repeat, so those without an answer simply start again.
     fn stop_serving(&mut self, host: &mut Host, core: &Core) {
-        host.returned.extend(self.sealed.drain(..).flat_map(|sealed| sealed.requests));
+        host.returned.extend(
+            self.sealed.drain(..).flat_map(|sealed| sealed.requests).map(|(pending, _)| pending),
+        );
         host.returned
             .extend(self.queue.drain(..).chain(self.costly.drain(..)).chain(self.waiters.drain()));
         self.confirmations.clear();

@@ -1,13 +1,13 @@
 //! How things stand for a request.
 
 use super::past::{Found, ReadAhead};
-use super::{Book, Novelty, Past};
+use super::{Book, LoggedVote, Novelty, Past};
 use crate::fleet::SignedOrder;
 use crate::proof::Chain;
 use crate::reply::{CommitteeView, Opened};
 use crate::{
-    Answer, Cursor, Epoch, EpochNumber, Failure, Id, Millis, Name, Open, Proposal, Refusal, Reply,
-    Request, Subject, Topic, Vote,
+    Answer, Choice, Cursor, Epoch, EpochNumber, Failure, Id, Millis, Name, Open, Proposal, Refusal,
+    Reply, Request, Subject, Topic, Vote,
 };
 use std::sync::Arc;
 
@@ -84,6 +84,17 @@ impl Book {
             _ => self.reveals(request.committee()),
         });
         Some(Gated { answer: standing.transpose()?, reveals })
+    }
+
+    /// The answer to a logged vote that counted. It spares [`Book::answer`]'s search for id and key.
+    pub fn answer_counted(
+        &self,
+        LoggedVote { decision, seat, choice }: LoggedVote,
+    ) -> Option<Gated> {
+        let decision = &self.state.decisions[self.find_decision(decision)?];
+        let reveals = self.committee(decision.slot).pinned(decision.epoch).position;
+        let is_counted = decision.votes.choice_of(seat, choice == Choice::Withdraw) == Some(choice);
+        is_counted.then(|| Gated { answer: Ok(Reply::Voted(decision.tally())), reveals })
     }
 
     /// Roughly what an answer costs, in reads of the disk. It is 0 for one that is a lookup in memory.

@@ -45,6 +45,21 @@ pub enum Command {
     },
 }
 
+/// What a logged vote is known by, without its id and key.
+#[derive(Debug, Clone, Copy)]
+pub struct LoggedVote {
+    pub(super) decision: Serial,
+    pub(super) seat: Seat,
+    pub(super) choice: Choice,
+}
+
+impl Command {
+    pub fn as_vote(&self) -> Option<LoggedVote> {
+        let Self::Vote { decision, seat, choice, .. } = *self else { return None };
+        Some(LoggedVote { decision, seat, choice })
+    }
+}
+
 /// The result of a sweep of the witnesses.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Adoption {

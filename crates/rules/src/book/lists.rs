@@ -123,7 +123,7 @@ impl Book {
             last = Some(*item.id());
             match item {
                 Item::Decision(decision) => {
-                    seats += decision.votes.iter().count();
+                    seats += decision.votes.iter().len();
                     page.decisions.push(decision.view(&*captured_by(decision)?));
                 }
                 Item::Proposal(rotation) => {

@@ -28,7 +28,7 @@ mod warm;
 
 pub use answer::Gated;
 pub use checkpoint::{BadCheckpoint, Checkpoint};
-pub use command::{Adoption, Batch, Command, Salvage};
+pub use command::{Adoption, Batch, Command, LoggedVote, Salvage};
 pub use events::Happening;
 pub use ledger::Ledger;
 pub use past::Past;

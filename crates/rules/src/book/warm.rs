@@ -8,7 +8,7 @@ use crate::Request;
 use std::hint::black_box;
 
 impl Book {
-    /// Readies [`Book::prepare`] or [`Book::answer`] for these requests.
+    /// Readies [`Book::prepare`] for these requests.
     pub fn warm<'a>(&self, requests: impl Iterator<Item = &'a Request>) {
         let ids = requests.filter_map(|request| {
             if let Request::Vote(vote) = request { Some(&vote.id) } else { None }
@@ -29,10 +29,9 @@ impl Book {
     }
 
     pub(super) fn warm_commands(&self, commands: &[Command]) {
-        self.warm_decisions(commands.iter().filter_map(|command| match command {
-            Command::Vote { decision, .. } => Some(*decision),
-            _ => None,
-        }));
+        self.warm_decisions(
+            commands.iter().filter_map(|command| Some(command.as_vote()?.decision)),
+        );
     }
 
     fn warm_decisions(&self, serials: impl Iterator<Item = Serial>) {
