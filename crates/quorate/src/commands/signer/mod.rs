@@ -10,7 +10,7 @@ mod policy;
 use super::decision;
 use crate::describe::{self, short};
 use crate::exit::{self, usage};
-use crate::session::{Session, now_ms};
+use crate::session::{IN_FLIGHT, Session, now_ms};
 use crate::signing::{Act, Signable};
 use crate::{edits, terminal};
 use anyhow::Result;
@@ -39,7 +39,7 @@ pub struct Args {
     /// Vote only in this committee; may be repeated [default: all]
     #[arg(long = "committee", value_name = "NAME", value_parser = edits::name)]
     committees: Vec<Name>,
-    /// Decisions judged at once
+    /// Policy programs run at once
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
     jobs: u16,
     /// Judge what is waiting now, and exit
@@ -55,13 +55,17 @@ struct Daemon<'a> {
     session: &'a Session,
     signer: Arc<dyn Signer>,
     args: Args,
+    /// Decisions being fetched, judged or voted on.
+    active: Semaphore,
+    /// Of those, the ones with the policy or the key.
     jobs: Semaphore,
 }
 
 pub async fn run(session: &Session, args: Args) -> Result<()> {
     let [signer] = session.signers()? else { return Err(usage("a signer takes one --key")) };
     let jobs = Semaphore::new(args.jobs.into());
-    let daemon = Daemon { session, signer: signer.clone(), args, jobs };
+    let active = Semaphore::new(IN_FLIGHT.max(args.jobs.into()));
+    let daemon = Daemon { session, signer: signer.clone(), args, active, jobs };
     if daemon.args.once {
         return daemon.run_once().await;
     }
@@ -173,7 +177,7 @@ impl Daemon<'_> {
     }
 
     async fn judge_and_log(&self, (committee, id): Found) -> Result<()> {
-        let _job = self.jobs.acquire().await?;
+        let _active = self.active.acquire().await?;
         let result = self.judge(committee, id).await;
         let mut json = json!({"time_ms": now_ms(), "committee": committee, "id": id});
         let text = match &result {
@@ -201,6 +205,7 @@ impl Daemon<'_> {
         if certificate.outcome != Outcome::Open || voted || certificate.epoch.weight_of(&key) == 0 {
             return Ok(None);
         }
+        let job = self.jobs.acquire().await?;
         let Some(choice) = self.args.policy.ask(&decision::to_json(&certificate)).await? else {
             return Ok(Some("abstain"));
         };
@@ -211,6 +216,7 @@ impl Daemon<'_> {
         let signer = self.signer.clone();
         let item =
             tokio::task::spawn_blocking(move || item.sign(&*signer).map(|()| item)).await??;
+        drop(job);
         match self.session.submit_one(&item).await {
             Err(why)
                 if matches!(
