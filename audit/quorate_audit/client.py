@@ -48,6 +48,8 @@ class Client:
     def __init__(self, network: str, urls: dict[int, str], recorder: Recorder, rng: Random) -> None:
         self.urls = urls
         """The nodes to talk to. The cluster changes it as nodes join and leave."""
+        self.read_only: set[int] = set()
+        """Nodes to which writes are dropped unsent."""
         self._recorder = recorder
         self._rng = rng
         self._troubled: set[int] = set()
@@ -84,7 +86,7 @@ class Client:
         """Sends once. Even a cancelled attempt is recorded, since it may have had an effect."""
         call = Call(request.kind, request.committee, request.item, request.content, node, now())
         try:
-            if node in self.urls:
+            if node in self.urls and not (node in self.read_only and request.kind in _WRITES):
                 await self._exchange(call)
         except (aiohttp.ClientError, TimeoutError):
             pass

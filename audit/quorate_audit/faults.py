@@ -63,16 +63,23 @@ async def cut_off_minority(stage: Stage) -> None:
 
 
 async def wake_alone(stage: Stage) -> None:
-    """Pause a leader, and wake it cut off with reads waiting, so that it still thinks it leads."""
+    """Pause an idle leader, and wake it cut off with reads waiting, so that it thinks it leads.
+
+    It gets no write, since a read may wait behind one that cannot commit and be safe by luck.
+    """
     victims = await stage.leader_and(0)
+    stage.client.read_only = set(stage.nodes)
+    await asyncio.sleep(0.5)
     stage.cluster.signal(victims, SIGSTOP)
     await stage.isolate(victims)
+    stage.client.read_only = set(victims)
     await stage.progress()
     for committee in stage.load.committees:
         stage.client.spawn(stage.client.attempt(Request("epoch", committee.name), victims[0]))
     await asyncio.sleep(0.1)
     stage.cluster.signal(victims, SIGCONT)
     await asyncio.sleep(1)
+    stage.client.read_only = set()
     await stage.heal()
 
 
