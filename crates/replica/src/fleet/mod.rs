@@ -106,6 +106,9 @@ impl Fleet {
         for (caller, request) in self.take(token) {
             let answer = if let Request::Order(signed) = &*request {
                 orders::carry_out(host, signed, &statuses)?
+            } else if statuses.keys().all(|id| host.witness.roster().node(*id).is_none()) {
+                // Only a removed node that is cut off hears nobody of the roster, not even itself.
+                Err(Unknown::TimedOut.into())
             } else {
                 let network = map::network(host, shards);
                 let down = network

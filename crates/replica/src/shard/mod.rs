@@ -17,6 +17,7 @@ use agreement::{Agreement, Verdict};
 use bytes::Bytes;
 use leader::Leader;
 use log::Log;
+use quorate_consensus::message::Body;
 use quorate_consensus::{
     Committed, Config, Effect, Entry, Index, Membership, Payload, Raft, Role, Summary,
 };
@@ -175,7 +176,8 @@ impl Shard {
     }
 
     pub fn handle_message(&mut self, now: u64, from: NodeId, message: quorate_consensus::Message) {
-        if matches!(message.body, quorate_consensus::message::Body::Append(_)) {
+        // A poll counts too: a learner is needed most while its shard has no leader.
+        if matches!(message.body, Body::Append(_) | Body::Poll { .. }) {
             self.addressed_at = now;
         }
         self.core.raft.handle_message(now, from, message);
