@@ -90,6 +90,10 @@ impl Router {
                 .map_or(Unknown::NoLeader { shard }, Shard::hindrance);
             return host.call(node, id, Call::Declined { leader, why });
         }
+        // Its peers may have cut a removed node off. The client had better try another at once.
+        if host.witness.roster().node(host.id()).is_none() {
+            return host.reply(pending.caller, Err(Unknown::NoLeader { shard }.into()));
+        }
         if self.len() >= MAX_ROUTED * (1 + usize::from(pending.request.is_governance())) {
             return host.reply(pending.caller, Err(Unknown::Busy.into()));
         }

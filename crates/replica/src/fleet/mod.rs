@@ -133,8 +133,12 @@ pub(crate) fn publish_status(host: &mut Host, shards: &Shards) -> Result<(), Sto
     let fleet_epoch =
         host.witness.witnessed(fleet.shard(host.settings.charter.shards)).epoch_number(&fleet)?;
     // A report is under 64 bytes, so this leaves out nothing below a thousand shards on a node.
-    let replicas =
-        shards.values().take(MAX_STATUS_BYTES / 64 - 1).map(|shard| shard.report(host)).collect();
+    let replicas = shards
+        .values()
+        .filter(|shard| shard.is_member(host))
+        .take(MAX_STATUS_BYTES / 64 - 1)
+        .map(|shard| shard.report(host))
+        .collect();
     let report = NodeReport {
         node: host.id(),
         disk_low: host.disk.is_low,

@@ -401,6 +401,11 @@ impl Shard {
         leader.min(self.core.raft.next_deadline())
     }
 
+    /// False for a replica that the shard has left behind, and that only waits to be dropped.
+    pub fn is_member(&self, host: &Host) -> bool {
+        self.leads() || self.core.raft.membership().is_some_and(|it| it.contains(host.id()))
+    }
+
     pub fn leads(&self) -> bool {
         self.leader.is_some()
     }
