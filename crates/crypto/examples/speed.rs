@@ -6,7 +6,7 @@
 //! slows them alike.
 
 use quorate_crypto::loadgen::{ThrowawayKey, sign_many};
-use quorate_crypto::{Algorithm, BulkVerifier, Claim, PublicKey, SecretKey, Signature};
+use quorate_crypto::{Algorithm, BulkVerifier, Claim, Engine, PublicKey, SecretKey, Signature};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::{hint::black_box, thread, time::Instant};
@@ -45,21 +45,19 @@ fn main() {
     let (few, scattered, p256) = (&claims(&few), &claims(&scattered), &claims(&p256).repeat(KEYS));
     let jobs: Vec<_> =
         keys.iter().zip(scattered).map(|(key, claim)| (key, claim.message)).collect();
-    let engines = [BulkVerifier::new, BulkVerifier::portable].map(|new| {
-        let warm = new(usize::MAX);
-        warm.verify(&claims(&enrolment));
-        (new, warm)
-    });
+    let new = |engine| BulkVerifier::on(engine, usize::MAX);
+    let engines: Vec<_> = Engine::available().map(|engine| (engine, new(engine))).collect();
 
     let mut rows = vec![row("reference", |size| sample(scattered, size, reference))];
-    for (new, warm) in &engines {
+    for (engine, warm) in &engines {
+        warm.verify(&claims(&enrolment));
         let name = |case| format!("{}, {case}", warm.engine());
         let all_keys = |size| sample(scattered, size, bulk(warm));
         rows.extend([
             row(name("20 keys"), |size| sample(few, size, bulk(warm))),
             row(name("60,000 keys"), all_keys),
             row(name("60,000 keys, 4 threads"), move |size| on_four_threads(|| all_keys(size))),
-            row(name("keys never seen"), |size| sample(scattered, size, bulk(&new(usize::MAX)))),
+            row(name("keys never seen"), |size| sample(scattered, size, bulk(&new(*engine)))),
         ]);
     }
     rows.push(row("P-256", |size| sample(p256, size, reference)));

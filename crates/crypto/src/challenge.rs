@@ -1,5 +1,6 @@
 //! The challenge of an Ed25519 signature: SHA-512 of R, the key and the message, modulo L.
 
+use crate::Engine;
 use crate::bulk::Bytes;
 use curve25519_dalek::Scalar;
 use sha2::{Digest, Sha512};
@@ -19,16 +20,8 @@ impl Transcript<'_> {
     }
 }
 
-pub(crate) fn challenges(transcripts: &[Transcript<'_>]) -> Vec<Scalar> {
-    digests(transcripts).iter().map(Scalar::from_bytes_mod_order_wide).collect()
-}
-
-fn digests(transcripts: &[Transcript<'_>]) -> Vec<[u8; 64]> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(ifma) = crate::ifma::Ifma::detect().filter(|_| transcripts.len() > 1) {
-        return ifma.digests(transcripts);
-    }
-    transcripts.iter().map(Transcript::digest).collect()
+pub(crate) fn challenges(engine: Engine, transcripts: &[Transcript<'_>]) -> Vec<Scalar> {
+    engine.0.digests(transcripts).iter().map(Scalar::from_bytes_mod_order_wide).collect()
 }
 
 #[cfg(test)]
@@ -45,7 +38,9 @@ mod tests {
         let mut all: Vec<_> =
             lengths.map(|n| Transcript { r, key, message: &bytes[..n] }).collect();
         for _ in 0..4 {
-            assert!(digests(&all).into_iter().eq(all.iter().map(Transcript::digest)));
+            for Engine(engine) in Engine::available() {
+                assert!(engine.digests(&all).into_iter().eq(all.iter().map(Transcript::digest)));
+            }
             all.shuffle(&mut rng);
         }
     }

@@ -2,9 +2,8 @@
 
 mod bulk;
 mod challenge;
+mod engine;
 pub mod fixed;
-#[cfg(target_arch = "x86_64")]
-mod ifma;
 mod key;
 #[cfg(feature = "loadgen")]
 pub mod loadgen;
@@ -12,6 +11,7 @@ mod schema;
 mod secret;
 
 pub use bulk::{BulkVerifier, Claim};
+pub use engine::Engine;
 pub use key::{Algorithm, KeyError, PublicKey};
 pub use secret::SecretKey;
 

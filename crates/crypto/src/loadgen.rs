@@ -6,7 +6,7 @@
 
 use crate::challenge::{Transcript, challenges};
 use crate::key::Encoded;
-use crate::{PublicKey, Signature};
+use crate::{Engine, PublicKey, Signature};
 use curve25519_dalek::{EdwardsPoint, Scalar, scalar::clamp_integer};
 use sha2::{Digest, Sha512};
 use std::{iter::successors, sync::LazyLock};
@@ -75,7 +75,7 @@ pub fn sign_many(jobs: &[(&ThrowawayKey, &[u8])]) -> Vec<Signature> {
             (nonce, Transcript { r: &nonce.point, key: &key.public, message })
         })
         .unzip();
-    let parts = jobs.iter().zip(nonces).zip(challenges(&transcripts));
+    let parts = jobs.iter().zip(nonces).zip(challenges(Engine::chosen(), &transcripts));
     parts.map(|(((key, _), nonce), challenge)| key.finish(nonce, challenge)).collect()
 }
 

@@ -9,16 +9,16 @@
 //! The reference accepts when S < L, the key A and R both decode, neither has small order, and
 //! `[S]B - [k]A` encodes to the bytes of R. We decide only the *ordinary* claims: those where the
 //! bytes alone show that S < L and that neither point has small order, and where A decodes. What
-//! is left of the rule is the comparison, which also proves that R decodes. A [`Curve`] multiplies
+//! is left of the rule is the comparison, which also proves that R decodes. An [`Engine`] multiplies
 //! by the very integers S and k, never by others that agree with them modulo L, so a key with a
 //! torsion part is judged rightly too. Every other claim goes to the reference.
 
 mod cache;
-mod split;
 #[cfg(test)]
 pub(crate) mod tests;
 
 use crate::challenge::{Transcript, challenges};
+use crate::engine::{Engine, KeyTable};
 use crate::key::Encoded;
 use crate::{PublicKey, Signature};
 use cache::Cache;
@@ -40,7 +40,10 @@ pub struct Claim<'a> {
 }
 
 /// Checks many signatures. One instance serves every thread of a process.
-pub struct BulkVerifier(Box<dyn Judge>);
+pub struct BulkVerifier {
+    engine: Engine,
+    cache: RwLock<Cache<KeyTable>>,
+}
 
 impl Default for BulkVerifier {
     fn default() -> Self {
@@ -52,89 +55,47 @@ impl BulkVerifier {
     /// Enough for 80,000 keys on any CPU.
     pub const DEFAULT_CACHE_BYTES: usize = 512 << 20;
 
-    /// The fastest verifier for this CPU. Its tables grow with the keys it meets, to `cache_bytes`.
+    /// A verifier on [`Engine::chosen`]. Its tables grow with the keys it meets, to `cache_bytes`.
     pub fn new(cache_bytes: usize) -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(ifma) = crate::ifma::Ifma::detect() {
-            return Self::on(ifma, cache_bytes);
-        }
-        Self::portable(cache_bytes)
+        Self::on(Engine::chosen(), cache_bytes)
     }
 
-    /// A verifier that leaves all curve arithmetic to `curve25519-dalek`, on any CPU.
-    pub fn portable(cache_bytes: usize) -> Self {
-        Self::on(split::SplitKey, cache_bytes)
-    }
-
-    fn on(curve: impl Curve, cache_bytes: usize) -> Self {
-        Self(Box::new(Tabled { curve, cache: RwLock::new(Cache::new(cache_bytes)) }))
+    pub fn on(engine: Engine, cache_bytes: usize) -> Self {
+        Self { engine, cache: RwLock::new(Cache::new(cache_bytes)) }
     }
 
     /// One verdict per claim, each equal to that of [`PublicKey::verify`].
     pub fn verify(&self, claims: &[Claim<'_>]) -> Vec<bool> {
         let mut verdicts = Vec::with_capacity(claims.len());
         for round in claims.chunks(CLAIMS_PER_ROUND) {
-            verdicts.extend(self.0.judge(round).into_iter().zip(round).map(|(verdict, claim)| {
+            verdicts.extend(self.judge(round).into_iter().zip(round).map(|(verdict, claim)| {
                 verdict.unwrap_or_else(|| claim.key.verify(claim.message, claim.signature))
             }));
         }
         verdicts
     }
 
-    /// The arithmetic in use: `avx512-ifma` or `portable`.
+    /// The name of the engine in use.
     pub fn engine(&self) -> &'static str {
-        self.0.engine()
+        self.engine.name()
     }
 
     /// How many keys have a table.
     pub fn cached_keys(&self) -> usize {
-        self.0.cached_keys()
+        self.read().len()
     }
-}
 
-/// The arithmetic of Ed25519 for keys known in advance.
-pub(crate) trait Curve: Send + Sync + 'static {
-    const NAME: &str;
-    type Table: Send + Sync;
-
-    /// A table for each key, or `None` if it is off the curve. Every key is [`is_ordinary_point`].
-    fn prepare(&self, keys: &[Bytes]) -> Vec<Option<Box<Self::Table>>>;
-
-    /// The encoding of `[s]B - [k]A` for each equation.
-    fn evaluate(&self, equations: &[Equation<'_, Self::Table>]) -> Vec<Bytes>;
-}
-
-/// Both scalars are [`is_short`].
-pub(crate) struct Equation<'a, Table> {
-    pub s: Bytes,
-    pub k: Bytes,
-    pub key: &'a Table,
-}
-
-/// [`Tabled`], with its kind of table hidden.
-trait Judge: Send + Sync {
     /// `None` leaves a claim to the reference.
-    fn judge(&self, claims: &[Claim<'_>]) -> Vec<Option<bool>>;
-    fn engine(&self) -> &'static str;
-    fn cached_keys(&self) -> usize;
-}
-
-struct Tabled<C: Curve> {
-    curve: C,
-    cache: RwLock<Cache<C::Table>>,
-}
-
-impl<C: Curve> Judge for Tabled<C> {
     fn judge(&self, claims: &[Claim<'_>]) -> Vec<Option<bool>> {
         let (places, transcripts): (Vec<_>, Vec<_>) = (claims.iter().enumerate())
             .filter_map(|(place, claim)| Some((place, ordinary(claim)?)))
             .unzip();
-        let challenges = challenges(&transcripts);
+        let challenges = challenges(self.engine, &transcripts);
 
         // Building a table costs little more than one verification without it, so there is no
         // path without it. No lock is held meanwhile.
         let strangers = self.strangers(&transcripts);
-        let mut fresh = self.curve.prepare(&strangers);
+        let mut fresh = self.engine.0.prepare(&strangers);
 
         let cache = self.read();
         let mut pending = Vec::with_capacity(places.len());
@@ -148,7 +109,7 @@ impl<C: Curve> Judge for Tabled<C> {
                 pending.push((place, transcript.r, stranger));
             }
         }
-        let points = self.curve.evaluate(&equations);
+        let points = self.engine.0.evaluate(&equations);
         drop(cache);
 
         let mut verdicts = vec![None; claims.len()];
@@ -167,17 +128,7 @@ impl<C: Curve> Judge for Tabled<C> {
         verdicts
     }
 
-    fn engine(&self) -> &'static str {
-        C::NAME
-    }
-
-    fn cached_keys(&self) -> usize {
-        self.read().len()
-    }
-}
-
-impl<C: Curve> Tabled<C> {
-    fn read(&self) -> std::sync::RwLockReadGuard<'_, Cache<C::Table>> {
+    fn read(&self) -> std::sync::RwLockReadGuard<'_, Cache<KeyTable>> {
         self.cache.read().expect("no panic under the lock")
     }
 
@@ -190,6 +141,13 @@ impl<C: Curve> Tabled<C> {
         strangers.dedup();
         strangers
     }
+}
+
+/// Asks for `[s]B - [k]A`. Both scalars are [`is_short`].
+pub(crate) struct Equation<'a> {
+    pub s: Bytes,
+    pub k: Bytes,
+    pub key: &'a KeyTable,
 }
 
 /// R and S.

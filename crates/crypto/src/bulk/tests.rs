@@ -1,4 +1,4 @@
-//! Both curves against the reference, on signatures made to tell verifiers apart.
+//! Every engine against the reference, on signatures made to tell verifiers apart.
 
 use super::*;
 use crate::{Algorithm, SecretKey};
@@ -15,8 +15,8 @@ pub(crate) fn seeds() -> Range<u64> {
     from.parse().unwrap()..to.parse().unwrap()
 }
 
-fn verifiers(cache_bytes: usize) -> [BulkVerifier; 2] {
-    [BulkVerifier::new(cache_bytes), BulkVerifier::portable(cache_bytes)]
+fn verifiers(cache_bytes: usize) -> impl Iterator<Item = BulkVerifier> {
+    Engine::available().map(move |engine| BulkVerifier::on(engine, cache_bytes))
 }
 
 struct Case {
@@ -75,8 +75,9 @@ impl Forged {
     fn sign(&self, rng: &mut StdRng) -> Case {
         let nonce = Self::draw(rng);
         let mut message: Vec<u8> = (0..rng.random_range(1..300)).map(|_| rng.random()).collect();
-        let k = challenges(&[Transcript { r: &nonce.bytes, key: &self.bytes, message: &message }]);
-        let mut s = (nonce.logarithm + k[0] * self.logarithm).to_bytes();
+        let transcript = Transcript { r: &nonce.bytes, key: &self.bytes, message: &message };
+        let k = Scalar::from_bytes_mod_order_wide(&transcript.digest());
+        let mut s = (nonce.logarithm + k * self.logarithm).to_bytes();
         let mut r = nonce.bytes;
         let order = BigUint::from_bytes_le((-Scalar::ONE).as_bytes()) + 1u8;
         match rng.random_range(0..24) {
@@ -161,7 +162,7 @@ fn honest_signatures_never_need_the_reference() {
     for verifier in verifiers(usize::MAX) {
         for cached in [0, 100] {
             assert_eq!(verifier.cached_keys(), cached);
-            assert_eq!(verifier.0.judge(&claims), [Some(true); 100]);
+            assert_eq!(verifier.judge(&claims), [Some(true); 100]);
         }
     }
 }
@@ -186,7 +187,7 @@ fn extreme_scalar(rng: &mut StdRng) -> Bytes {
     scalar
 }
 
-fn check_curve(curve: impl Curve, rng: &mut StdRng) {
+fn check_curve(Engine(curve): Engine, rng: &mut StdRng) {
     let keys: Vec<_> = (0..30).map(|_| Forged::draw(rng).bytes).filter(is_ordinary_point).collect();
     for (key, table) in keys.iter().zip(curve.prepare(&keys)) {
         let point = CompressedEdwardsY(*key).decompress();
@@ -194,7 +195,7 @@ fn check_curve(curve: impl Curve, rng: &mut StdRng) {
         let Some((point, table)) = point.zip(table) else { continue };
         assert!(!point.mul_by_cofactor().is_identity());
         let equations: Vec<_> = (0..11)
-            .map(|_| Equation { s: extreme_scalar(rng), k: extreme_scalar(rng), key: &*table })
+            .map(|_| Equation { s: extreme_scalar(rng), k: extreme_scalar(rng), key: &table })
             .collect();
         let expected = equations.iter().map(|equation| {
             let [s, k] = [equation.s, equation.k].map(Scalar::from_bytes_mod_order);
@@ -208,10 +209,6 @@ fn check_curve(curve: impl Curve, rng: &mut StdRng) {
 fn curves_multiply_exactly_by_extreme_scalars() {
     for seed in seeds() {
         let rng = &mut StdRng::seed_from_u64(seed);
-        check_curve(split::SplitKey, rng);
-        #[cfg(target_arch = "x86_64")]
-        if let Some(ifma) = crate::ifma::Ifma::detect() {
-            check_curve(ifma, rng);
-        }
+        Engine::available().for_each(|engine| check_curve(engine, rng));
     }
 }

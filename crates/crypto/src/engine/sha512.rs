@@ -1,27 +1,21 @@
-//! SHA-512 (FIPS 180-4) of eight transcripts at a time.
+//! SHA-512 (FIPS 180-4) of one transcript in each lane.
 
-use super::lanes::{self, LANES, Word, splat};
+use super::lanes::{Lanes, MAX_LANES, Word};
 use crate::bulk::Bytes;
 use crate::challenge::Transcript;
-use std::arch::x86_64::{
-    _mm512_add_epi64 as add, _mm512_mask_add_epi64, _mm512_ror_epi64 as rotate, _mm512_set4_epi64,
-    _mm512_shuffle_epi8, _mm512_srli_epi64 as shift, _mm512_ternarylogic_epi64 as logic,
-};
 
 const BLOCK_BYTES: usize = 128;
 type Block = [Bytes; 4];
 
-/// Truth tables of three inputs.
-const PARITY: i32 = 0x96;
-const CHOOSE: i32 = 0xca;
-const MAJORITY: i32 = 0xe8;
-
-#[target_feature(enable = "avx512bw,avx512dq,avx512ifma")]
-pub fn digests(transcripts: &[Transcript<'_>]) -> Vec<[u8; 64]> {
+#[inline(always)]
+pub fn digests<L: Lanes>(cpu: L, transcripts: &[Transcript<'_>]) -> Vec<[u8; 64]> {
     let mut digests = Vec::with_capacity(transcripts.len());
-    let mut blocks = [Block::default(); LANES];
-    for group in transcripts.chunks(LANES) {
-        let mut state = INITIAL.map(splat);
+    let mut blocks = [Block::default(); MAX_LANES];
+    for group in transcripts.chunks(L::LANES) {
+        let mut state = [cpu.splat(0); 8];
+        for (word, initial) in state.iter_mut().zip(INITIAL) {
+            *word = cpu.splat(initial);
+        }
         for index in 0..group.iter().map(block_count).max().unwrap_or(0) {
             let mut unfinished = 0;
             for (lane, transcript) in group.iter().enumerate() {
@@ -30,14 +24,13 @@ pub fn digests(transcripts: &[Transcript<'_>]) -> Vec<[u8; 64]> {
                     unfinished |= 1 << lane;
                 }
             }
-            let mixed = compress(state, &blocks);
+            let mixed = compress(cpu, state, &blocks);
             for (word, mixed) in state.iter_mut().zip(mixed) {
-                *word = _mm512_mask_add_epi64(*word, unfinished, *word, mixed);
+                *word = word.unless(unfinished, *word + mixed);
             }
         }
         let halves = state.as_chunks().0;
-        let (first, second) =
-            (lanes::store(swap_bytes(halves[0])), lanes::store(swap_bytes(halves[1])));
+        let (first, second) = (cpu.store(swap_bytes(halves[0])), cpu.store(swap_bytes(halves[1])));
         for lane in 0..group.len() {
             let mut digest = [0; 64];
             digest.copy_from_slice([first[lane], second[lane]].as_flattened());
@@ -48,11 +41,13 @@ pub fn digests(transcripts: &[Transcript<'_>]) -> Vec<[u8; 64]> {
 }
 
 /// The 80 rounds, without the final addition to the state.
-#[inline]
-#[target_feature(enable = "avx512bw,avx512dq,avx512ifma")]
-fn compress(mut state: [Word; 8], blocks: &[Block; LANES]) -> [Word; 8] {
-    let quarter = |i: usize| swap_bytes(lanes::load(blocks.each_ref().map(|block| &block[i])));
-    let mut schedule = [quarter(0), quarter(1), quarter(2), quarter(3)];
+#[inline(always)]
+fn compress<L: Lanes>(
+    cpu: L,
+    mut state: [L::Word; 8],
+    blocks: &[Block; MAX_LANES],
+) -> [L::Word; 8] {
+    let mut schedule = unrolled!(4, |i| swap_bytes(cpu.load(|lane| &blocks[lane][i])));
     let w = schedule.as_flattened_mut();
     for (pass, constants) in ROUND_CONSTANTS.as_chunks::<16>().0.iter().enumerate() {
         // Unrolled, so that the schedule and the state stay in registers.
@@ -60,11 +55,11 @@ fn compress(mut state: [Word; 8], blocks: &[Block; LANES]) -> [Word; 8] {
             ($($i:literal)*) => {$(
                 if pass > 0 {
                     let (x, y) = (w[($i + 1) % 16], w[($i + 14) % 16]);
-                    let s0 = logic::<PARITY>(rotate::<1>(x), rotate::<8>(x), shift::<7>(x));
-                    let s1 = logic::<PARITY>(rotate::<19>(y), rotate::<61>(y), shift::<6>(y));
-                    w[$i] = add(add(w[$i], s0), add(w[($i + 9) % 16], s1));
+                    let s0 = rotate(x, 1) ^ rotate(x, 8) ^ x >> 7;
+                    let s1 = rotate(y, 19) ^ rotate(y, 61) ^ y >> 6;
+                    w[$i] = w[$i] + s0 + w[($i + 9) % 16] + s1;
                 }
-                state = round(state, add(w[$i], splat(constants[$i])));
+                state = round(state, w[$i] + cpu.splat(constants[$i]));
             )*};
         }
         rounds!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
@@ -72,22 +67,23 @@ fn compress(mut state: [Word; 8], blocks: &[Block; LANES]) -> [Word; 8] {
     state
 }
 
-#[inline]
-#[target_feature(enable = "avx512bw,avx512dq,avx512ifma")]
-fn round([a, b, c, d, e, f, g, h]: [Word; 8], input: Word) -> [Word; 8] {
-    let s0 = logic::<PARITY>(rotate::<28>(a), rotate::<34>(a), rotate::<39>(a));
-    let s1 = logic::<PARITY>(rotate::<14>(e), rotate::<18>(e), rotate::<41>(e));
-    let t1 = add(add(add(h, input), logic::<CHOOSE>(e, f, g)), s1);
-    let t2 = add(s0, logic::<MAJORITY>(a, b, c));
-    [add(t1, t2), a, b, c, add(d, t1), e, f, g]
+#[inline(always)]
+fn round<W: Word>([a, b, c, d, e, f, g, h]: [W; 8], input: W) -> [W; 8] {
+    let s0 = rotate(a, 28) ^ rotate(a, 34) ^ rotate(a, 39);
+    let s1 = rotate(e, 14) ^ rotate(e, 18) ^ rotate(e, 41);
+    let (choice, majority) = (g ^ (e & (f ^ g)), b ^ ((a ^ b) & (b ^ c)));
+    let t1 = h + input + choice + s1;
+    [t1 + s0 + majority, a, b, c, d + t1, e, f, g]
 }
 
-#[inline]
-#[target_feature(enable = "avx512bw,avx512dq,avx512ifma")]
-fn swap_bytes([a, b, c, d]: [Word; 4]) -> [Word; 4] {
-    let (low, high) = (0x0001_0203_0405_0607, 0x0809_0a0b_0c0d_0e0f);
-    let swap = |word| _mm512_shuffle_epi8(word, _mm512_set4_epi64(high, low, high, low));
-    [swap(a), swap(b), swap(c), swap(d)]
+#[inline(always)]
+fn rotate<W: Word>(word: W, bits: usize) -> W {
+    word >> bits | word << (64 - bits)
+}
+
+#[inline(always)]
+fn swap_bytes<W: Word>(words: [W; 4]) -> [W; 4] {
+    unrolled!(4, |i| words[i].swap_bytes())
 }
 
 /// R and the key, the message, one byte of padding at least, and a 16-byte length.

@@ -10,12 +10,11 @@
 //! even scalar is treated as the odd one above it, and P is taken off at the end. So a signature
 //! costs 65 additions and 20 doublings.
 
-use super::lanes::{self, LANES, Mask, Word, splat};
+use super::field::Field;
+use super::lanes::{Lanes, MAX_LANES, Mask, Word, bits_from, in_lane};
 use super::point::{Point, Row};
 use crate::bulk::{Bytes, Equation};
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
-use std::arch::x86_64::*;
-use std::array::from_fn;
 use std::sync::OnceLock;
 
 const TEETH: usize = 12;
@@ -41,7 +40,7 @@ const fn table_rows(teeth_per_comb: usize) -> usize {
 /// What one column of one comb asks for, in each lane.
 #[derive(Clone, Copy, Default)]
 struct Pick {
-    row: [u16; LANES],
+    row: [u16; MAX_LANES],
     negative: Mask,
 }
 
@@ -51,19 +50,18 @@ struct Recoded<const COMBS: usize> {
     even: Mask,
 }
 
-#[target_feature(enable = "avx512bw,avx512dq,avx512ifma")]
-pub fn prepare(keys: &[Bytes]) -> Vec<Option<Box<KeyTable>>> {
-    keys.chunks(LANES).flat_map(|keys| tabulate(keys, KEY_TEETH)).collect()
+pub fn prepare<F: Field>(cpu: F, keys: &[Bytes]) -> Vec<Option<Box<KeyTable>>> {
+    keys.chunks(F::LANES).flat_map(|keys| tabulate(cpu, keys, KEY_TEETH)).collect()
 }
 
-/// Tables for up to eight points.
-#[target_feature(enable = "avx512bw,avx512dq,avx512ifma")]
-fn tabulate<const ROWS: usize>(
+/// Tables for at most one point in each lane.
+fn tabulate<F: Field, const ROWS: usize>(
+    cpu: F,
     encodings: &[Bytes],
     teeth_per_comb: usize,
 ) -> Vec<Option<Box<[Row; ROWS]>>> {
-    let (point, on_curve) = Point::decode(lanes::fill(encodings));
-    let mut teeth = vec![point; TEETH];
+    let (point, on_curve) = Point::decode(cpu, encodings);
+    let mut teeth = [point; TEETH];
     for i in 1..TEETH {
         teeth[i] = teeth[i - 1];
         for _ in 0..COLUMNS {
@@ -74,13 +72,16 @@ fn tabulate<const ROWS: usize>(
     let blank = || vec![Row::default(); ROWS].try_into().ok().expect("ROWS rows");
     let mut tables: Vec<Box<[Row; ROWS]>> = encodings.iter().map(|_| blank()).collect();
     let (mut places, mut points) = (Vec::new(), Vec::with_capacity(ROWS_PER_INVERSION));
-    let mut write = |place: usize, point: Point| {
+    let mut write = |place: usize, point: Point<F>| {
         places.push(place);
         points.push(point);
         if points.len() == ROWS_PER_INVERSION || place == ROWS - 1 {
-            for (place, rows) in places.drain(..).zip(Point::to_rows(&points)) {
-                tables.iter_mut().zip(rows).for_each(|(table, row)| table[place] = row);
-            }
+            Point::to_rows(cpu, &points, |index, lane, row| {
+                if let Some(table) = tables.get_mut(lane) {
+                    table[places[index]] = row;
+                }
+            });
+            places.clear();
             points.clear();
         }
     };
@@ -92,12 +93,11 @@ fn tabulate<const ROWS: usize>(
 }
 
 /// Visits the rows of one comb in Gray-code order, where each differs from the last in one sign.
-#[target_feature(enable = "avx512bw,avx512dq,avx512ifma")]
-fn for_each_sum(teeth: &[Point], mut visit: impl FnMut(usize, Point)) {
+fn for_each_sum<F: Field>(teeth: &[Point<F>], mut visit: impl FnMut(usize, Point<F>)) {
     let (top, lower) = teeth.split_last().expect("a comb has teeth");
     let mut sum = lower.iter().fold(*top, |sum, tooth| sum.plus(&tooth.negate().addend()));
     // Turning a tooth's plus into a minus takes it off twice, and the reverse adds it twice.
-    let flip = |&(mut tooth): &Point| {
+    let flip = |&(mut tooth): &Point<F>| {
         tooth.double();
         [tooth.negate().addend(), tooth.addend()]
     };
@@ -110,43 +110,47 @@ fn for_each_sum(teeth: &[Point], mut visit: impl FnMut(usize, Point)) {
     }
 }
 
-#[target_feature(enable = "avx512bw,avx512dq,avx512ifma")]
-pub fn evaluate(equations: &[Equation<'_, KeyTable>]) -> Vec<Bytes> {
+pub fn evaluate<F: Field>(cpu: F, equations: &[Equation<'_>]) -> Vec<Bytes> {
     static BASE: OnceLock<Box<BaseTable>> = OnceLock::new();
     if equations.is_empty() {
         return Vec::new();
     }
     let base = BASE.get_or_init(|| {
-        tabulate(&[ED25519_BASEPOINT_COMPRESSED.0], TEETH).remove(0).expect("B is on the curve")
+        tabulate(cpu, &[ED25519_BASEPOINT_COMPRESSED.0], TEETH)
+            .remove(0)
+            .expect("B is on the curve")
     });
-    let points: Vec<_> =
-        equations.chunks(LANES).map(|group| multiply(base, lanes::fill(group))).collect();
-    let mut encodings = Point::encode_all(&points).into_flattened();
+    let points: Vec<_> = equations
+        .chunks(F::LANES)
+        .map(|group| compiled_for!(cpu, multiply(cpu, base, group)))
+        .collect();
+    let mut encodings = Point::encode_all(cpu, &points);
     encodings.truncate(equations.len());
     encodings
 }
 
 /// `[s]B - [k]A` in each lane.
-#[target_feature(enable = "avx512bw,avx512dq,avx512ifma")]
-fn multiply(base: &BaseTable, equations: [&Equation<'_, KeyTable>; LANES]) -> Point {
-    let (bases, keys) = ([base; LANES], equations.map(|equation| equation.key));
-    let k = recode::<KEY_COMBS>(equations.map(|equation| &equation.k));
+#[inline(always)]
+fn multiply<F: Field>(cpu: F, base: &BaseTable, equations: &[Equation<'_>]) -> Point<F> {
+    let bases = [base; MAX_LANES];
+    let keys = std::array::from_fn(|lane| in_lane(equations, lane).key);
+    let k = recode::<F, KEY_COMBS>(cpu, cpu.load(|lane| &in_lane(equations, lane).k));
     let prefetch_column = |column: usize| {
-        k.columns[column].iter().for_each(|pick| prefetch(rows(keys, pick)));
+        k.columns[column].iter().for_each(|pick| prefetch::<F>(rows::<F, _>(&keys, pick)));
     };
     (COLUMNS - PREFETCH_COLUMNS..COLUMNS).rev().for_each(prefetch_column);
-    let s = recode::<1>(equations.map(|equation| &equation.s));
+    let s = recode::<F, 1>(cpu, cpu.load(|lane| &in_lane(equations, lane).s));
 
-    let mut sum = Point::IDENTITY;
+    let mut sum = Point::identity(cpu);
     for column in (0..COLUMNS).rev() {
         match column.checked_sub(PREFETCH_COLUMNS) {
             Some(ahead) => prefetch_column(ahead),
-            None => prefetch(own_rows(keys)),
+            None => prefetch::<F>(own_rows(keys)),
         }
         let [pick] = &s.columns[column];
-        sum.add_rows(rows(bases, pick), pick.negative);
+        sum.add_rows(&rows::<F, _>(&bases, pick), pick.negative);
         for pick in &k.columns[column] {
-            sum.add_rows(rows(keys, pick), !pick.negative);
+            sum.add_rows(&rows::<F, _>(&keys, pick), !pick.negative);
         }
         if column > 0 {
             sum.double();
@@ -155,52 +159,59 @@ fn multiply(base: &BaseTable, equations: [&Equation<'_, KeyTable>; LANES]) -> Po
 
     for (rows, even, negative) in [(own_rows(bases), s.even, !0), (own_rows(keys), k.even, 0)] {
         let mut corrected = sum;
-        corrected.add_rows(rows, negative);
+        corrected.add_rows(&rows, negative);
         sum = sum.unless(even, &corrected);
     }
     sum
 }
 
 /// With n = 2m + 1, the sign of 2^i is plus where m + 2^251 has bit i set.
-#[inline]
-#[target_feature(enable = "avx512bw,avx512dq,avx512ifma")]
-fn recode<const COMBS: usize>(scalars: [&Bytes; LANES]) -> Recoded<COMBS> {
-    let mut words = lanes::load(scalars);
-    words[3] = _mm512_or_si512(words[3], splat(1 << (252 - 192)));
-    let teeth: [Word; TEETH] = from_fn(|tooth| lanes::bits_from(&words, 1 + tooth * COLUMNS));
+#[inline(always)]
+fn recode<L: Lanes, const COMBS: usize>(cpu: L, mut scalar: [L::Word; 4]) -> Recoded<COMBS> {
+    let one = cpu.splat(1);
+    scalar[3] = scalar[3] | one << (252 - 192);
+    let mut teeth = [one; TEETH];
+    for (tooth, signs) in teeth.iter_mut().enumerate() {
+        *signs = bits_from(&scalar, 1 + tooth * COLUMNS);
+    }
 
     let mut columns = [[Pick::default(); COMBS]; COLUMNS];
     for (column, picks) in columns.iter_mut().enumerate() {
         for (comb, teeth) in teeth.chunks_exact(TEETH / COMBS).enumerate() {
             let (&top, lower) = teeth.split_last().expect("a comb has teeth");
-            let mut row = splat((comb as u64) << lower.len());
+            // A row's number is its comb's, then a bit for each sign that is like the top one.
+            let mut row = cpu.splat((((comb as u64) + 1) << lower.len()) - 1);
             for (i, &tooth) in lower.iter().enumerate() {
-                let unlike_top = lanes::has_bit(_mm512_xor_si512(tooth, top), column);
-                row = _mm512_mask_or_epi64(row, !unlike_top, row, splat(1 << i));
+                row = row ^ ((tooth ^ top) >> column & one) << i;
             }
-            picks[comb] = Pick { row: lanes::narrow(row), negative: !lanes::has_bit(top, column) };
+            picks[comb] = Pick { row: row.narrow(), negative: !top.has_bit(column) };
         }
     }
-    Recoded { columns, even: !lanes::has_bit(words[0], 0) }
+    Recoded { columns, even: !scalar[0].has_bit(0) }
 }
 
 /// A row is 96 bytes aligned to 32, so it lies in two cache lines.
-#[inline]
-#[target_feature(enable = "avx512bw,avx512dq,avx512ifma")]
-fn prefetch(rows: [&Row; LANES]) {
-    for Row([first, _, last]) in rows {
-        for field in [first, last] {
-            _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(field).cast());
-        }
+#[inline(always)]
+fn prefetch<L: Lanes>(rows: [&Row; MAX_LANES]) {
+    for Row([first, _, last]) in &rows[..L::LANES] {
+        super::prefetch(first);
+        super::prefetch(last);
     }
 }
 
-#[inline]
-fn rows<'a, const ROWS: usize>(tables: [&'a [Row; ROWS]; LANES], pick: &Pick) -> [&'a Row; LANES] {
-    from_fn(|lane| &tables[lane][usize::from(pick.row[lane])])
+#[inline(always)]
+fn rows<'a, L: Lanes, const ROWS: usize>(
+    tables: &[&'a [Row; ROWS]; MAX_LANES],
+    pick: &Pick,
+) -> [&'a Row; MAX_LANES] {
+    let mut rows = [&tables[0][0]; MAX_LANES];
+    for lane in 0..L::LANES {
+        rows[lane] = &tables[lane][usize::from(pick.row[lane])];
+    }
+    rows
 }
 
-#[inline]
-fn own_rows<const ROWS: usize>(tables: [&[Row; ROWS]; LANES]) -> [&Row; LANES] {
+#[inline(always)]
+fn own_rows<const ROWS: usize>(tables: [&[Row; ROWS]; MAX_LANES]) -> [&Row; MAX_LANES] {
     tables.map(|table| &table[ROWS - 1])
 }

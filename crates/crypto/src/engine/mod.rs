@@ -1,0 +1,126 @@
+//! Ed25519 for keys known in advance, one signature in each lane of the widest registers at hand.
+//!
+//! Lanes never mix, so a verdict cannot depend on its neighbours. Nothing here is constant-time;
+//! it only ever sees public values.
+//!
+//! The logic is written once. From the bottom up: `lanes` is what it asks of registers, `field` and
+//! `point` are the arithmetic, `comb` is the table of a key and the multiplication by it, and
+//! `sha512` the hash. `ifma`, `avx2` and `portable` each supply registers and a field product.
+//!
+//! Apart from [`prefetch`], the only `unsafe` is in the `registers` of `ifma` and `avx2`. It wraps
+//! single instructions in types whose values exist only after the CPU was found to have them.
+
+#[macro_use]
+mod lanes;
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+mod comb;
+mod field;
+#[cfg(target_arch = "x86_64")]
+mod ifma;
+mod point;
+mod portable;
+mod sha512;
+
+use crate::bulk::{Bytes, Equation};
+use crate::challenge::Transcript;
+pub(crate) use comb::KeyTable;
+use field::Field;
+use std::sync::LazyLock;
+
+const OVERRIDE: &str = "QUORATE_VERIFIER";
+
+/// A way to do the arithmetic that this CPU supports. All give the same results.
+#[derive(Clone, Copy)]
+pub struct Engine(pub(crate) &'static dyn Curve);
+
+impl Engine {
+    /// The fastest first.
+    pub fn available() -> impl Iterator<Item = Self> {
+        static CURVES: LazyLock<Vec<Box<dyn Curve>>> = LazyLock::new(|| {
+            let curves: [Option<Box<dyn Curve>>; _] = [
+                #[cfg(target_arch = "x86_64")]
+                ifma::Ifma::detect().map(|cpu| Box::new(cpu) as _),
+                Some(Box::new(portable::Portable)),
+                #[cfg(target_arch = "x86_64")]
+                avx2::Avx2::detect().map(|cpu| Box::new(cpu) as _),
+            ];
+            curves.into_iter().flatten().collect()
+        });
+        CURVES.iter().map(|curve| Self(&**curve))
+    }
+
+    /// The fastest, unless the environment variable `QUORATE_VERIFIER` names another. It is read
+    /// once. A name that is not available is reported on standard error, and ignored.
+    pub fn chosen() -> Self {
+        static CHOSEN: LazyLock<Engine> = LazyLock::new(|| {
+            let fastest = Engine::available().next().expect("the portable engine");
+            let Some(name) = std::env::var_os(OVERRIDE) else { return fastest };
+            Engine::available().find(|engine| name == engine.name()).unwrap_or_else(|| {
+                let names: Vec<_> = Engine::available().map(Engine::name).collect();
+                eprintln!(
+                    "warning: ignoring {OVERRIDE}={name:?}: this CPU runs {}",
+                    names.join(", ")
+                );
+                fastest
+            })
+        });
+        *CHOSEN
+    }
+
+    /// `avx512-ifma`, `avx2` or `portable`.
+    pub fn name(self) -> &'static str {
+        self.0.name()
+    }
+}
+
+/// A [`Field`] and all that is built on it, with its types hidden.
+pub(crate) trait Curve: Send + Sync {
+    fn name(&self) -> &'static str;
+
+    fn digests(&self, transcripts: &[Transcript<'_>]) -> Vec<[u8; 64]>;
+
+    /// A table for each key, or `None` if it is off the curve. No key has y >= p or x = 0.
+    fn prepare(&self, keys: &[Bytes]) -> Vec<Option<Box<KeyTable>>>;
+
+    /// The encoding of `[s]B - [k]A` for each equation.
+    fn evaluate(&self, equations: &[Equation<'_>]) -> Vec<Bytes>;
+}
+
+impl<F: Field> Curve for F {
+    fn name(&self) -> &'static str {
+        F::NAME
+    }
+
+    fn digests(&self, transcripts: &[Transcript<'_>]) -> Vec<[u8; 64]> {
+        if F::LANES == 1 || transcripts.len() == 1 {
+            return transcripts.iter().map(Transcript::digest).collect();
+        }
+        compiled_for!(self, sha512::digests(*self, transcripts))
+    }
+
+    fn prepare(&self, keys: &[Bytes]) -> Vec<Option<Box<KeyTable>>> {
+        comb::prepare(*self, keys)
+    }
+
+    fn evaluate(&self, equations: &[Equation<'_>]) -> Vec<Bytes> {
+        comb::evaluate(*self, equations)
+    }
+}
+
+/// Starts to bring `bytes` into the CPU's cache, where stable Rust has a way to ask.
+#[inline(always)]
+#[allow(unsafe_code)]
+fn prefetch(bytes: &Bytes) {
+    cfg_select! {
+        target_arch = "x86_64" => {
+            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+            // SAFETY: every x86-64 CPU has SSE, and a prefetch changes nothing.
+            unsafe { _mm_prefetch::<_MM_HINT_T0>(bytes.as_ptr().cast()) }
+        }
+        _ => {
+            let _ = bytes;
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! Points of edwards25519, one in each lane, by the formulas of Hisil, Wong, Carter and Dawson.
+//!
+//! The formulas are complete: they hold for any two points of the curve, equal, opposite or of
+//! small order, and never make Z zero.
+
+use super::field::{D, Field, HALF, Loose, ONE, SQRT_MINUS_ONE, Tight, ZERO};
+use super::lanes::{MAX_LANES, Mask, Word, in_lane};
+use crate::bulk::Bytes;
+
+/// x = E/G and y = H/F: the result of an addition or a doubling before its last products, of which
+/// the next step computes only those it needs.
+#[derive(Clone, Copy)]
+pub struct Point<F: Field> {
+    e: Tight<F>,
+    f: Tight<F>,
+    g: Tight<F>,
+    h: Tight<F>,
+}
+
+/// x = X/Z, y = Y/Z and xy = T/Z, in the form that the left side of an addition wants.
+struct Extended<F: Field> {
+    y_plus_x: Tight<F>,
+    y_minus_x: Tight<F>,
+    t: Tight<F>,
+    z: Loose<F>,
+}
+
+/// One point as a table holds it: (y + x)/2, (y - x)/2 and dxy. The halves spare a doubling of Z.
+#[derive(Clone, Copy, Default)]
+#[repr(align(32))]
+pub struct Row(pub [Bytes; 3]);
+
+impl<F: Field> Point<F> {
+    #[inline(always)]
+    pub fn identity(cpu: F) -> Self {
+        let one = Tight::constant(cpu, ONE);
+        Self { e: Tight::constant(cpu, ZERO), f: one, g: one, h: one }
+    }
+
+    /// Decodes by RFC 8032 section 5.1.3, and says which lanes are on the curve. The caller has
+    /// ruled out y >= p and x = 0.
+    pub fn decode(cpu: F, encodings: &[Bytes]) -> (Self, Mask) {
+        compiled_for!(cpu, {
+            let words = cpu.load(|lane| in_lane(encodings, lane));
+            let (y, one) = (Tight::from_words(cpu, &words), Tight::constant(cpu, ONE));
+            let d = Tight::constant(cpu, D);
+            let yy = y.square();
+            let (u, v) = (yy.minus(&one.loose()), yy.tight().mul(&d).plus(&one.loose()));
+            // Either x or x sqrt(-1) is a root of u/v, if it has one.
+            let x = u.times(&v).pow_p58().times(&u);
+            let vxx = x.square().tight().mul(&v);
+            let (direct, turned) =
+                (vxx.minus(&u.loose()).is_zero(), vxx.plus(&u.loose()).is_zero());
+            let x = x.unless(turned, &x.times(&Tight::constant(cpu, SQRT_MINUS_ONE)));
+            let x = x.unless(x.is_odd() ^ words[3].has_bit(63), &x.negate());
+            (Self { e: x, f: one, g: one, h: y }, direct | turned)
+        })
+    }
+
+    /// The encodings of each lane of one point after another.
+    pub fn encode_all(cpu: F, points: &[Self]) -> Vec<Bytes> {
+        compiled_for!(cpu, {
+            let mut encodings = Vec::with_capacity(points.len() * F::LANES);
+            for (point, inverse) in points.iter().zip(&Self::inverses(cpu, points, ONE)) {
+                let (x, y) = point.affine(inverse);
+                let mut words = y.tight().to_words();
+                words[3] = words[3] | x.tight().to_words()[0] << 63;
+                encodings.extend_from_slice(&cpu.store(words)[..F::LANES]);
+            }
+            encodings
+        })
+    }
+
+    /// Hands `write` the index of a point, a lane, and their row.
+    pub fn to_rows(cpu: F, points: &[Self], mut write: impl FnMut(usize, usize, Row)) {
+        compiled_for!(cpu, {
+            let d = Tight::constant(cpu, D).loose();
+            let two_d = d.plus(&d).loose();
+            let four_d = two_d.plus(&two_d);
+            for (index, inverse) in Self::inverses(cpu, points, HALF).iter().enumerate() {
+                let (x, y) = points[index].affine(inverse);
+                let plus = cpu.store(y.plus(&x).to_words());
+                let minus = cpu.store(y.minus(&x).to_words());
+                let dxy = cpu.store(x.tight().times(&y.tight()).times(&four_d).to_words());
+                for lane in 0..F::LANES {
+                    write(index, lane, Row([plus[lane], minus[lane], dxy[lane]]));
+                }
+            }
+        })
+    }
+
+    /// `scale` over each point's Z.
+    #[inline(always)]
+    fn inverses(cpu: F, points: &[Self], scale: [u64; 5]) -> Vec<Tight<F>> {
+        let mut inverses = Vec::with_capacity(points.len());
+        for point in points {
+            inverses.push(point.f.times(&point.g));
+        }
+        Tight::invert_all(&mut inverses, &Tight::constant(cpu, scale));
+        inverses
+    }
+
+    /// x and y, both times the scale of `inverse`.
+    #[inline(always)]
+    fn affine(&self, inverse: &Tight<F>) -> (Loose<F>, Loose<F>) {
+        (self.e.times(&self.f).mul(inverse), self.g.times(&self.h).mul(inverse))
+    }
+
+    pub fn negate(&self) -> Self {
+        compiled_for!(self.e.cpu(), Self { e: self.e.negate(), ..*self })
+    }
+
+    /// `other` in the lanes of `mask`, and `self` in the rest.
+    #[inline(always)]
+    pub fn unless(&self, mask: Mask, other: &Self) -> Self {
+        Self {
+            e: self.e.unless(mask, &other.e),
+            f: self.f.unless(mask, &other.f),
+            g: self.g.unless(mask, &other.g),
+            h: self.h.unless(mask, &other.h),
+        }
+    }
+
+    pub fn double(&mut self) {
+        compiled_for!(self.e.cpu(), {
+            let (x, y, z) = (self.e.mul(&self.f), self.g.mul(&self.h), self.f.times(&self.g));
+            let (xx, yy, zz) = (x.tight().square(), y.tight().square(), z.square());
+            let sum_squared = x.plus(&y).square();
+            (self.h, self.g) = (yy.plus(&xx), yy.minus(&xx));
+            (self.e, self.f) =
+                (sum_squared.minus(&self.h.loose()), zz.twice_minus(&self.g.loose()));
+        })
+    }
+
+    #[inline(always)]
+    fn extend(&self) -> Extended<F> {
+        let (x, y) = (self.e.mul(&self.f), self.g.mul(&self.h));
+        let (t, z) = (self.e.times(&self.h), self.f.mul(&self.g));
+        Extended { y_plus_x: y.plus(&x), y_minus_x: y.minus(&x), t, z }
+    }
+
+    /// Adds each lane's row, or subtracts it in the lanes of `negative`.
+    pub fn add_rows(&mut self, rows: &[&Row; MAX_LANES], negative: Mask) {
+        compiled_for!(self.e.cpu(), {
+            let cpu = self.e.cpu();
+            let (plus, minus, left) = (field(cpu, rows, 0), field(cpu, rows, 1), self.extend());
+            // Negating x swaps the row's first two fields, and negates the third.
+            let a = left.y_minus_x.mul(&minus.unless(negative, &plus));
+            let b = left.y_plus_x.mul(&plus.unless(negative, &minus));
+            let Self { e, f, g, h } = Self::sum(&a, &b, &left.t.mul(&field(cpu, rows, 2)), &left.z);
+            *self = Self { e, f: f.unless(negative, &g), g: g.unless(negative, &f), h };
+        })
+    }
+
+    pub fn plus(&self, right: &Addend<F>) -> Self {
+        compiled_for!(self.e.cpu(), {
+            let left = self.extend();
+            let (a, b) = (left.y_minus_x.mul(&right.y_minus_x), left.y_plus_x.mul(&right.y_plus_x));
+            Self::sum(&a, &b, &left.t.mul(&right.two_d_t), &left.z.tight().mul(&right.two_z))
+        })
+    }
+
+    pub fn addend(&self) -> Addend<F> {
+        compiled_for!(self.e.cpu(), {
+            let Extended { y_plus_x, y_minus_x, t, z } = self.extend();
+            let dt = t.mul(&Tight::constant(t.cpu(), D));
+            Addend { y_plus_x, y_minus_x, two_d_t: dt.plus(&dt), two_z: z.plus(&z) }
+        })
+    }
+
+    /// The end of an addition, from the paper's A, B, C and D.
+    #[inline(always)]
+    fn sum(a: &Loose<F>, b: &Loose<F>, c: &Loose<F>, d: &Loose<F>) -> Self {
+        Self { e: b.minus(a), f: d.minus(c), g: d.plus(c), h: b.plus(a) }
+    }
+}
+
+#[inline(always)]
+fn field<F: Field>(cpu: F, rows: &[&Row; MAX_LANES], index: usize) -> Tight<F> {
+    Tight::from_words(cpu, &cpu.load(|lane| &rows[lane].0[index]))
+}
+
+/// A point in the form that the right side of an addition wants.
+pub struct Addend<F: Field> {
+    y_plus_x: Tight<F>,
+    y_minus_x: Tight<F>,
+    two_d_t: Tight<F>,
+    two_z: Tight<F>,
+}
