@@ -104,6 +104,8 @@ impl Core {
             }
             drop(report);
 
+            // Inputs pile up during a rest without waking this thread.
+            std::thread::sleep(clock.until(replica.rests_until()));
             node.inbox.take(&mut inputs, clock.until(replica.next_deadline()));
         }
     }
