@@ -3,6 +3,7 @@
 use crate::faults::{FaultKind, Injector, Scripted};
 use crate::lane::{Cues, Plan};
 use crate::layout::{Layout, digest};
+use crate::measures::Count;
 use crate::report::{Raw, Report, Setting, VERSION};
 use crate::session::{Clock, Results, Session};
 use crate::target::Target;
@@ -208,8 +209,10 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
     let (threads, start_unix_us) = (lanes.len(), args.start_at.map(micros));
     let session =
         Session { plan: &plan, target: &target, clock: &clock, header, lanes, start_unix_us };
-    let Results { measures, verdict, usage, faults } = session.run(injector.as_mut(), history)?;
-    if measures.total(crate::measures::Count::Unanswered) > 0 {
+    let Results { measures, verdict, usage, mut faults } =
+        session.run(injector.as_mut(), history)?;
+    faults.crashes.extend(target.crashes()?);
+    if measures.total(Count::Unanswered) > 0 {
         explain_silence(&target);
     }
     let start_unix_s = seconds(clock.origin_unix_us + plan.cues.start.get().unwrap_or(&0));
@@ -242,7 +245,7 @@ fn deal(layout: &Layout, shards: u32, (part, parts): (u32, u32), threads: usize)
 
 /// Says which replicas are not at work, since a scratch cluster is about to be removed.
 fn explain_silence(target: &Target) {
-    const MAX_LINES: usize = 40;
+    const MAX_LINES: usize = 20;
     match target.fleet(Duration::from_secs(5)) {
         Err(why) => eprintln!("the fleet does not answer: {why:#}"),
         Ok(fleet) => {

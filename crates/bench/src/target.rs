@@ -3,6 +3,7 @@
 use anyhow::{Context, Result};
 use quorate_client::{Client, ClusterFile, Options};
 use quorate_cluster::{LocalCluster, LocalOptions};
+use quorate_rules::NodeId;
 use quorate_rules::reply::{FleetView, NetworkView};
 use std::path::{Path, PathBuf};
 use std::{env, fs, time::Duration};
@@ -45,6 +46,15 @@ impl Target {
         self.scratch.is_some()
     }
 
+    /// The nodes of a scratch cluster that are not running, though nothing here has stopped them.
+    pub fn crashes(&self) -> Result<Vec<String>> {
+        let Some(local) = self.local.as_ref().filter(|_| self.is_scratch()) else {
+            return Ok(Vec::new());
+        };
+        let gone = local.ids().into_iter().filter(|&node| local.pid(node).is_none());
+        gone.map(|node| describe_crash(local, node)).collect()
+    }
+
     pub fn network(&self, patience: Duration) -> Result<NetworkView> {
         self.ask(patience, async |client| client.network().await).context("no node answers")
     }
@@ -75,6 +85,18 @@ impl Target {
         }
         Ok(())
     }
+}
+
+pub fn describe_crash(cluster: &LocalCluster, node: NodeId) -> Result<String> {
+    const LINES: usize = 4;
+    let log = fs::read(cluster.node(node)?.log)?;
+    let log = String::from_utf8_lossy(&log);
+    let lines: Vec<_> = log.lines().collect();
+    // A backtrace may follow a panic's message.
+    let panic = lines.iter().rposition(|line| line.contains("panicked at"));
+    let from = panic.unwrap_or(lines.len().saturating_sub(LINES));
+    let last_words: Vec<_> = lines.into_iter().skip(from).take(LINES).collect();
+    Ok(format!("node {node} exited by itself:\n{}", last_words.join("\n")))
 }
 
 impl Drop for Target {

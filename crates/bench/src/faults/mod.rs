@@ -18,7 +18,7 @@ pub use script::Scripted;
 
 use crate::lane::Plan;
 use crate::session::Clock;
-use crate::target::Target;
+use crate::target::{Target, describe_crash};
 use crate::{Micros, SECOND, micros, seconds};
 use anyhow::{Context, Result, ensure};
 use disks::Losses;
@@ -29,8 +29,8 @@ use rand::{SeedableRng, rngs::SmallRng};
 use scout::Scout;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::mem;
 use std::sync::{atomic::Ordering::SeqCst, mpsc::Receiver};
-use std::{fs, mem};
 use tokio::runtime::Runtime;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -169,7 +169,7 @@ impl<'a> Injector<'a> {
 
     fn inject(&mut self, plan: &Plan, clock: &Clock, start: Micros) -> Result<()> {
         let end = micros(plan.layout.workload.duration_s);
-        let (mut next_random, mut next_roll_call) = (self.draw_gap(), 0);
+        let (mut next_random, mut next_roll_call) = (random::GAP.start, 0);
         while clock.now() < start + end && !plan.cues.abort.load(SeqCst) {
             let now = clock.now().saturating_sub(start);
             self.losses.review(&self.scout);
@@ -182,8 +182,7 @@ impl<'a> Injector<'a> {
             if now >= next_random && !self.kinds.is_empty() {
                 let soon = start + now..start + now + 2 * SECOND;
                 let hint = hints.find(|(_, due)| soon.contains(due));
-                self.draw_fault(now, hint.map(|(shard, due)| (shard, due - start)));
-                next_random = now + self.draw_gap();
+                next_random = self.draw_fault(now, hint.map(|(shard, due)| (shard, due - start)));
             } else if next_random > now + 2 * SECOND {
                 hints.for_each(drop);
             }
@@ -283,14 +282,9 @@ impl<'a> Injector<'a> {
     }
 
     fn note_if_crashed(&mut self, node: NodeId) -> Result<bool> {
-        const LINES: usize = 4;
         let crashed = self.cluster.pid(node).is_none() && self.stopped.insert(node);
         if crashed {
-            let log = fs::read(self.cluster.node(node)?.log)?;
-            let log = String::from_utf8_lossy(&log);
-            let lines: Vec<_> = log.lines().collect();
-            let last_words = lines[lines.len().saturating_sub(LINES)..].join("\n");
-            self.log.crashes.push(format!("node {node} exited by itself:\n{last_words}"));
+            self.log.crashes.push(describe_crash(self.cluster, node)?);
         }
         Ok(crashed)
     }

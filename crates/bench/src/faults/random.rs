@@ -8,12 +8,14 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::ops::Range;
 
-const GAP: Range<Micros> = SECOND..5 * SECOND;
+pub(super) const GAP: Range<Micros> = SECOND..5 * SECOND;
 const LENGTH: Range<Micros> = 50 * MILLISECOND..3 * SECOND;
 /// From the deciding vote of a rotation to the fault: across its commit, witnessing and reply.
 const INTO_ROTATION: Range<Micros> = 0..20 * MILLISECOND;
 /// The age of the disk that a rollback restores.
 const COPY_AGE: Range<Micros> = SECOND / 2..8 * SECOND;
+/// How long the minority of an ambush falls behind.
+const AMBUSH_LAG: Micros = SECOND;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum FaultKind {
@@ -47,12 +49,13 @@ impl FaultKind {
 }
 
 impl Injector<'_> {
-    pub(super) fn draw_gap(&mut self) -> Micros {
-        self.rng.random_range(GAP)
-    }
-
     /// Puts one fault and its undoing on the agenda. `rotation` is one that is about to execute.
-    pub(super) fn draw_fault(&mut self, now: Micros, rotation: Option<(ShardId, Micros)>) {
+    /// Returns the time from which another fault may follow.
+    pub(super) fn draw_fault(
+        &mut self,
+        now: Micros,
+        rotation: Option<(ShardId, Micros)>,
+    ) -> Micros {
         // Kinds come in turn, so that a short run has them all; and each fault has its own stream,
         // so that one whose draws depend on the cluster does not shift the rest.
         let rng = &mut SmallRng::from_rng(&mut self.rng);
@@ -70,6 +73,13 @@ impl Injector<'_> {
             }
             _ => (now, leaders.choose(rng)),
         };
+        if let Some(&(shard, leader)) = aim
+            && matches!(kind, FaultKind::Wipe | FaultKind::Rollback)
+            && self.kinds.contains(&FaultKind::Partition)
+            && rng.random_bool(0.5)
+        {
+            return self.plan_ambush(kind, now, shard, leader, rng);
+        }
         let mut victims = self.line_up(aim.copied(), rng);
         let (all, minority) = (victims.len(), ((victims.len() - 1) / 2).max(1));
         let most = match (kind, rng.random_range(0..10)) {
@@ -119,6 +129,40 @@ impl Injector<'_> {
                 plan(at + length, Action::Start(victims));
             }
         }
+        now + rng.random_range(GAP)
+    }
+
+    /// The schedule in which trusting one lost disk loses data, and which chance seldom finds: a
+    /// minority misses some writes, and is then left alone with a replica that has forgotten them.
+    fn plan_ambush(
+        &mut self,
+        kind: FaultKind,
+        now: Micros,
+        shard: ShardId,
+        leader: NodeId,
+        rng: &mut SmallRng,
+    ) -> Micros {
+        let mut others = self.scout.replicas(shard);
+        others.retain(|node| *node != leader);
+        let behind: Vec<_> = others.choose_multiple(rng, others.len() / 2).copied().collect();
+        let cut = |side| Action::Partition(Cut { side, mute: true, deaf: true, resets: true });
+        let loss = match kind {
+            FaultKind::Rollback => {
+                self.agenda.push((now, Action::CopyDisk(leader)));
+                Action::Rollback(leader)
+            }
+            _ => Action::Wipe(leader),
+        };
+        let turn = now + AMBUSH_LAG;
+        self.agenda.extend([
+            (now, cut(behind.clone())),
+            (turn, loss),
+            (turn, cut([behind, vec![leader]].concat())),
+            (turn, Action::Start(vec![leader])),
+            (turn + LENGTH.end, Action::Reconnect),
+        ]);
+        // Another partition would replace this one, and spoil it.
+        turn + LENGTH.end + GAP.start
     }
 
     /// Every node, in the order in which they are hit: the aimed-at leader, its shard, the rest.
