@@ -190,15 +190,20 @@ impl Past for Shard {
         Ok(Vec::new())
     }
 
-    fn link(&self, committee: Name, number: EpochNumber) -> Result<Option<Arc<Link>>, Failure> {
+    fn links(
+        &self,
+        committee: Name,
+        first: EpochNumber,
+        last: EpochNumber,
+    ) -> Result<Vec<Arc<Link>>, Failure> {
         let links = self.book.ledger().records_after(0).filter_map(|record| match record {
             ledger::Record::Link(link) => Some(link),
             _ => None,
         });
-        let named = |link: &&Arc<Link>| {
-            (link.epoch().committee(), link.epoch().number()) == (committee, number)
+        let wanted = |epoch: &Epoch| {
+            epoch.committee() == committee && (first..=last).contains(&epoch.number())
         };
-        Ok(links.into_iter().find(named).cloned())
+        Ok(links.filter(|link| wanted(link.epoch())).cloned().collect())
     }
 
     fn batch(&self, index: LogIndex) -> Result<Batch, Failure> {

@@ -7,13 +7,15 @@ use quorate_fuzz::{Shard, decode, is_admitted};
 use quorate_rules::Request;
 use quorate_rules::book::{Batch, Command};
 
-/// Leaves out forged rotations, on which a replica stops on purpose, and a shard's 65,536th rebuild.
+/// Leaves out forged rotations, on which a replica stops on purpose, and counters at their limit.
 fn could_be_logged(command: &Command) -> bool {
     match command.clone() {
         Command::Propose(proposal) => is_admitted(&Request::Propose(proposal)),
         Command::VoteOnProposal(vote) => is_admitted(&Request::Vote(*vote)),
         Command::Found(link) => is_admitted(&Request::Found(link)),
-        Command::Adopt(adoption) => adoption.salvage.is_none_or(|it| it.generation < 60_000),
+        Command::Adopt(adoption) => adoption
+            .salvage
+            .is_none_or(|it| it.generation < 60_000 && it.witnessed.length < 1 << 63),
         _ => true,
     }
 }
