@@ -42,9 +42,9 @@ impl Engine {
             let curves: [Option<Box<dyn Curve>>; _] = [
                 #[cfg(target_arch = "x86_64")]
                 ifma::Ifma::detect().map(|cpu| Box::new(cpu) as _),
-                Some(Box::new(portable::Portable)),
                 #[cfg(target_arch = "x86_64")]
                 avx2::Avx2::detect().map(|cpu| Box::new(cpu) as _),
+                Some(Box::new(portable::Portable)),
             ];
             curves.into_iter().flatten().collect()
         });

@@ -123,7 +123,7 @@ impl<F: Field> Point<F> {
 
     pub fn double(&mut self) {
         compiled_for!(self.e.cpu(), {
-            let (x, y, z) = (self.e.mul(&self.f), self.g.mul(&self.h), self.f.times(&self.g));
+            let (x, y, z) = (self.e.mul(&self.f), self.g.mul(&self.h), self.g.times(&self.f));
             let (xx, yy, zz) = (x.tight().square(), y.tight().square(), z.square());
             let sum_squared = x.plus(&y).square();
             (self.h, self.g) = (yy.plus(&xx), yy.minus(&xx));
@@ -135,7 +135,7 @@ impl<F: Field> Point<F> {
     #[inline(always)]
     fn extend(&self) -> Extended<F> {
         let (x, y) = (self.e.mul(&self.f), self.g.mul(&self.h));
-        let (t, z) = (self.e.times(&self.h), self.f.mul(&self.g));
+        let (t, z) = (self.e.times(&self.h), self.g.mul(&self.f));
         Extended { y_plus_x: y.plus(&x), y_minus_x: y.minus(&x), t, z }
     }
 

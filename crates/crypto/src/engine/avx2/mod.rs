@@ -8,7 +8,7 @@ mod registers;
 use super::field::{Field, times_19};
 use super::lanes::Lanes;
 pub use registers::Avx2;
-use registers::Ymm;
+use registers::{Ymm, add_row};
 
 const fn width(limb: usize) -> usize {
     26 - limb % 2
@@ -49,43 +49,29 @@ impl Field for Avx2 {
     /// The first column is the largest: 1 + 19 * 4 + 19 * 5 * 0.51, in units of 2^52.
     #[inline(always)]
     fn mul(self, a: &[Ymm; 10], b: &[Ymm; 10]) -> [Ymm; 10] {
-        mul(self, a, b)
+        // In column k, limb i of `a` meets limb k - i of `b`, which counts 19 times if it wraps.
+        let factors = [unrolled!(10, |j| b[j].mul_32(self.splat(19))), *b];
+        let mut columns = [self.splat(0); 10];
+        unrolled!(10, |i| {
+            let window = factors.as_flattened()[10 - i..].first_chunk().expect("ten factors");
+            // Two odd limbs each start half a bit late, so their product counts double.
+            add_row(&mut columns, a[i] << (i % 2), a[i], window);
+        });
+        columns
     }
 
+    /// As `mul`, with each product of two different limbs taken once and doubled.
     #[inline(always)]
     fn square(self, a: &[Ymm; 10]) -> [Ymm; 10] {
-        square(self, a)
-    }
-}
-
-#[inline(never)]
-fn mul(cpu: Avx2, a: &[Ymm; 10], b: &[Ymm; 10]) -> [Ymm; 10] {
-    compiled_for!(cpu, {
-        let wrapped = unrolled!(10, |j| b[j].mul_32(cpu.splat(19)));
-        let mut columns = [cpu.splat(0); 10];
-        unrolled!(10, |i| unrolled!(10, |j| {
-            // Two odd limbs each start half a bit late, so their product counts double.
-            let left = a[i] << (i & j & 1);
-            let right = if i + j < 10 { b[j] } else { wrapped[j] };
-            columns[(i + j) % 10] = columns[(i + j) % 10] + left.mul_32(right);
-        }));
-        columns
-    })
-}
-
-/// As `mul`, with each product of two different limbs taken once and doubled.
-#[inline(never)]
-fn square(cpu: Avx2, a: &[Ymm; 10]) -> [Ymm; 10] {
-    compiled_for!(cpu, {
-        let wrapped = unrolled!(10, |j| a[j].mul_32(cpu.splat(19)));
-        let mut columns = [cpu.splat(0); 10];
+        let wrapped = unrolled!(10, |j| a[j].mul_32(self.splat(19)));
+        let mut columns = [self.splat(0); 10];
         unrolled!(10, |i| unrolled!(10, |j| if i <= j {
             let left = a[i] << ((i & j & 1) + usize::from(i < j));
             let right = if i + j < 10 { a[j] } else { wrapped[j] };
             columns[(i + j) % 10] = columns[(i + j) % 10] + left.mul_32(right);
         }));
         columns
-    })
+    }
 }
 
 #[test]

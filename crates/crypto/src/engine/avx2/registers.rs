@@ -5,13 +5,14 @@
 
 use crate::bulk::Bytes;
 use crate::engine::lanes::{Lanes, MAX_LANES, Mask, Word};
-use std::arch::x86_64::*;
+use std::arch::{asm, x86_64::*};
 use std::mem::transmute;
 
 #[derive(Clone, Copy)]
 pub struct Avx2(());
 
 #[derive(Clone, Copy)]
+#[repr(transparent)]
 pub struct Ymm(__m256i);
 
 impl Avx2 {
@@ -101,6 +102,38 @@ impl Ymm {
         // SAFETY: `self` is the proof.
         Self(unsafe { _mm256_mul_epu32(self.0, other.0) })
     }
+}
+
+/// Adds to each column the [`Ymm::mul_32`] of its factor and `even` or `odd`, by its place.
+///
+/// This is assembly because the compiler does all the multiplications of a product before the
+/// additions, and spills the results to memory in between.
+#[inline(always)]
+pub fn add_row(columns: &mut [Ymm; 10], even: Ymm, odd: Ymm, factors: &[Ymm; 10]) {
+    #[inline]
+    #[target_feature(enable = "avx2")]
+    fn enabled(columns: &mut [Ymm; 10], even: Ymm, odd: Ymm, factors: &[Ymm; 10]) {
+        macro_rules! row {
+            ($($k:literal $by:literal)*) => {
+                asm!(
+                    $(concat!("vpmuludq {product}, {", $by, "}, [{factors} + 32 * ", $k, "]"),
+                    concat!("vpaddq {", $k, "}, {", $k, "}, {product}"),)*
+                    $(inout(ymm_reg) columns[$k].0,)*
+                    even = in(ymm_reg) even.0,
+                    odd = in(ymm_reg) odd.0,
+                    factors = in(reg) factors,
+                    product = out(ymm_reg) _,
+                    options(readonly, nostack, preserves_flags),
+                )
+            };
+        }
+        // SAFETY: it reads the ten words of `factors`, and writes only to its declared registers.
+        unsafe {
+            row!(0 "even" 1 "odd" 2 "even" 3 "odd" 4 "even" 5 "odd" 6 "even" 7 "odd" 8 "even" 9 "odd")
+        }
+    }
+    // SAFETY: the arguments are the proof.
+    unsafe { enabled(columns, even, odd, factors) }
 }
 
 #[inline(always)]
