@@ -66,6 +66,9 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
                     "give --threshold, the number of approvals that a decision needs",
                 ));
             }
+            if committee == Name::fleet() {
+                return Err(usage("the name fleet belongs to the committee that governs the nodes"));
+            }
             let edits = Edits { add: members, settings, ..Edits::default() };
             let config = edits.apply(&Config::new(Vec::new(), 1))?;
             let epoch =
