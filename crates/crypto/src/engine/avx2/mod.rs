@@ -8,7 +8,7 @@ mod registers;
 use super::field::{Field, times_19};
 use super::lanes::Lanes;
 pub use registers::Avx2;
-use registers::{Ymm, add_row};
+use registers::Ymm;
 
 const fn width(limb: usize) -> usize {
     26 - limb % 2
@@ -49,15 +49,8 @@ impl Field for Avx2 {
     /// The first column is the largest: 1 + 19 * 4 + 19 * 5 * 0.51, in units of 2^52.
     #[inline(always)]
     fn mul(self, a: &[Ymm; 10], b: &[Ymm; 10]) -> [Ymm; 10] {
-        // In column k, limb i of `a` meets limb k - i of `b`, which counts 19 times if it wraps.
-        let factors = [unrolled!(10, |j| b[j].mul_32(self.splat(19))), *b];
-        let mut columns = [self.splat(0); 10];
-        unrolled!(10, |i| {
-            let window = factors.as_flattened()[10 - i..].first_chunk().expect("ten factors");
-            // Two odd limbs each start half a bit late, so their product counts double.
-            add_row(&mut columns, a[i] << (i % 2), a[i], window);
-        });
-        columns
+        // Two odd limbs each start half a bit late, so their product counts double.
+        registers::columns(a, b, &unrolled!(10, |j| b[j].mul_32(self.splat(19))))
     }
 
     /// As `mul`, with each product of two different limbs taken once and doubled.

@@ -104,36 +104,65 @@ impl Ymm {
     }
 }
 
-/// Adds to each column the [`Ymm::mul_32`] of its factor and `even` or `odd`, by its place.
+/// The columns of a product. In column k, limb i of `a` meets limb k - i of `b`, or of `wrapped` if
+/// that is negative. Only the low 32 bits of each count, and `a` is doubled where both are odd.
 ///
-/// This is assembly because the compiler does all the multiplications of a product before the
-/// additions, and spills the results to memory in between.
+/// This is assembly because the compiler does all the multiplications before the additions, and
+/// spills the results to memory in between.
 #[inline(always)]
-pub fn add_row(columns: &mut [Ymm; 10], even: Ymm, odd: Ymm, factors: &[Ymm; 10]) {
+pub fn columns(a: &[Ymm; 10], b: &[Ymm; 10], wrapped: &[Ymm; 10]) -> [Ymm; 10] {
     #[inline]
     #[target_feature(enable = "avx2")]
-    fn enabled(columns: &mut [Ymm; 10], even: Ymm, odd: Ymm, factors: &[Ymm; 10]) {
-        macro_rules! row {
-            ($($k:literal $by:literal)*) => {
-                asm!(
-                    $(concat!("vpmuludq {product}, {", $by, "}, [{factors} + 32 * ", $k, "]"),
-                    concat!("vpaddq {", $k, "}, {", $k, "}, {product}"),)*
-                    $(inout(ymm_reg) columns[$k].0,)*
-                    even = in(ymm_reg) even.0,
-                    odd = in(ymm_reg) odd.0,
-                    factors = in(reg) factors,
-                    product = out(ymm_reg) _,
-                    options(readonly, nostack, preserves_flags),
-                )
-            };
-        }
-        // SAFETY: it reads the ten words of `factors`, and writes only to its declared registers.
+    fn enabled(a: &[Ymm; 10], b: &[Ymm; 10], wrapped: &[Ymm; 10]) -> [Ymm; 10] {
+        let mut columns = *a;
+        // SAFETY: it reads within the three arrays, and writes only to its declared registers.
         unsafe {
-            row!(0 "even" 1 "odd" 2 "even" 3 "odd" 4 "even" 5 "odd" 6 "even" 7 "odd" 8 "even" 9 "odd")
+            asm!(
+                r".irp i, 0,1,2,3,4,5,6,7,8,9",
+                r"  vmovdqa ymm10, [{a} + 32 * \i]",
+                r"  .if \i & 1",
+                r"    vpaddq ymm11, ymm10, ymm10",
+                r"  .endif",
+                r"  .irp k, 0,1,2,3,4,5,6,7,8,9",
+                r"    .if \i == 0",
+                r"      vpmuludq ymm\k, ymm10, [{b} + 32 * \k]",
+                r"    .else",
+                r"      .if \k >= \i && (\i & (\k - \i) & 1)",
+                r"        vpmuludq ymm12, ymm11, [{b} + 32 * (\k - \i)]",
+                r"      .elseif \k >= \i",
+                r"        vpmuludq ymm12, ymm10, [{b} + 32 * (\k - \i)]",
+                r"      .elseif \i & (\k - \i) & 1",
+                r"        vpmuludq ymm12, ymm11, [{wrapped} + 32 * (10 + \k - \i)]",
+                r"      .else",
+                r"        vpmuludq ymm12, ymm10, [{wrapped} + 32 * (10 + \k - \i)]",
+                r"      .endif",
+                r"      vpaddq ymm\k, ymm\k, ymm12",
+                r"    .endif",
+                r"  .endr",
+                r".endr",
+                a = in(reg) a,
+                b = in(reg) b,
+                wrapped = in(reg) wrapped,
+                out("ymm0") columns[0].0,
+                out("ymm1") columns[1].0,
+                out("ymm2") columns[2].0,
+                out("ymm3") columns[3].0,
+                out("ymm4") columns[4].0,
+                out("ymm5") columns[5].0,
+                out("ymm6") columns[6].0,
+                out("ymm7") columns[7].0,
+                out("ymm8") columns[8].0,
+                out("ymm9") columns[9].0,
+                out("ymm10") _,
+                out("ymm11") _,
+                out("ymm12") _,
+                options(pure, readonly, nostack, preserves_flags),
+            );
         }
+        columns
     }
     // SAFETY: the arguments are the proof.
-    unsafe { enabled(columns, even, odd, factors) }
+    unsafe { enabled(a, b, wrapped) }
 }
 
 #[inline(always)]
