@@ -67,7 +67,9 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
                 ));
             }
             if committee == Name::fleet() {
-                return Err(usage("the name fleet belongs to the committee that governs the nodes"));
+                return Err(usage(
+                    "the name fleet belongs to the committee that governs the nodes",
+                ));
             }
             let edits = Edits { add: members, settings, ..Edits::default() };
             let config = edits.apply(&Config::new(Vec::new(), 1))?;
