@@ -62,7 +62,7 @@ pub struct Args {
     /// Committees are named this, then their number
     #[arg(long, default_value = "c")]
     prefix: String,
-    /// Lanes of the generator, each with a second thread for its sockets [default: one for each 15,000 decisions a second]
+    /// Lanes of the generator, each with two more threads, for its sockets and its checker [default: one for each 15,000 decisions a second]
     #[arg(long, value_parser = value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
     /// Inject faults of these kinds at random, into a cluster on this machine

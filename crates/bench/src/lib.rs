@@ -1,7 +1,7 @@
 //! The load generator: it plays a workload against a cluster, and checks every answer.
 //!
-//! Committees are independent, so they are dealt out to *lanes*. A lane is one thread with its own
-//! client, timer wheel, checker and histograms; lanes share nothing on the request path. Every lane,
+//! Committees are independent, so they are dealt out to *lanes*. A lane has its own timer wheel,
+//! histograms, client and checker, on three threads; lanes share nothing on the request path. Every lane,
 //! on every machine, draws the same stream of arrivals from the seed and keeps those of its own
 //! committees, so the load does not depend on how it is split.
 //!

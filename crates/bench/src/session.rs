@@ -18,7 +18,7 @@ use std::time::{Duration, Instant, SystemTime};
 use std::{fs::File, io::BufWriter, io::IsTerminal};
 
 /// Chunks of history that may wait for the disk before the lanes do.
-const HISTORY_BACKLOG: usize = 1024;
+const HISTORY_BACKLOG: usize = 8192;
 const POLL: Micros = 10 * MILLISECOND;
 
 /// A steady clock, and the wall time at which it read zero.

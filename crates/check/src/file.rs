@@ -39,16 +39,12 @@ pub enum Error {
 }
 
 /// Consecutive records of one lane, encoded.
-#[derive(Default)]
 pub struct Chunk(Vec<u8>);
 
 impl Chunk {
-    pub fn push(&mut self, record: &Record) {
-        postcard::to_io(record, &mut self.0).expect("a record fits in memory");
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.0.len() >= 256 << 10
+    pub fn new<'a>(records: impl IntoIterator<Item = &'a Record>) -> Self {
+        let append = |bytes, record| postcard::to_extend(record, bytes).expect("it fits in memory");
+        Self(records.into_iter().fold(Vec::new(), append))
     }
 }
 

@@ -121,8 +121,7 @@ impl Story {
     }
 
     fn file(&self) -> Vec<u8> {
-        let (mut bytes, mut chunk) = (Vec::new(), Chunk::default());
-        self.0.iter().for_each(|(_, record)| chunk.push(record));
+        let (mut bytes, chunk) = (Vec::new(), Chunk::new(self.0.iter().map(|(_, record)| record)));
         let mut writer = Writer::new(&mut bytes, &Header::default()).unwrap();
         writer.write(0, &chunk).unwrap();
         writer.finish().unwrap();

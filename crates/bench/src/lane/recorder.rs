@@ -1,41 +1,65 @@
-//! Gives each record to the lane's checker and, if there is one, to the history file.
+//! Hands a lane's records to a thread of their own, which checks them and encodes them for the file.
+//!
+//! One committee cannot be split between lanes, so a hot one needs all of its lane's thread.
 
 use crate::Micros;
 use quorate_check::file::Chunk;
 use quorate_check::record::{Fact, Header, Record};
 use quorate_check::{Checker, Findings};
-use std::sync::mpsc::SyncSender;
+use std::mem;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::thread::{self, JoinHandle};
+
+const BATCH: usize = 1024;
+/// Batches that may wait for the checker before the lane does.
+const BACKLOG: usize = 512;
+
+/// Takes chunks to the history file, each with the number of its lane.
+type ToFile = SyncSender<(u16, Chunk)>;
 
 pub struct Recorder {
-    lane: u16,
-    checker: Checker,
-    chunk: Chunk,
-    file: Option<SyncSender<(u16, Chunk)>>,
+    batch: Vec<Record>,
+    batches: SyncSender<Vec<Record>>,
+    checker: JoinHandle<Findings>,
 }
 
 impl Recorder {
-    pub fn new(lane: u16, header: Header, file: Option<SyncSender<(u16, Chunk)>>) -> Self {
-        Self { lane, checker: Checker::new(header), chunk: Chunk::default(), file }
+    pub fn new(lane: u16, header: Header, file: Option<ToFile>) -> Self {
+        let (batches, queue) = sync_channel(BACKLOG);
+        let checker = thread::spawn(move || check(lane, header, queue, file));
+        Self { batch: Vec::new(), batches, checker }
     }
 
     pub(super) fn record(&mut self, at: Micros, committee: u32, fact: Fact) {
-        let record = Record { at, committee, fact };
-        self.checker.handle(&record);
-        if self.file.is_some() {
-            self.chunk.push(&record);
-            if self.chunk.is_full() {
-                self.flush();
-            }
+        self.batch.push(Record { at, committee, fact });
+        if self.batch.len() == BATCH {
+            self.flush();
         }
     }
 
     fn flush(&mut self) {
-        // The writer hangs up only when it has failed, and then it reports why.
-        self.file.take_if(|file| file.send((self.lane, std::mem::take(&mut self.chunk))).is_err());
+        let batch = mem::replace(&mut self.batch, Vec::with_capacity(BATCH));
+        self.batches.send(batch).expect("the checker outlives its lane");
     }
 
     pub(super) fn finish(mut self) -> Findings {
         self.flush();
-        self.checker.finish()
+        drop(self.batches);
+        self.checker.join().expect("the checker does not panic")
     }
+}
+
+fn check(
+    lane: u16,
+    header: Header,
+    batches: Receiver<Vec<Record>>,
+    mut file: Option<ToFile>,
+) -> Findings {
+    let mut checker = Checker::new(header);
+    for batch in batches {
+        batch.iter().for_each(|record| checker.handle(record));
+        // The writer hangs up only when it has failed, and then it reports why.
+        file.take_if(|file| file.send((lane, Chunk::new(&batch))).is_err());
+    }
+    checker.finish()
 }
