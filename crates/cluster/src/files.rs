@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use std::fs::{self, Permissions};
+use std::fs::{self, File, Permissions};
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -61,7 +61,8 @@ fn replace(path: &Path, text: &str, mode: u32) -> Result<()> {
             .tempfile_in(path.with_file_name("."))?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
-        anyhow::Ok(file.persist(path)?)
+        file.persist(path)?;
+        anyhow::Ok(File::open(path.with_file_name("."))?.sync_all()?)
     };
-    attempt().map(drop).with_context(|| format!("cannot write {}", path.display()))
+    attempt().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -167,6 +167,9 @@ impl LocalCluster {
     /// roster for live neighbours, and take the machine from those that are still starting.
     pub(crate) fn start_together(&self, ids: &[NodeId]) -> Result<()> {
         ids.iter().try_for_each(|id| self.resident(*id).map(drop))?;
+        // Each node does the same for its own files.
+        let ours = [CLUSTER_FILE, AUTHORITY].map(|name| self.dir.join(name));
+        quorate_node::make_durable(ours.iter().map(PathBuf::as_path));
         let path = self.dir.join(NODES);
         let gate = File::open(&path)?;
         gate.lock()?;

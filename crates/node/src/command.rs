@@ -3,9 +3,9 @@
 use crate::backend::Node;
 use crate::config::{Config, LogFormat, LogLevel, read_charter, read_json};
 use crate::core_loop::{Clock, Core};
-use crate::data_dir;
 use crate::inbox::Input;
 use crate::transport::{self, Transport};
+use crate::{data_dir, make_durable};
 use anyhow::{Context, Result, ensure};
 use quorate_crypto::{BulkVerifier, PublicKey};
 use quorate_keys::{no_passphrase, read_secret_key, read_text};
@@ -49,7 +49,8 @@ pub fn run(args: Args) -> Result<()> {
     start_logging(&config);
     allow_many_files();
     let runtime = runtime(&config)?;
-    let core = runtime.block_on(start(config))?;
+    let core = runtime.block_on(start(config.clone()))?;
+    make_durable(config.paths().into_iter().map(|path| &**path).chain([&*args.config]));
     if let Some(path) = args.wait_for {
         let waited = File::open(&path).and_then(|file| file.lock_shared());
         waited.with_context(|| path.display().to_string())?;

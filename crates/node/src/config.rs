@@ -87,14 +87,18 @@ impl Config {
     /// Reads the file, and makes its paths usable from any directory.
     pub fn load(path: &Path) -> Result<Self> {
         let mut config: Self = read_toml(path)?;
-        let Self { key, charter, contacts, data_dir, token_file, tls, .. } = &mut config;
-        let mut paths = vec![key, charter, data_dir];
-        paths.extend(contacts.iter_mut().chain(token_file));
-        paths.extend(tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]));
-        for named in paths {
+        for named in config.paths() {
             *named = path.with_file_name("").join(&named);
         }
         Ok(config)
+    }
+
+    pub(crate) fn paths(&mut self) -> Vec<&mut PathBuf> {
+        let Self { key, charter, contacts, data_dir, token_file, tls, .. } = self;
+        let mut paths = vec![key, charter, data_dir];
+        paths.extend(contacts.iter_mut().chain(token_file));
+        paths.extend(tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]));
+        paths
     }
 }
 

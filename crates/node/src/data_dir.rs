@@ -34,9 +34,7 @@ fn record(dir: &Path, owner: &str) -> std::io::Result<()> {
     file.write_all(owner.as_bytes())?;
     file.sync_all()?;
     fs::rename(draft, dir.join(OWNER))?;
-    // The directory itself may be new as well.
-    File::open(dir)?.sync_all()?;
-    File::open(dir.join(".."))?.sync_all()
+    File::open(dir)?.sync_all()
 }
 
 #[cfg(test)]

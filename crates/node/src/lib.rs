@@ -14,9 +14,11 @@ mod command;
 pub mod config;
 mod core_loop;
 mod data_dir;
+mod durable;
 mod inbox;
 mod lanes;
 mod metrics;
 mod transport;
 
 pub use command::{Args, run};
+pub use durable::make_durable;
