@@ -38,7 +38,8 @@ Commit `7d14823` holds the race; each cell is the median of three runs. The nati
 
 Ours won: three times as fast as `ed25519-simd`, 23 times the reference, and no better for a special build, so there is one
 binary. `ed25519-simd` compiles only with flags that make the whole program need AVX-512. In the quietest minutes (reference at
-45 µs) ours took 1.3 µs with 20 keys and 1.6 with 60,000. The split key stays, for every other CPU.
+45 µs) ours took 1.3 µs with 20 keys and 1.6 with 60,000. We kept the split key for every other CPU, which was
+a mistake: see [CPUs without IFMA](#cpus-without-ifma).
 
 The price is that we own the field arithmetic, the curve formulas and a SHA-512.
 
@@ -47,7 +48,7 @@ The price is that we own the field arithmetic, the curve formulas and a SHA-512.
 The first idea was windows: eight multiples of each of eight shifted copies of the key, which is 64 additions and 28 doublings
 for the key's half of the equation. A signed comb with as many rows needs 42 and 20, so we built only that.
 
-The shape is three constants in `ifma/comb.rs`. Four builds of `7d14823` ran at once, pinned to one core so that they met the same
+The shape is three constants in `engine/comb.rs`. Four builds of `7d14823` ran at once, pinned to one core so that they met the same
 noise, and were timed by thread CPU time with a throwaway harness. This is the middle of three such runs; the first row won all three.
 
 | Combs × teeth | Per key | Additions + doublings | 20 keys | Zipf | 60,000 keys | Table and first signature | Reference |
@@ -76,20 +77,83 @@ grows from 192 to 768 KiB, against 1 MiB of L2; we did not confirm that. 3 × 4 
   in Gray-code order, 65 to an inversion, leaves 0.6 MB.
 - **P-256** took 260 µs with the `p256` crate. With `ring` doing the equation it takes 72.
 
+## CPUs without IFMA
+
+At full peak, on a 32-core machine that appeared to lack IFMA, the cluster reached only about 31,000 decisions a second, at 1,300 to
+1,500 per core-second. That is about 700 µs a decision, and 13.5 signatures on the split key, at 25 to 35 µs each, explain half of
+it or more. We had treated the fallback as a formality.
+
+So the comb, the curve formulas, table building and SHA-512 became generic over lanes (`6f66735`). An engine now supplies only
+registers, a carry and a product. The `Tight` and `Loose` discipline, made for IFMA's 52 bits, suited the other two as it stood.
+
+One run of `examples/speed.rs` at `4b4ddf0`, with the reference at 50 to 56 µs:
+
+| Signatures per call | 1 | 4 | 8 | 32 | 128 |
+|---|---:|---:|---:|---:|---:|
+| `avx512-ifma`, 60,000 keys | 16.8 | 5.4 | 3.1 | 2.6 | 2.5 |
+| `avx2`, 60,000 keys | 44 | 12.4 | 10.5 | 9.7 | 9.6 |
+| `portable`, 60,000 keys | 23 | 19 | 19 | 19 | 19 |
+| `avx2`, keys never seen | 206 | 49 | 48 | 42 | 47 |
+| `portable`, keys never seen | 109 | 93 | 89 | 92 | 90 |
+
+Against the split key, in a quieter minute (reference at 43 to 48 µs). The three ran at once, pinned to one core and timed by thread
+CPU time with a throwaway harness. These are the ranges of three runs, with 4,096 keys in calls of 32:
+
+| | Known key | New key | Per key |
+|---|---:|---:|---:|
+| Split key on dalek | 24 to 27 | 41 to 48 | 0.6 kB |
+| `portable`: five 51-bit limbs, `u128` products | 11 to 14 | 65 to 98 | 6.5 kB |
+| `avx2`: four lanes of ten limbs | 6.2 to 8.7 | 35 to 48 | 6.5 kB |
+
+The split key does not lose everywhere: it needs less memory, and beats `portable` on a key's first signature. But about three more
+signatures repay that, so it is gone. The load generator's signer takes 0.57 µs on `avx2` and 0.59 on `portable`, against 0.3 to 0.45
+on IFMA, so four lanes of SHA-512 gain next to nothing over the `sha2` crate here.
+
+We had hoped for 7 to 8 µs from `portable` and 4 to 5 from `avx2`, and reached neither on this machine. For the additions and doublings
+alone, `llvm-mca` predicts 15,000 cycles a signature on Zen 3 and 22,000 on Zen 2, with a core to themselves. That is a model; we
+measured on neither.
+
+**Getting the AVX2 product out of the compiler.** Each row was raced on one core against the row it is compared with, in calls of 32.
+
+| Form | Instructions in one point addition | µs | Compared with |
+|---|---:|---:|---|
+| Intrinsics, one function (`6f66735`) | about 4,400 | 14.6 | |
+| The same, with an empty `asm!` after each addition | about 4,200 | 14.4 | the first, 14.6 |
+| That, inlined | 3,065 | 12.1 | the first, 14.6 |
+| One `asm!` for each row (`cfd585c`) | 2,798 | 11.6 | the row above, 12.3 |
+| **One `asm!` for the product** | 2,596 | 8.4 | the row above, 9.0 |
+| That, copying its operands first | 2,778 | 11.2 | the row above, 10.6 |
+
+The compiler does the hundred multiplications first and spills them: 210 of the first form's 471 instructions were moves. About 620
+moves remain in an addition.
+
+**A wrong reading.** The first figures were 10 µs for `portable` and 13 for `avx2`, so AVX2 landed ranked last. They came from different
+cores, where the reference read 42 and 54 µs. CPU time does not cancel that noise, whose likely source is the core's other hardware
+thread. Racing on one core does.
+
+**The price to IFMA.** Raced on one core with 60,000 keys, twice, the generic code was 1 to 6% slower for known keys in calls of 16 to
+128 (2.60 and 2.61 µs against 2.45 and 2.56, in calls of 32), and 5% faster for new ones. A point addition went from 933 instructions
+to 942. We did not find the rest.
+
+Not built: four 64-bit limbs with `mulx` and `adx`, `fiat-crypto`, and NEON.
+
 ## Why we believe it
 
 - Limb bounds are in the types (`Tight`, `Loose`), and the field is tested against big integers with limbs at those bounds.
 - Anything unusual in the bytes goes to the reference, so our code decides one thing: whether `[S]B - [k]A` encodes to R.
-- One long run compared both engines with `verify_strict` on 10 million generated cases (`QUORATE_SEEDS=0..10000`), in random call
+- One long run compared the IFMA and split-key engines with `verify_strict` on 10 million generated cases (`QUORATE_SEEDS=0..10000`), in random call
   sizes, with the cache off, tiny and unbounded. The cases have torsion in R or the key, small orders, encodings around the modulus,
   S plus multiples of L, and flipped bits. No verdict differed. The first attempt stopped at seed 1055, on the test's own check that
   some valid signature has a key with torsion; the generator now always includes one.
 - The same seeds ran 20 million rounds of the field test, and the curves against dalek on scalars that no hash would produce.
+- After the rewrite over lanes, seeds 0 to 3,000 ran on all three engines: 3 million cases and 6 million rounds of the field test
+  each. No verdict differed.
 - With a guard removed (small-order R, small-order key, long S), the comparison fails: `mutants/crypto-*.patch`.
-- The tests pass under `qemu-x86_64 -cpu qemu64`, where the default build must notice that it has no AVX at all.
+- The tests pass with one seed under `qemu-x86_64 -cpu EPYC-Rome`, where the default build must notice that it has AVX2 and no
+  AVX-512. The two tests of honest signatures pass under `-cpu qemu64`, which has no AVX at all.
 
 Not run: any ARM or Intel CPU (the crate was only compiled with its x86 parts switched off), and the Wycheproof and speccheck
-vectors. On a CPU without IFMA the tests cover only the portable engine. Nobody has audited this code.
+vectors. The tests cover only the engines that the CPU can run. Nobody has audited this code.
 
 ## The load generator's signer
 
@@ -99,6 +163,8 @@ sits behind a cargo feature. The verifier caches nothing by R, so these signatur
 
 ## What is left
 
-- A call costs about 16 µs however few it holds, so callers must pool claims.
+- A call costs about 16 µs on IFMA and 44 on AVX2 however few it holds, so callers must pool claims.
 - Looking keys up in the map is about 8% of the time with 60,000 keys.
-- The portable engine is only 1.6 times the reference. The same comb in scalar code should do much better.
+- On AVX2, 60,000 new keys cost a node about 3 core-seconds if they come four to a call, and 12 if each comes alone. `portable`
+  takes half as long over a lone claim, but an engine never hands work to another.
+- Rows are prefetched only on x86-64.

@@ -8,7 +8,7 @@
 //! `sha512` the hash. `ifma`, `avx2` and `portable` each supply registers and a field product.
 //!
 //! Apart from [`prefetch`], the only `unsafe` is in the `registers` of `ifma` and `avx2`. It wraps
-//! single instructions in types whose values exist only after the CPU was found to have them.
+//! instructions in types whose values exist only after the CPU was found to have them.
 
 #[macro_use]
 mod lanes;
@@ -55,18 +55,20 @@ impl Engine {
     /// once. A name that is not available is reported on standard error, and ignored.
     pub fn chosen() -> Self {
         static CHOSEN: LazyLock<Engine> = LazyLock::new(|| {
-            let fastest = Engine::available().next().expect("the portable engine");
-            let Some(name) = std::env::var_os(OVERRIDE) else { return fastest };
-            Engine::available().find(|engine| name == engine.name()).unwrap_or_else(|| {
-                let names: Vec<_> = Engine::available().map(Engine::name).collect();
-                eprintln!(
-                    "warning: ignoring {OVERRIDE}={name:?}: this CPU runs {}",
-                    names.join(", ")
-                );
-                fastest
-            })
+            let named = std::env::var_os(OVERRIDE).and_then(|name| {
+                let named = Engine::named(&name.to_string_lossy());
+                named.inspect_err(|why| eprintln!("warning: ignoring {OVERRIDE}: {why}")).ok()
+            });
+            named.or(Engine::available().next()).expect("the portable engine")
         });
         *CHOSEN
+    }
+
+    fn named(name: &str) -> Result<Self, String> {
+        Self::available().find(|engine| engine.name() == name).ok_or_else(|| {
+            let names: Vec<_> = Self::available().map(Self::name).collect();
+            format!("{name:?} is not one of this CPU's engines: {}", names.join(", "))
+        })
     }
 
     /// `avx512-ifma`, `avx2` or `portable`.
@@ -123,4 +125,12 @@ fn prefetch(bytes: &Bytes) {
             let _ = bytes;
         }
     }
+}
+
+#[test]
+fn only_an_available_engine_can_be_named() {
+    for name in Engine::available().map(Engine::name) {
+        assert_eq!(Engine::named(name).map(Engine::name), Ok(name));
+    }
+    assert!(Engine::named("abacus").is_err_and(|why| why.ends_with("portable")));
 }
