@@ -20,6 +20,8 @@ use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
 /// A batch of responses ends with the one that takes it past this size.
 const RESPONSE_BATCH_BYTES: usize = 256 << 10;
+/// A health check needs no token, so it may make the node hold next to nothing.
+const MAX_HEALTH_BYTES: usize = 1024;
 /// How often a health watch looks for a change.
 const HEALTH_POLL: Duration = Duration::from_secs(1);
 
@@ -32,8 +34,9 @@ pub(crate) fn routes(intake: &Arc<Intake>, streams: Arc<Semaphore>) -> Routes {
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
     let service = QuorateServer::new(Service { intake: intake.clone(), streams });
+    let health = HealthServer::new(Health(intake.clone()));
     Routes::new(service.max_decoding_message_size(MAX_MESSAGE_BYTES))
-        .add_service(HealthServer::new(Health(intake.clone())))
+        .add_service(health.max_decoding_message_size(MAX_HEALTH_BYTES))
         .add_service(reflection().build_v1().expect("the descriptors were compiled in"))
         .add_service(reflection().build_v1alpha().expect("the descriptors were compiled in"))
         .prepare()

@@ -32,6 +32,7 @@ pub(crate) use job::{Job, Sink};
 
 /// How often links are looked over.
 const TICK: Duration = Duration::from_millis(50);
+const LONG_TURN: Duration = Duration::from_millis(1);
 /// How long a map is used when nothing speaks against it, and when something does.
 const MAP_LIFE: Duration = Duration::from_secs(20);
 const DOUBTED_MAP_LIFE: Duration = Duration::from_millis(500);
@@ -118,6 +119,10 @@ impl Dispatcher {
             let more_jobs = (0..submitted.len()).map_while(|_| submitted.try_recv().ok());
             jobs.into_iter().chain(more_jobs).flatten().for_each(|job| self.accept(job));
             self.handle_time();
+            // The streams may share this thread, and would look silent if they never ran.
+            if self.now.elapsed() > LONG_TURN {
+                tokio::task::yield_now().await;
+            }
         }
     }
 

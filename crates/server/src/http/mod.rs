@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Router, extract::State, routing::get};
 use problem::Problem;
 use serde::Serialize;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use tokio::sync::Semaphore;
 
 pub(crate) use problem::denial;
@@ -33,7 +33,7 @@ pub(crate) fn router(intake: Arc<Intake>, gauges: Arc<Gauges>) -> Router {
     routes::table()
         .into_router()
         .merge(console::router())
-        .route("/openapi.json", get(async || json(StatusCode::OK, &routes::table().describe())))
+        .route("/openapi.json", get(async || json(StatusCode::OK, &*DESCRIPTION)))
         .route("/healthz", get(async || "up\n"))
         .route("/readyz", get(readiness))
         .route("/metrics", get(metrics_page))
@@ -43,6 +43,8 @@ pub(crate) fn router(intake: Arc<Intake>, gauges: Arc<Gauges>) -> Router {
         })
         .with_state(Arc::new(Shared { intake, gauges, body_bytes }))
 }
+
+static DESCRIPTION: LazyLock<serde_json::Value> = LazyLock::new(|| routes::table().describe());
 
 const ROUTES_HINT: &str = "no route has this method and path; /openapi.json lists them";
 
