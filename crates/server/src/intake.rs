@@ -4,7 +4,8 @@
 //! stream can use every worker, lone HTTP requests share a call to the bulk verifier, governance
 //! overtakes a backlog, and the backlog is here, where it can be measured, not in socket buffers.
 
-use crate::limits::{Class, Recent, effort, weight};
+use crate::limits::{Class, effort, weight};
+use crate::pace::Pace;
 use crate::responder::{Ended, Session};
 use crate::{Backend, Options, Responder, ServerLimits, Ticket};
 use quorate_crypto::BulkVerifier;
@@ -44,7 +45,7 @@ struct Queue {
     others: VecDeque<Slice>,
     /// Tasks that are draining the queue.
     checkers: usize,
-    recent: Recent,
+    pace: Pace,
 }
 
 /// Requests that are verified together.
@@ -113,7 +114,7 @@ impl Intake {
         let now = Instant::now();
         let mut queue = self.queue();
         let delay = queue.delay(now);
-        queue.recent.advance(now);
+        queue.pace.advance(now);
         session.with_desk(|desk| {
             for (more, (tag, decoded)) in (0..batch.len()).rev().zip(batch) {
                 let request = match decoded {
@@ -124,10 +125,10 @@ impl Intake {
                     }
                 };
                 let class = Class::of(&request);
-                if class.fits(desk.load(delay, queue.recent.sum()), &self.limits) {
-                    let (weight, waits) = (weight(&request), class == Class::Waiting);
-                    let ticket = desk.issue(tag, weight, waits);
-                    queue.recent.add(if waits { 0 } else { weight });
+                let fits = class.fits(desk.load(delay), &self.limits);
+                let taken = if class == Class::NewWork { queue.pace.admit(fits) } else { fits };
+                if taken {
+                    let ticket = desk.issue(tag, weight(&request), class == Class::Waiting);
                     queue.push(class, ticket, request, now, more);
                 } else {
                     self.counters.shed[class as usize].fetch_add(1, Relaxed);

@@ -19,6 +19,7 @@ mod intake;
 mod limits;
 mod listener;
 mod metrics;
+mod pace;
 mod responder;
 mod ticket;
 

@@ -3,7 +3,7 @@
 use quorate_crypto::{Algorithm, PublicKey};
 use quorate_rules::Request;
 use serde::{Deserialize, Serialize};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// The ceilings that an operator may change.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,39 +54,8 @@ pub(crate) struct Load {
     pub waiting: u32,
     /// How long the oldest request has waited to have its signature checked.
     pub delay: Duration,
-    /// The weight that went into flight lately. If more than that is still there, answers are slow.
-    pub recent: u32,
 }
 
-/// Sums the weight that went into flight in this period and the last.
-#[derive(Default)]
-pub(crate) struct Recent {
-    period_end: Option<Instant>,
-    last: u32,
-    current: u32,
-}
-
-impl Recent {
-    pub fn advance(&mut self, now: Instant) {
-        if self.period_end.is_none_or(|end| end <= now) {
-            let adjoins = self.period_end.is_some_and(|end| now < end + RECENT_PERIOD);
-            let last = if adjoins { self.current } else { 0 };
-            *self = Self { period_end: Some(now + RECENT_PERIOD), last, current: 0 };
-        }
-    }
-
-    pub fn add(&mut self, weight: u32) {
-        self.current = self.current.saturating_add(weight);
-    }
-
-    pub fn sum(&self) -> u32 {
-        self.last.saturating_add(self.current)
-    }
-}
-
-const RECENT_PERIOD: Duration = Duration::from_millis(200);
-/// So many requests may wait for a stalled shard before a quiet node takes itself to be slow.
-const STRAGGLERS: u32 = 2048;
 const NEW_WORK_DELAY: Duration = Duration::from_millis(50);
 const ORDINARY_DELAY: Duration = Duration::from_millis(400);
 
@@ -119,10 +88,7 @@ impl Class {
     pub fn fits(self, load: Load, limits: &ServerLimits) -> bool {
         let quarter = limits.in_flight.div_ceil(4);
         match self {
-            Self::NewWork => {
-                load.in_flight < quarter.min(load.recent.saturating_add(STRAGGLERS))
-                    && load.delay < NEW_WORK_DELAY
-            }
+            Self::NewWork => load.in_flight < quarter && load.delay < NEW_WORK_DELAY,
             Self::Ordinary => {
                 load.in_flight / 3 < quarter
                     && load.in_session / 2 < quarter
@@ -171,25 +137,5 @@ pub(crate) fn effort(request: &Request) -> usize {
         Request::Found(link) => link.epoch().members().len() * SLOW,
         Request::Order(order) => 1 + order.approvals.len() * SLOW,
         _ => 1,
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_burst_is_welcome_but_a_backlog_that_stays_stops_new_work() {
-        let (start, mut recent) = (Instant::now(), Recent::default());
-        recent.advance(start);
-        recent.add(20_000);
-        let mut fits_after = |periods: u32, class: Class| {
-            recent.advance(start + periods * RECENT_PERIOD);
-            let (delay, recent) = (Duration::ZERO, recent.sum());
-            let load = Load { in_flight: 20_000, in_session: 0, waiting: 0, delay, recent };
-            class.fits(load, &ServerLimits::default())
-        };
-        assert!(fits_after(0, Class::NewWork) && fits_after(1, Class::NewWork));
-        assert!(!fits_after(2, Class::NewWork) && fits_after(2, Class::Ordinary));
     }
 }

@@ -186,9 +186,9 @@ impl Drop for Session {
 }
 
 impl Desk<'_> {
-    pub fn load(&self, delay: Duration, recent: u32) -> Load {
+    pub fn load(&self, delay: Duration) -> Load {
         let Owed { in_flight, waiting } = *self.node;
-        Load { in_flight, waiting, in_session: self.mailbox.owed.in_flight, delay, recent }
+        Load { in_flight, waiting, in_session: self.mailbox.owed.in_flight, delay }
     }
 
     /// Counts a request as owed until its ticket comes back.
