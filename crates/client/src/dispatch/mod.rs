@@ -202,7 +202,7 @@ impl Dispatcher {
             Err(broken) => return self.close(node, broken, false),
         };
         link.note_heard();
-        self.routes.mark_up(node);
+        self.routes.mark_up(node, self.now);
         let before = link.len();
         let answered: Vec<_> =
             responses.into_iter().filter_map(|wire| Some((link.take(wire.tag)?, wire))).collect();

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 const FIRST_PROBE: Duration = Duration::from_millis(100);
 const LONGEST_BETWEEN_PROBES: Duration = Duration::from_secs(2);
-/// How long a node that made no progress gets only what it leads.
+/// How long a node that made no progress, or is just back, gets only what it leads.
 const SUSPICION: Duration = Duration::from_secs(2);
 
 pub(super) struct Routes {
@@ -34,6 +34,8 @@ struct Node {
     /// Set from a failure until the node is heard from. Only probes go to it meanwhile.
     down: Option<Down>,
     suspect_until: Option<Instant>,
+    /// It has left the roster, so its peers may cut it off at any moment.
+    retired: bool,
     /// Signed requests sent to it, halved at each tick since `period`.
     load: u32,
     period: u64,
@@ -57,7 +59,7 @@ impl Node {
     }
 
     fn is_sound(&self, now: Instant) -> bool {
-        self.down.is_none() && self.suspect_until.is_none_or(|until| until <= now)
+        self.down.is_none() && !self.retired && self.suspect_until.is_none_or(|until| until <= now)
     }
 }
 
@@ -104,6 +106,8 @@ impl Routes {
         let gone = ids.iter().filter(|id| **id < view.next_node && !listed(*id));
         // A node that left the roster still serves until its shards have moved.
         for id in gone.chain(&view.written_off) {
+            self.nodes.entry(*id).and_modify(|node| node.retired = true);
+            self.home.take_if(|home| home == id);
             if self.nodes.len() > 1 && self.nodes.get(id).is_some_and(|node| node.down.is_some()) {
                 self.nodes.remove(id);
             }
@@ -152,9 +156,12 @@ impl Routes {
         }
     }
 
-    pub fn mark_up(&mut self, node: NodeId) {
-        if let Some(node) = self.nodes.get_mut(&node) {
-            node.down = None;
+    /// A node that is just back has yet to catch up and find the leaders.
+    pub fn mark_up(&mut self, node: NodeId, now: Instant) {
+        if let Some(node) = self.nodes.get_mut(&node)
+            && node.down.take().is_some()
+        {
+            node.suspect_until = Some(now + SUSPICION);
         }
     }
 
@@ -225,7 +232,7 @@ impl Routes {
         {
             return home;
         }
-        let rank = |node: &Node| (node.is_sound(now), node.down.is_none());
+        let rank = |node: &Node| (node.is_sound(now), node.down.is_none(), !node.retired);
         let best = self.nodes.values().map(rank).max();
         let equals = self.nodes.iter().filter(|(_, node)| Some(rank(node)) == best);
         let chosen = *equals.choose(&mut rand::rng()).expect("there is always a node").0;
