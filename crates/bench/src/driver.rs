@@ -50,7 +50,7 @@ pub fn drive(lane: &mut Lane, plan: &Plan, file: &ClusterFile, clock: &Clock) ->
         };
         let now = clock.now();
         lane.set_time(now);
-        finished.into_iter().try_for_each(|it| lane.handle_answer(it))?;
+        lane.handle_answers(finished)?;
         // Answers are timed as they come, but requests leave once a tick, in one batch.
         if now >= next_tick {
             lane.advance()?;

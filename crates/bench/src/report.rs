@@ -233,7 +233,7 @@ impl fmt::Display for Report<'_> {
             writeln!(f, "{measured} nodes used {cores} cores, and at most {rss:.0} MiB each")?;
         }
         let Generator { threads, cores, lag_p99_ms, lag_max_ms, .. } = self.generator;
-        write!(f, "generator   {cores} cores in {threads} threads; ")?;
+        write!(f, "generator   {cores} cores in {threads} lanes; ")?;
         writeln!(f, "late by {lag_p99_ms:.1} ms at p99, {lag_max_ms:.1} ms at most")?;
         let Decisions { approved, rejected, expired, refused } = self.decisions;
         write!(f, "decisions   {approved} approved, {rejected} rejected, ")?;

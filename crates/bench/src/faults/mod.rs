@@ -1,11 +1,11 @@
 //! Faults on real processes and disks, with no privileges.
 //!
-//! A fault is an [`Action`] now and the action that undoes it later. Random faults come every few
+//! A fault is an `Action` now and the action that undoes it later. Random faults come every few
 //! seconds and may overlap; a third strike a leader, and a third the leader of a shard just as the
 //! deciding vote of one of its rotations arrives. Whatever is still in force at the end is undone.
 //!
 //! Kills, pauses and partitions know no bound, since they may cost only time. Lost disks do: see
-//! [`disks`].
+//! `disks`.
 
 mod disks;
 mod proxy;

@@ -184,7 +184,12 @@ impl Lane<'_> {
         }
     }
 
-    pub fn handle_answer(&mut self, finished: Finished) -> Result<()> {
+    pub fn handle_answers(&mut self, answers: Vec<Finished>) -> Result<()> {
+        self.warm(answers.iter().filter_map(|it| self.flights[it.tag as usize].task.slot()));
+        answers.into_iter().try_for_each(|finished| self.handle_answer(finished))
+    }
+
+    fn handle_answer(&mut self, finished: Finished) -> Result<()> {
         let Finished { tag, answer, attempts, .. } = finished;
         if attempts > 1 {
             self.measures.count(Count::Retries, u64::from(attempts) - 1);

@@ -284,6 +284,17 @@ impl Lane<'_> {
         }
     }
 
+    /// Brings items into the cache. In a loop this short the misses overlap; met one at a time,
+    /// they were a quarter of a busy lane's work.
+    pub(super) fn warm(&self, slots: impl Iterator<Item = Slot>) {
+        let touch = |slot: Slot| {
+            let item = &self.items[slot];
+            let next_due = item.planned.last().map_or(0, |vote| vote.due);
+            next_due ^ item.serial ^ u64::from(item.holds) ^ u64::from(item.id.0[0])
+        };
+        std::hint::black_box(slots.map(touch).fold(0, |all, each| all ^ each));
+    }
+
     pub(super) fn hold(&mut self, slot: Slot) {
         let holds = &mut self.items[slot].holds;
         self.active_items += usize::from(*holds == 0);

@@ -183,7 +183,9 @@ impl<'a> Lane<'a> {
             self.roster_due = Micros::MAX;
             self.send(Task::Roster { last: false }, self.now, None);
         }
-        for (due, timer) in self.timers.take_due(self.now) {
+        let timers = self.timers.take_due(self.now);
+        self.warm(timers.iter().filter_map(|(_, timer)| timer.slot()));
+        for (due, timer) in timers {
             self.handle_timer(due, timer);
         }
         while self.flights.len() < WINDOW
