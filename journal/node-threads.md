@@ -88,8 +88,9 @@ against 0.68 and 0.74%), and saved under 1 MiB, so large local clusters keep the
   growing took 2.5 to 5.7 s and shrinking 5.2 to 6.6 s. Three runs before them failed. Two were the
   bench trusting only the founders' receipts. In one, `cluster start` tripped over a directory that
   `cluster grow` was still writing, so a node stayed down and two shards rightly waited for it.
-- Shrinking stalled some requests for 4 to 5 s, even with no faults (at `926da04`). The likely cause is
-  that removed nodes are cut off but keep running, and a client tries several in turn.
+- Shrinking stalled some requests for 4 to 5 s, even with no faults (at `926da04`). Removed nodes are
+  cut off but keep running, and a client tried several in turn. Once clients avoided them, the
+  longest wait was 0.9 s, in one run without faults.
 - A power cut 15 s after a machine's directory was copied left the key and charter empty. A node now
   syncs them. That was checked with `strace`, not with another power cut.
 - I assumed Linux's default ephemeral range. On other machines a stopped node's port was taken and
