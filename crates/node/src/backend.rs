@@ -5,8 +5,8 @@ use crate::{metrics, transport};
 use bytes::Bytes;
 use quorate_crypto::BulkVerifier;
 use quorate_replica::{Frame, MAX_FRAME_BYTES, Metrics};
-use quorate_rules::{NodeId, Verified};
-use quorate_server::{Backend, Metric, Ticket};
+use quorate_rules::{NodeId, Response, Unknown, Verified};
+use quorate_server::{Backend, Metric, Responder, Ticket};
 use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::Semaphore;
 
@@ -14,6 +14,8 @@ use tokio::sync::Semaphore;
 const MAX_INBOX_BYTES: usize = 2 * MAX_FRAME_BYTES;
 
 pub struct Node {
+    id: NodeId,
+    pub responder: Responder,
     pub inbox: Arc<Inbox>,
     pub verifier: Arc<BulkVerifier>,
     pub traffic: Arc<transport::Counters>,
@@ -33,8 +35,10 @@ pub struct Report {
 }
 
 impl Node {
-    pub fn new(verifier: BulkVerifier) -> Self {
+    pub fn new(id: NodeId, verifier: BulkVerifier) -> Self {
         Self {
+            id,
+            responder: Responder::default(),
             inbox: Arc::default(),
             verifier: Arc::new(verifier),
             traffic: Arc::default(),
@@ -50,7 +54,14 @@ impl Node {
 
 impl Backend for Node {
     fn submit(&self, batch: Vec<(Ticket, Verified)>) {
-        self.inbox.push(Input::Requests(batch));
+        if self.report().replica.is_some() {
+            return self.inbox.push(Input::Requests(batch));
+        }
+        // Opening the data directory can take a second, which a client had better spend elsewhere.
+        let answer = Err(Unknown::Disconnected { reason: "the node is starting".into() }.into());
+        let response = Response { answer, served_by: self.id };
+        self.responder
+            .respond(batch.into_iter().map(|(ticket, _)| (ticket, response.clone())).collect());
     }
 
     fn is_ready(&self) -> bool {

@@ -11,7 +11,7 @@ use quorate_crypto::{BulkVerifier, PublicKey};
 use quorate_keys::{no_passphrase, read_secret_key, read_text};
 use quorate_replica::{Settings, Tuning};
 use quorate_rules::fleet::{self, Charter};
-use quorate_server::{Responder, Security, Server};
+use quorate_server::{Security, Server};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::fs::File;
 use std::path::PathBuf;
@@ -109,15 +109,15 @@ async fn start(config: Config) -> Result<Core> {
 
     let cache = config.verifier_cache_mib.map(|mib| (mib as usize) << 20);
     let cache = cache.unwrap_or(BulkVerifier::DEFAULT_CACHE_BYTES);
-    let node = Arc::new(Node::new(BulkVerifier::new(cache)));
-    let responder = Responder::default();
+    let node = Arc::new(Node::new(config.id, BulkVerifier::new(cache)));
+
     let options = quorate_server::Options {
         node: id,
         network,
         security: security(&config)?,
         limits: config.limits.unwrap_or_default(),
         verifier: node.verifier.clone(),
-        responder: responder.clone(),
+        responder: node.responder.clone(),
     };
     let server = Server::new(listen(&client_address).await?, options, node.clone())?;
     let settings = Settings {
@@ -136,7 +136,7 @@ async fn start(config: Config) -> Result<Core> {
     let (version, verifier) = (env!("CARGO_PKG_VERSION"), node.verifier.engine());
     info!(node = id, %network, peer_address, client_address, version, %verifier, "listening");
 
-    Ok(Core { node, settings, disk, transport, responder, clock: Clock::start() })
+    Ok(Core { node, settings, disk, transport, clock: Clock::start() })
 }
 
 /// Where to listen for peers, and for clients.

@@ -6,7 +6,7 @@ use crate::lanes::Lanes;
 use crate::transport::Transport;
 use anyhow::{Result, bail};
 use quorate_replica::{Now, Output, Replica, Settings, Stop};
-use quorate_server::Responder;
+
 use quorate_store::Disk;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -23,7 +23,7 @@ pub struct Core {
     pub settings: Settings,
     pub disk: Arc<dyn Disk>,
     pub transport: Transport<Node>,
-    pub responder: Responder,
+
     pub clock: Clock,
 }
 
@@ -56,7 +56,7 @@ impl Core {
             drop(lanes);
             self.node.inbox.drop_finished_jobs();
             self.node.report().replica = None;
-            self.responder.abandon();
+            self.node.responder.abandon();
             let Err(damage @ Stop::Damaged { .. }) = ended else { return Ok(ended?) };
             repairs = if began.elapsed() < REPAIR_HOLDS { repairs + 1 } else { 1 };
             if repairs > MAX_REPAIRS {
@@ -118,7 +118,7 @@ impl Core {
         }
         self.transport.send(frames);
         if !responses.is_empty() {
-            self.responder.respond(responses);
+            self.node.responder.respond(responses);
         }
     }
 }

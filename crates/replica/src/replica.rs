@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 /// Timeouts, moves and status are seen to this often, on the same beat as consensus's heartbeats.
 const HOUSEKEEPING_MS: u64 = 100;
-/// What one step applies, over all shards, beyond one batch each.
+/// What one step applies, over all shards.
 const APPLY_BYTES_PER_STEP: usize = 1 << 20;
 
 /// What one step spends on costly reads, so that an audit or a flood of them does not stall the node.

@@ -98,7 +98,15 @@ impl Load {
             while let Some(next) = self.due.first_entry().filter(|next| next.key().0 <= world.now())
             {
                 let ((_, ticket), request) = next.remove_entry();
-                let (node, before) = (self.any_node(world), self.oracle.sending(&request));
+                // A removed node need not answer, but P1 binds it if it does.
+                let is_probe =
+                    matches!(request, Request::Committee { .. }) && world.rng.random_bool(0.3);
+                let node = if is_probe {
+                    world.rng.random_range(world.ids())
+                } else {
+                    self.any_node(world)
+                };
+                let before = self.oracle.sending(&request);
                 world.submit(node, ticket, request.clone());
                 self.sent.insert(ticket, (request, before));
             }

@@ -237,8 +237,8 @@ impl Shard {
         }
     }
 
-    /// Does everything that is due, and applies at least one batch if any is committed. Further
-    /// batches come out of `budget`, in bytes, so that catching up does not stall the node.
+    /// Does everything that is due. What it applies comes out of `budget`, in bytes, so that catching
+    /// up does not stall the node. A leader applies a batch regardless, since clients wait for it.
     pub fn advance(&mut self, host: &mut Host, budget: &mut usize) -> Result<(), Stop> {
         while let Some((_, sequence)) =
             self.writing.pop_front_if(|(staged, _)| *staged <= host.disk.store.durable())
@@ -248,10 +248,11 @@ impl Shard {
         self.core.raft.set_time_of_day(host.now.wall_ms);
         self.core.raft.tick(host.clock());
         self.follow_role(host);
-        while let Some(committed) = self
-            .core
-            .raft
-            .take_committed(&Log { store: &host.disk.store, group: self.core.group })?
+        while (*budget > 0 || self.leads())
+            && let Some(committed) = self
+                .core
+                .raft
+                .take_committed(&Log { store: &host.disk.store, group: self.core.group })?
         {
             *budget = budget.saturating_sub(self.apply(host, committed)?);
             if *budget == 0 {

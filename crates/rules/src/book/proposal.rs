@@ -185,12 +185,12 @@ impl Book {
         }
     }
 
-    /// Every replica checks the link's parent and signatures for itself, as an auditor would.
+    /// Every replica checks a rotation's parent and signatures for itself, as an auditor would.
     pub(super) fn extend_chain(&mut self, slot: Slot, link: Arc<Link>) {
         let (committee, epoch) = (self.committee(slot), link.epoch().clone());
         let parent = committee.is_founded().then(|| committee.live().epoch.clone());
-        if epoch != self.fleet_genesis
-            && let Err(why) = link.check(parent.as_deref(), &self.verifier)
+        if let Some(parent) = &parent
+            && let Err(why) = link.check(Some(parent), &self.verifier)
         {
             panic!(
                 "epoch {} of {} reached activation, but {why}",
