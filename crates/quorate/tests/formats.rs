@@ -1,0 +1,197 @@
+//! Every version must read what version 0.1.0 wrote.
+//!
+//! `fixtures/v1/made-by.sh` made the fixture with real processes. **Never regenerate or edit it.**
+//! If a test here fails, the change would strand somebody's data: keep reading the old format, and
+//! give the new one a new version and a fixture of its own.
+//!
+//! The data directory holds a checkpoint, an archive, log entries after both, each kind of ledger
+//! record, a write-off and a rebuild. What it must answer is what was exported before it stopped.
+
+mod desk;
+
+use desk::{BINARY, Desk};
+use quorate_client::ClusterFile;
+use quorate_crypto::{BulkVerifier, SecretKey};
+use quorate_node::config::{read_charter, read_json};
+use quorate_replica::{Now, Replica, Settings, Tuning};
+use quorate_rules::proof::{Certificate, Chain};
+use quorate_rules::reply::{Outcome, ProposalView};
+use quorate_rules::{Choice, Millis, Name, Reply, Request, Subject, Vote, admit};
+use quorate_store::RealDisk;
+use serde_json::{Value, from_value};
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v1");
+/// Soon after the fixture was made, so that what was open then is still open.
+const STARTED_MS: Millis = 1_799_114_400_000;
+
+fn copy_of_fixture() -> Desk {
+    let desk = Desk::new();
+    desk.ok(&format!("cp -R '{FIXTURE}/.' ."));
+    desk
+}
+
+fn key(desk: &Desk, file: &str) -> SecretKey {
+    quorate_keys::read_secret_key(desk.path(file), quorate_keys::no_passphrase).unwrap()
+}
+
+fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+/// The fixture's only node, on a clock of its own.
+struct Node {
+    replica: Replica,
+    elapsed_ms: u64,
+}
+
+impl Node {
+    fn start(desk: &Desk) -> Self {
+        let settings = Settings {
+            id: 0,
+            key: key(desk, "node.key"),
+            charter: Arc::new(read_charter(&desk.path("charter.json")).unwrap()),
+            contacts: Vec::new(),
+            seed: 1,
+            retention_ms: None,
+            tuning: Tuning::default(),
+        };
+        let disk = Arc::new(RealDisk::open(desk.path("data")).unwrap());
+        let now = Now { monotonic_ms: 0, wall_ms: STARTED_MS };
+        let replica =
+            Replica::open(settings, disk, Arc::new(BulkVerifier::default()), now).unwrap();
+        let mut node = Self { replica, elapsed_ms: 0 };
+        while node.elapsed_ms < 5000 {
+            node.step();
+        }
+        assert!(node.replica.metrics().ready);
+        // With no peer to refill it, a store that was set aside would just look empty.
+        assert_eq!(desk.ok("LC_ALL=C ls data"), "log\nowner\nwitness\n");
+        node
+    }
+
+    fn now(&self) -> Now {
+        Now { monotonic_ms: self.elapsed_ms, wall_ms: STARTED_MS + self.elapsed_ms }
+    }
+
+    fn step(&mut self) -> Option<Reply> {
+        self.elapsed_ms += 10;
+        let mut output = self.replica.step(self.now()).unwrap();
+        assert!(output.frames.is_empty(), "the other nodes have left the roster");
+        for job in output.jobs {
+            self.replica.handle_done(self.now(), job.run());
+        }
+        output.responses.pop().map(|(_, response)| response.answer.unwrap())
+    }
+
+    fn ask(&mut self, request: Request) -> Reply {
+        let request = admit(vec![request], &BulkVerifier::default()).next().unwrap().unwrap();
+        self.replica.handle_request(self.now(), 0, request);
+        (0..1000).find_map(|_| self.step()).expect("every request is answered")
+    }
+}
+
+/// The certificates and proposals of the audit export.
+fn exported(desk: &Desk) -> (Vec<Certificate>, Vec<ProposalView>) {
+    let lines: Vec<Value> =
+        desk.read("audit.jsonl").lines().map(|line| line.parse().unwrap()).collect();
+    let certificates = lines.iter().filter(|line| line.get("open").is_some());
+    let proposals = lines.iter().filter_map(|line| line.get("proposal"));
+    (
+        certificates.map(|json| from_value(json.clone()).unwrap()).collect(),
+        proposals.map(|json| from_value(json.clone()).unwrap()).collect(),
+    )
+}
+
+#[test]
+fn the_ledgers_hold_the_same_chains_and_fleet() {
+    let desk = copy_of_fixture();
+    let mut node = Node::start(&desk);
+    for (committee, file, epochs, generation) in
+        [(name("treasury"), "chain.json", 3, 0), (name("vault"), "vault.json", 1, 1)]
+    {
+        let chain: Box<Chain> = read_json(&desk.path(file)).unwrap();
+        let Reply::Committee(live) = node.ask(Request::Committee { committee }) else { panic!() };
+        assert_eq!((&live.epoch, live.generation), (chain.links[epochs - 1].epoch(), generation));
+        assert_eq!(node.ask(Request::Chain { committee, from: 1, limit: 9 }), Reply::Chain(chain));
+    }
+
+    let Reply::Network(fleet) = node.ask(Request::Network) else { panic!() };
+    assert_eq!(fleet.network, ClusterFile::load(desk.path("cluster.toml")).unwrap().network);
+    assert_eq!(fleet.nodes, read_json::<Vec<_>>(&desk.path("contacts.json")).unwrap());
+    assert_eq!((fleet.roster_version, fleet.next_node, fleet.written_off), (2, 3, vec![1]));
+    let shards: Vec<_> = fleet.shards.into_iter().map(|it| (it.lineage, it.replicas)).collect();
+    assert_eq!(shards, [(0, vec![0]), (1, vec![0])]);
+}
+
+#[test]
+fn the_log_and_the_archive_hold_the_same_decisions_and_proposals() {
+    let desk = copy_of_fixture();
+    let (mut node, committee) = (Node::start(&desk), name("treasury"));
+    let (certificates, proposals) = exported(&desk);
+    assert_eq!((certificates.len(), proposals.len()), (4, 3));
+    assert_eq!(node.replica.metrics().resident_items, 5, "one of each is in the archive");
+
+    let Reply::Items(history) = node.ask(Request::History { committee, after: None, limit: 9 })
+    else {
+        panic!()
+    };
+    assert_eq!(history.proposals, proposals);
+    let outcomes: Vec<_> = history.decisions.iter().map(|it| it.tally.outcome).collect();
+    assert_eq!(outcomes, [Outcome::Approved, Outcome::Open, Outcome::Rejected, Outcome::Withdrawn]);
+    for certificate in certificates {
+        let id = certificate.open.body.id();
+        let read = node.ask(Request::Certificate { committee, id });
+        assert_eq!(read, Reply::Certificate(certificate.into()));
+    }
+}
+
+#[test]
+fn the_open_decision_is_still_judged_by_the_epoch_that_it_captured() {
+    let desk = copy_of_fixture();
+    let (certificates, _) = exported(&desk);
+    let Certificate { open, epoch, .. } = &certificates[1];
+    let (id, committee) = (open.body.id(), epoch.committee());
+    // Epoch 3 removed Bob.
+    let vote = Vote::sign(Subject::Decision, epoch, id, Choice::Approve, &key(&desk, "bob.key"));
+    let Reply::Voted(tally) = Node::start(&desk).ask(Request::Vote(vote)) else { panic!() };
+    assert_eq!((tally.epoch, tally.outcome), (1, Outcome::Approved));
+
+    let read = Node::start(&desk).ask(Request::Certificate { committee, id });
+    assert!(matches!(read, Reply::Certificate(it) if it.outcome == Outcome::Approved));
+}
+
+#[test]
+fn a_node_accepts_the_directory_as_its_own() {
+    let desk = copy_of_fixture();
+    desk.write(
+        "node.toml",
+        "id = 0\nkey = 'node.key'\ncharter = 'charter.json'\ndata_dir = 'data'\n\
+         peer_listen = '127.0.0.1:0'\nclient_listen = '127.0.0.1:0'\n",
+    );
+    let mut command = Command::new(BINARY);
+    command.args(["node", "--config"]).arg(desk.path("node.toml")).stderr(Stdio::piped());
+    let mut node = command.spawn().unwrap();
+    let log = BufReader::new(node.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let opened = log.inspect(|line| println!("{line}")).any(|it| it.contains("opened the data"));
+    node.kill().unwrap();
+    node.wait().unwrap();
+    assert!(opened);
+}
+
+#[test]
+fn exports_signed_files_and_pins_are_still_read() {
+    let desk = copy_of_fixture();
+    let verify = |files, saying| {
+        desk.exits(0, &format!("quorate verify --cluster cluster.toml {files}"), saying)
+    };
+    verify("audit.jsonl", "verified treasury: 3 epochs");
+    verify("chain.json certificate.json --approved", "is approved: 2 of 2");
+    verify("vault.json", "verified vault");
+    desk.exits(0, "quorate sign vote.json --review", "APPROVE a decision of treasury");
+
+    desk.ok("pin=$(ls home/pins/*/treasury.json) && cp home/pins/*/vault.json $pin");
+    desk.exits(7, "quorate sign vote.json --review", "the pin says");
+}
