@@ -8,6 +8,8 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 
+pub use quorate_node::config::read_toml;
+
 /// The `version` field of each of our files. Reading any other version fails.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Version;
@@ -47,10 +49,6 @@ pub fn parse_json<T: de::DeserializeOwned>(text: &str) -> Result<T> {
     let value = serde_path_to_error::deserialize(&mut json).map_err(|why| anyhow!("{why}"))?;
     json.end()?;
     Ok(value)
-}
-
-pub fn read_toml<T: de::DeserializeOwned>(path: &Path) -> Result<T> {
-    toml::from_str(&quorate_keys::read_text(path)?).with_context(|| path.display().to_string())
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
