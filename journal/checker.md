@@ -41,7 +41,7 @@ in real nodes and `smoke.toml` was run on five of them.
 
 I had assumed that overlapping random faults would find the fourth. It needs a minority that lags, and
 that is then left alone with the disk that forgot. So that schedule became a fault of its own, the
-ambush. As first written it caught the bug on one seed of three; a later partition could replace the
+ambush. As first written it caught the bug in one run of three; a later partition could replace the
 ambush's own. With no other fault allowed to start during one, it caught it on three of three, with
 1,966 to 15,363 violations in a minute.
 
