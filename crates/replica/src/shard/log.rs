@@ -16,7 +16,7 @@ pub(super) struct Log<'a> {
 
 impl Log<'_> {
     pub fn read(&self, from: Index, max_bytes: usize) -> Result<Vec<Entry>, Stop> {
-        let records = self.store.read(self.group.id(), from, max_bytes)?;
+        let records = self.store.read_briefly(self.group.id(), from, max_bytes)?;
         records.iter().map(|record| Ok(format::decode(record)?.0)).collect()
     }
 

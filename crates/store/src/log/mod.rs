@@ -172,16 +172,22 @@ impl Log {
         Ok((self.sealed.find(span, tail.saturating_sub(1), id, index)?, end))
     }
 
-    pub fn read(&self, id: GroupId, from: u64, max_bytes: usize) -> Result<Vec<Bytes>, Error> {
+    pub fn read(
+        &self,
+        id: GroupId,
+        from: u64,
+        max_bytes: usize,
+        max_entries: u64,
+    ) -> Result<Vec<Bytes>, Error> {
         let none = Group::default();
         let group = self.catalog.groups.get(&id).unwrap_or(&none);
         if from < group.first_index() {
             return Err(Error::NotKept { group: id, index: from });
         }
         let (mut entries, mut total, mut index) = (Vec::new(), 0, from);
-        while index <= group.last_index {
+        while index <= group.last_index && index - from < max_entries {
             let (segment, end) = self.find(id, group, index)?;
-            let limit = (end - index).min(LOCATIONS_PER_STEP);
+            let limit = (end - index).min(LOCATIONS_PER_STEP).min(max_entries - (index - from));
             let (file, locations) = self.locations(segment, id, index, limit)?;
             for location in locations {
                 total += location.len as usize;

@@ -117,7 +117,18 @@ impl Store {
     ///
     /// Past the last entry the result is empty. Before the first it is [`Error::NotKept`].
     pub fn read(&self, group: GroupId, from: u64, max_bytes: usize) -> Result<Vec<Bytes>, Error> {
-        self.log.read(group, from, max_bytes)
+        self.log.read(group, from, max_bytes, u64::MAX)
+    }
+
+    /// Like [`Store::read`], for a caller that must not wait long: it stops after a few dozen entries.
+    /// Each is a separate wait for the disk, since it lies among those of other groups.
+    pub fn read_briefly(
+        &self,
+        group: GroupId,
+        from: u64,
+        max_bytes: usize,
+    ) -> Result<Vec<Bytes>, Error> {
+        self.log.read(group, from, max_bytes, 32)
     }
 
     /// Reads one entry, durable or not.
