@@ -40,7 +40,7 @@ groups:
         expr: quorate_disk_low == 1
         labels: { severity: critical }
         annotations:
-          summary: "The shards of {{ $labels.instance }} refuse decisions. Add space, or set a retention."
+          summary: "{{ $labels.instance }} is short of space, so its shards may refuse decisions. Add space, or set a retention."
 
       - alert: QuorateDiskDamaged
         expr: increase(quorate_repairs_total[1d]) > 0
