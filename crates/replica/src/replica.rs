@@ -128,6 +128,7 @@ impl Replica {
 
     pub fn handle_request(&mut self, now: Now, ticket: Ticket, request: Verified) {
         self.handle(now, |this| {
+            this.pace.count_input(1);
             this.dispatch(Pending::new(this.host.clock(), Origin::Client(ticket), request));
             Ok(())
         });
@@ -154,6 +155,7 @@ impl Replica {
 
     pub fn handle_done(&mut self, now: Now, Done { lane, done }: Done) {
         self.jobs_out -= 1;
+        self.pace.count_input(1);
         self.handle(now, |Self { host, .. }| match lane {
             Lane::Witness => Ok(host.witness.handle_disk(host.clock(), done)?),
             Lane::Log | Lane::Background => host.disk.finish(host.clock(), done),
@@ -191,6 +193,8 @@ impl Replica {
 
     fn handle_message(&mut self, from: NodeId, message: Message) -> Result<(), Stop> {
         let now = self.host.clock();
+        // The relay depends on the pace to merge its waves.
+        self.pace.count_input(if matches!(message, Message::Witness(_)) { u32::MAX } else { 1 });
         match message {
             Message::Call { from, to, hops, id, call } if to != self.host.id() => {
                 self.host.relay(from, to, hops, id, call)
@@ -286,11 +290,11 @@ impl Replica {
         if now.monotonic_ms < self.rests_until() {
             return Ok(Output::default());
         }
-        self.pace.record_step(now.monotonic_ms);
         self.handle(now, |this| {
             this.has_input = false;
             this.work()
         });
+        self.pace.record_step(now.monotonic_ms, !self.host.outbox.output.jobs.is_empty());
         if self.stop.is_none() {
             let output = self.host.outbox.take(self.host.vitals());
             self.jobs_out += output.jobs.len();
