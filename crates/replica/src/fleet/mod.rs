@@ -23,6 +23,8 @@ const MAX_WAITING: usize = 20_000;
 struct Status {
     /// The newest epoch of the fleet committee that it holds.
     fleet_epoch: EpochNumber,
+    /// Shards for which its own log names voters that are mostly written off.
+    stuck: Vec<ShardId>,
     report: NodeReport,
 }
 
@@ -110,7 +112,10 @@ impl Fleet {
                 // Only a removed node that is cut off hears nobody of the roster, not even itself.
                 Err(Unknown::TimedOut.into())
             } else {
-                let network = map::network(host, shards);
+                let mut network = map::network(host, shards);
+                for (shard, view) in (0..).zip(&mut network.shards) {
+                    view.lost = orders::is_lost(host, shard, &statuses);
+                }
                 let down = network
                     .nodes
                     .iter()
@@ -145,8 +150,10 @@ pub(crate) fn publish_status(host: &mut Host, shards: &Shards) -> Result<(), Sto
         witness_sure: host.witness_is_sure(),
         replicas,
     };
+    let stuck =
+        shards.iter().filter(|(_, it)| it.is_stuck(host)).map(|(shard, _)| *shard).collect();
     let mut bytes = Vec::new();
-    format::encode(&Status { fleet_epoch: fleet_epoch.unwrap_or(1), report }, &mut bytes);
+    format::encode(&Status { fleet_epoch: fleet_epoch.unwrap_or(1), stuck, report }, &mut bytes);
     host.witness.set_status(bytes.into());
     Ok(())
 }

@@ -8,7 +8,7 @@ use super::Status;
 use crate::Stop;
 use crate::host::Host;
 use quorate_rules::fleet::{Order, SignedOrder};
-use quorate_rules::{Answer, Epoch, Name, NodeId, Refusal, Reply, Unknown};
+use quorate_rules::{Answer, Epoch, Name, NodeId, Refusal, Reply, ShardId, Unknown};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -55,6 +55,22 @@ pub(super) fn carry_out(
     Ok(done)
 }
 
+/// Whether only a rebuild can bring the shard back.
+///
+/// The fleet's record may not show it: a shard can enter a move and lose the new voters before that
+/// is witnessed. Then its survivors' word is taken, if all of them were reached and none leads.
+pub(super) fn is_lost(host: &Host, shard: ShardId, reached: &BTreeMap<NodeId, Status>) -> bool {
+    let (placement, gone) = (host.witness.placement(shard), host.witness.written_off());
+    let survivors =
+        || placement.nodes().filter(|node| !gone.contains(node)).map(|node| reached.get(&node));
+    let leads =
+        |status: &Status| status.report.replicas.iter().any(|it| it.shard == shard && it.leads);
+    placement.is_lost(|node| gone.contains(node))
+        || survivors().flatten().any(|status| status.stuck.contains(&shard))
+            && survivors().all(|status| status.is_some())
+            && !reached.values().any(leads)
+}
+
 /// The committee is trusted to say that a node is gone, but an order that is plainly wrong is refused.
 fn check_truth(
     host: &Host,
@@ -84,7 +100,7 @@ fn check_truth(
             };
             if *lineage != old.lineage + 1 {
                 refuse(format!("the next lineage of shard {shard} is {}", old.lineage + 1))
-            } else if !old.is_lost(|node| gone.contains(node)) {
+            } else if !is_lost(host, *shard, reached) {
                 refuse(format!("no majority of the replicas of shard {shard} is written off"))
             } else if replicas.len() != wanted || BTreeSet::from_iter(replicas).len() != wanted {
                 refuse(format!("a shard needs {wanted} different replicas"))

@@ -407,6 +407,14 @@ impl Shard {
         self.leads() || self.core.raft.membership().is_some_and(|it| it.contains(host.id()))
     }
 
+    pub fn is_stuck(&self, host: &Host) -> bool {
+        let gone = host.witness.written_off();
+        !gone.is_empty()
+            && self.core.raft.membership().is_some_and(|it| {
+                placement_of(self.core.group, it).is_lost(|node| gone.contains(node))
+            })
+    }
+
     pub fn leads(&self) -> bool {
         self.leader.is_some()
     }
