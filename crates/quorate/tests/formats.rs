@@ -44,11 +44,22 @@ fn name(text: &str) -> Name {
 /// The fixture's only node, on a clock of its own.
 struct Node {
     replica: Replica,
+    disk: Arc<RealDisk>,
     elapsed_ms: u64,
 }
 
 impl Node {
     fn start(desk: &Desk) -> Self {
+        Self::on(desk, Arc::new(RealDisk::open(desk.path("data")).unwrap()))
+    }
+
+    /// Keeps the directory's lock: a child that another test is forking may hold it for a moment.
+    fn restart(self, desk: &Desk) -> Self {
+        drop(self.replica);
+        Self::on(desk, self.disk)
+    }
+
+    fn on(desk: &Desk, disk: Arc<RealDisk>) -> Self {
         let settings = Settings {
             id: 0,
             key: key(desk, "node.key"),
@@ -58,11 +69,10 @@ impl Node {
             retention_ms: None,
             tuning: Tuning::default(),
         };
-        let disk = Arc::new(RealDisk::open(desk.path("data")).unwrap());
         let now = Now { monotonic_ms: 0, wall_ms: STARTED_MS };
         let replica =
-            Replica::open(settings, disk, Arc::new(BulkVerifier::default()), now).unwrap();
-        let mut node = Self { replica, elapsed_ms: 0 };
+            Replica::open(settings, disk.clone(), Arc::new(BulkVerifier::default()), now).unwrap();
+        let mut node = Self { replica, disk, elapsed_ms: 0 };
         while node.elapsed_ms < 5000 {
             node.step();
         }
@@ -156,10 +166,11 @@ fn the_open_decision_is_still_judged_by_the_epoch_that_it_captured() {
     let (id, committee) = (open.body.id(), epoch.committee());
     // Epoch 3 removed Bob.
     let vote = Vote::sign(Subject::Decision, epoch, id, Choice::Approve, &key(&desk, "bob.key"));
-    let Reply::Voted(tally) = Node::start(&desk).ask(Request::Vote(vote)) else { panic!() };
+    let mut node = Node::start(&desk);
+    let Reply::Voted(tally) = node.ask(Request::Vote(vote)) else { panic!() };
     assert_eq!((tally.epoch, tally.outcome), (1, Outcome::Approved));
 
-    let read = Node::start(&desk).ask(Request::Certificate { committee, id });
+    let read = node.restart(&desk).ask(Request::Certificate { committee, id });
     assert!(matches!(read, Reply::Certificate(it) if it.outcome == Outcome::Approved));
 }
 
