@@ -31,6 +31,8 @@ pub(crate) struct Load {
     pub is_calm: bool,
     /// Nodes that the fleet committee has removed, and that clients have therefore stopped using.
     pub removed: BTreeSet<NodeId>,
+    /// The newest version of the roster that an answer has reported.
+    pub roster_version: u64,
     pub last_failure: Option<Failure>,
 }
 
@@ -65,6 +67,7 @@ impl Load {
             watched: BTreeMap::new(),
             is_calm: false,
             removed: BTreeSet::new(),
+            roster_version: 0,
             last_failure: None,
         };
         for name in load.committees.clone() {
@@ -189,7 +192,10 @@ impl Load {
                 self.send_after(world, 400, request);
             }
             (Request::Order(signed), answer) => match (&signed.order, answer) {
-                (Order::ChangeRoster { remove, .. }, Ok(_)) => self.removed.extend(remove),
+                (Order::ChangeRoster { from_version, remove, .. }, Ok(_)) => {
+                    self.roster_version = self.roster_version.max(from_version + 1);
+                    self.removed.extend(remove);
+                }
                 // It overtook the change before it.
                 (Order::ChangeRoster { .. }, Err(_)) => self.send_after(world, 400, request),
                 _ => {}

@@ -119,6 +119,11 @@ impl Run {
         let (mut rebuilds, deadline) = (0, self.world.now() + PATIENCE_MS);
         while !gone.is_empty() {
             let network = self.await_fleet("report", |fleet| fleet.order_epoch.is_some()).network;
+            // A node that has lost its disk may show an old roster, which lacks nodes that are gone.
+            if network.roster_version < self.load.roster_version {
+                assert!(self.world.now() < deadline, "a node never learned the roster");
+                continue;
+            }
             let known: Vec<_> = gone.iter().copied().filter(|id| *id < network.next_node).collect();
             let order = if network.written_off != known {
                 Order::WriteOff { nodes: known }
