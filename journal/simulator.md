@@ -25,6 +25,8 @@ which a shard is allowed to lose its decisions.
 | 7,500 | A lost shard was never rebuilt | It was in mid-move. Two of four listed replicas is no majority, but they were two of the three outgoing ones |
 | 40,000 | A node sent a ping to itself | A leader that had just removed itself |
 | 40,000 | **Replicas differed in their state** (2 seeds) | See below |
+| 27,000 | A shard that could never serve was refused a rebuild | It had lost its new voters after going joint and before that was witnessed |
+| 100,000 | A watch skipped an epoch | A whole shard was rolled back without losing an epoch, so it did not notice, and used its event numbers again. They now start afresh from each sweep's ballot |
 
 ### Two lives of one shard
 
@@ -59,4 +61,6 @@ little until it has been seen to fail.
 
 Simulated clients kept sending to removed nodes, which are cut off by design, and timed out. They now retry on
 other nodes. A review by a model that had not written the change found that this had stopped checking P1 on
-removed nodes, so reads go there again, and need not be answered.
+removed nodes, so reads go there again, and need not be answered. In one seed the simulated operator read the
+roster from a wiped node, and so never wrote off a dead one that a shard was rightly waiting for. It now waits for a
+current roster, and the runbook warns of the trap.

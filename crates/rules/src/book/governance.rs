@@ -56,6 +56,9 @@ impl Book {
         if let Some(salvage) = salvage {
             self.salvage(salvage);
         }
+        // The log may have lost events without losing an epoch. No cursor from before may resume in it.
+        self.state.events = self.state.events.max(ballot.round.saturating_mul(1 << 40));
+        self.events.clear();
         self.state.ledger.adopt(ballot, placement);
         if self.state.roster.is_some() && self.slot_of(Name::fleet()).is_err() {
             let slot = self.slot_for(Name::fleet());
