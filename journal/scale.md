@@ -24,8 +24,13 @@ The figures are in [docs/scale.md](../docs/scale.md).
 - **That reads on random nodes would swamp the fleet with handshakes,** and that slow first connections would trip the
   900 ms fallback to the witnesses, which costs a message to every node. The storm's first seven seconds had a p99 of
   up to 2.3 s, which may be that, and then it settled at 73 ms. It did not feed on itself.
-- **That the rehearsal predicted the large fleet.** It put seven times the load on each machine. The longer pace
-  that it suggested nearly tripled the median wait, from 11 to 28 ms, on machines that were mostly idle.
+- **That the longer pace had been a mistake,** since the median machine was 22% busy. Back at 3 ms the peak's median
+  vote fell from 28 to 20 ms, but the p99 of writes rose from 0.35 s to 6 s, and 0.4% of opens came too late. The runs
+  differ in length (30 and 130 s), but in seconds 10 to 30 alone the longer pace mostly had the lower tail too. The pace
+  should suit the busiest machine and not the median one.
+- **That five times the machines would carry more.** At 200,000 mild decisions a second, 976 machines with 3,000 nodes
+  had a p99 of 1.1 s, and 200 machines with 200 nodes 153 ms. A 3,000-node network has one leader for each five nodes,
+  placed with no regard to which share a machine; that is the suspect, untested.
 - **That a short pace gives the best tail.** On 20 machines, 3 ms crossed a 50 ms p99 at 10,000 decisions a second,
   and 8 ms held 48 ms at 30,000. But 8 ms also gave 75 ms at 20,000, a minute earlier, so the noise is as large as the
   effect on the tail. A pace that follows the node's load is the obvious next trial. It was not built.
@@ -45,7 +50,9 @@ machines push through a tunnel on the same core, and syncs. Those two were not t
 - The peak's tail is put down to the hottest committee because mild traffic at the same rate lacks it, and because it
   steps every 10 s, when the ranks change. Waits were not recorded by shard.
 
-## Runs that gave nothing
+## Flaws in the runs
+
+One generator lost its links to five machines around the last run (mild, four times), which may have added to its tail.
 
 The first run on 60 machines, the first at 8 ms and the first rehearsal never started: the script reached the generators
 after its `--start-at`. Only the fault run's histories were checked across generators. In the others, each generator
