@@ -19,7 +19,21 @@ nothing and has at most four inputs took that to 3.0 ms, and left CPU at 5,000 d
 `pace = 0` is batching at once, and the number of shards is a setting, so both sides of each trade-off are in
 the shipped code.
 
-PACE_TABLE
+The full peak on five nodes of one 32-core machine, at `8dc3769`. Each row but the second is one short run, and the two
+that are starred shared the machine with a compiler.
+
+| Pace | Shards | Decisions per core-second | Vote p50, ms | Vote p99, ms |
+|---|---|---|---|---|
+| 0 ms* | 20 | 3,588 | 9 | 166 |
+| 3 ms | 20 | 4,362 to 4,506 | 22 to 25 | 77 to 109 |
+| 5 ms | 20 | 4,732 | 34 | 99 |
+| 3 ms* | 5 | 4,469 | 78 | 1,556 |
+| 5 ms | 80 | 4,628 | 37 | 100 |
+
+We kept 3 ms: 5 buys 6% of CPU for half as much delay again, and batching at once costs a fifth more. Shards are nearly
+free, because they share packets and syncs. Few shards make each checkpoint's pause long. Twenty also lets five nodes grow to
+a hundred. Earlier runs on the same machine while it was *busier* showed 5,200 to 6,100 per core-second at worse waits;
+a starved node batches more, so CPU per decision means little without its latency.
 
 ## The ordering thread
 
@@ -46,6 +60,9 @@ Those machines varied by 10% from one minute to the next, so only the profiles a
   190 ms, and we bounded them, and the stall stayed. It was on the *other* nodes: a leader read 256 KB of small
   entries for it in one step, each a cold read among other shards' entries. At most 32 entries a step took the
   worst wait from 700 ms to 109.
+- **That the same return at the full peak stalls because leadership is handed back too early.** The worst second's p99
+  is 4 s there. We let a node decline to lead while it had much left to apply, and measured 5.4 s, so that change was not
+  kept. The shared disk, already near its limit, is the next suspect.
 
 ## What is left
 

@@ -77,3 +77,10 @@ with a load average of 20 to 45, so only pairs are comparable.
 The last came from a profile in which four loads were a quarter of the lane's samples. One more run of
 that build is left out of the table because it stalled for 4.4 s, and one of the four stalled for 1.1 s.
 I did not find out why; others were using the machine.
+
+## The first hour of faults failed on a port
+
+At `265eee3`, 39 runs with 1,390 faults had no violation, but one left 380,567 requests unanswered and another stalled
+for a minute. In both, a restarted node found its port taken. Those machines hand out ports from 16,384 up for outgoing
+connections, and local clusters had assumed that this range starts above 32,000. They now read the kernel's range, and the
+hour was run again with the ambush included.
