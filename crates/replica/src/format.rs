@@ -15,8 +15,8 @@ pub(crate) fn encode(value: &impl Serialize, to: &mut Vec<u8>) {
 /// Returns the value and the bytes that follow it.
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Stop> {
     match bytes.split_first() {
-        Some((&VERSION, body)) => postcard::take_from_bytes(body).map_err(Stop::damaged_log),
+        Some((&VERSION, body)) => postcard::take_from_bytes(body).map_err(Stop::unreadable_log),
         Some((&version, _)) if version > VERSION => Err(Stop::NewerFormat(version)),
-        _ => Err(Stop::damaged_log("a record has no format version")),
+        _ => Err(Stop::unreadable_log("a record has no format version")),
     }
 }

@@ -1,6 +1,9 @@
 //! Why a replica cannot go on.
 
+use crate::disk::LOG_DIR;
 use quorate_rules::ShardId;
+use quorate_store::Error;
+use quorate_witness::STORE_DIR as WITNESS_DIR;
 
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
@@ -8,6 +11,12 @@ pub enum Stop {
     /// The damaged data has been set aside. Open the replica again, and it refills from its peers.
     #[error("the store `{store}` is damaged: {problem}")]
     Damaged { store: &'static str, problem: String },
+    /// A record passes its checksum and does not decode. A peer's copy would be no better.
+    #[error(
+        "`{store}` holds a record that is intact but that this release cannot read: {problem}. \
+         Nothing was changed; run the release that wrote it"
+    )]
+    Unreadable { store: &'static str, problem: String },
     #[error("the fleet committee has written this node off; it can only join again as a new node")]
     WrittenOff,
     #[error(
@@ -17,24 +26,26 @@ pub enum Stop {
     #[error("stored data has format {0}, which a later release wrote")]
     NewerFormat(u8),
     #[error(transparent)]
-    Disk(quorate_store::Error),
+    Disk(Error),
 }
 
 impl Stop {
-    pub(crate) fn damaged_log(problem: impl ToString) -> Self {
-        Self::Damaged { store: crate::disk::LOG_DIR, problem: problem.to_string() }
+    pub(crate) fn unreadable_log(problem: impl ToString) -> Self {
+        Self::Unreadable { store: LOG_DIR, problem: problem.to_string() }
     }
 }
 
-impl From<quorate_store::Error> for Stop {
-    fn from(error: quorate_store::Error) -> Self {
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        let store_of =
+            |path: &str| if path.starts_with(WITNESS_DIR) { WITNESS_DIR } else { LOG_DIR };
         match error {
-            quorate_store::Error::Damaged { ref path, .. }
-                if path.starts_with(quorate_witness::STORE_DIR) =>
-            {
-                Self::Damaged { store: quorate_witness::STORE_DIR, problem: error.to_string() }
+            Error::Damaged { ref path, .. } => {
+                Self::Damaged { store: store_of(path), problem: error.to_string() }
             }
-            quorate_store::Error::Damaged { .. } => Self::damaged_log(error),
+            Error::Unreadable { path, problem } => {
+                Self::Unreadable { store: store_of(&path), problem: format!("{path}: {problem}") }
+            }
             error => Self::Disk(error),
         }
     }
@@ -43,6 +54,6 @@ impl From<quorate_store::Error> for Stop {
 impl From<std::io::Error> for Stop {
     /// Consensus passes the errors of its history back as I/O errors.
     fn from(error: std::io::Error) -> Self {
-        error.downcast().unwrap_or_else(|error| Self::Disk(quorate_store::Error::Io(error)))
+        error.downcast().unwrap_or_else(|error| Self::Disk(Error::Io(error)))
     }
 }

@@ -9,6 +9,10 @@ pub enum Error {
     /// Stored data is missing or fails its checksum. Quarantine the store and refill it.
     #[error("{path} is damaged: {problem}")]
     Damaged { path: String, problem: String },
+    /// Stored data passes its checksum and yet makes no sense. That is a bug or another release's
+    /// work, and every peer's copy would fare the same, so stop and leave it alone.
+    #[error("{path} is intact but cannot be read: {problem}")]
+    Unreadable { path: String, problem: String },
     /// A later release wrote this file. It is not damaged and must be left alone.
     #[error("{path} has disk format {found}, but this release reads only up to format {supported}")]
     NewerFormat { path: String, found: u32, supported: u32 },

@@ -101,6 +101,10 @@ impl Dir {
         Error::Damaged { path: self.path_of(name), problem: problem.to_string() }
     }
 
+    pub fn unreadable(&self, name: Name, problem: impl fmt::Display) -> Error {
+        Error::Unreadable { path: self.path_of(name), problem: problem.to_string() }
+    }
+
     pub fn create(&self, name: Name) -> io::Result<Arc<dyn File>> {
         self.disk.create(&self.path_of(name))
     }
@@ -146,6 +150,10 @@ impl OpenFile {
         self.dir.damaged(self.name, problem)
     }
 
+    pub fn unreadable(&self, problem: impl fmt::Display) -> Error {
+        self.dir.unreadable(self.name, problem)
+    }
+
     pub fn read(&self, offset: u64, len: u64) -> Result<Vec<u8>, Error> {
         let too_short = || self.damaged(format_args!("it lacks {len} bytes at offset {offset}"));
         let end = offset.saturating_add(len);
@@ -174,8 +182,12 @@ impl OpenFile {
     /// The value in the frame at `offset`, and the offset that follows it.
     pub fn decode<T: DeserializeOwned>(&self, offset: u64) -> Result<(T, u64), Error> {
         let (payload, end) = self.frame(offset)?;
-        let value = postcard::from_bytes(&payload)
-            .map_err(|error| self.damaged(format_args!("the frame at offset {offset}: {error}")))?;
-        Ok((value, end))
+        Ok((self.parse(offset, &payload)?, end))
+    }
+
+    /// The value in the verified payload of the frame at `offset`.
+    pub fn parse<T: DeserializeOwned>(&self, offset: u64, payload: &[u8]) -> Result<T, Error> {
+        postcard::from_bytes(payload)
+            .map_err(|error| self.unreadable(format_args!("the frame at offset {offset}: {error}")))
     }
 }

@@ -60,7 +60,7 @@ fn a_wiped_and_a_rolled_back_node_catch_up_and_then_carry_the_cluster() {
 }
 
 #[test]
-fn a_damaged_log_is_refilled_from_the_other_nodes() {
+fn a_unreadable_log_is_refilled_from_the_other_nodes() {
     let network = Network::up(3, 3);
     let mut committees = network.found_committees();
     network.work(&mut committees);

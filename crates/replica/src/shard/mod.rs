@@ -135,7 +135,7 @@ impl Shard {
             group.shard,
             host.verifier.clone(),
         );
-        saved.map(|bytes| book.restore(bytes)).transpose().map_err(Stop::damaged_log)?;
+        saved.map(|bytes| book.restore(bytes)).transpose().map_err(Stop::unreadable_log)?;
         let checkpointed = Checkpointed {
             bytes: saved.map_or(0, |it| it.len() as u64),
             at: host.clock(),
@@ -304,7 +304,7 @@ impl Shard {
         match committed {
             Committed::Base(base) => {
                 let (summary, book) = format::decode::<Summary>(&base.data)?;
-                self.core.book.restore(book).map_err(Stop::damaged_log)?;
+                self.core.book.restore(book).map_err(Stop::unreadable_log)?;
                 self.core.applied = summary.index;
                 Ok(book.len())
             }

@@ -81,7 +81,7 @@ impl Past for Stored<'_> {
         self.check(Log { store, group: self.group }.read(index, 0).and_then(|entries| {
             match entries.first().map(|entry| &entry.payload) {
                 Some(Payload::Data(data)) => Ok(format::decode(data)?.0),
-                _ => Err(Stop::damaged_log(format!("entry {index} holds no batch"))),
+                _ => Err(Stop::unreadable_log(format!("entry {index} holds no batch"))),
             }
         }))
     }

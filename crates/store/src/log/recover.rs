@@ -51,7 +51,7 @@ pub fn find_tail(dir: &Dir, names: &BTreeSet<Name>) -> Result<Option<Tail>, Erro
 
 fn replay(file: OpenFile) -> Result<Tail, Error> {
     let (groups, head_end): (Groups, _) = file.decode(PREAMBLE_BYTES)?;
-    let catalog = Catalog::new(groups, file.name.number()).map_err(|rule| file.damaged(rule))?;
+    let catalog = Catalog::new(groups, file.name.number()).map_err(|rule| file.unreadable(rule))?;
     let last_batch = head_end..head_end;
     let mut tail = Tail { file, catalog, appends: 0, last_batch, abandoned: None };
     loop {
@@ -63,7 +63,7 @@ fn replay(file: OpenFile) -> Result<Tail, Error> {
             other => other?,
         };
         for (group, change) in &changes {
-            tail.catalog.apply(*group, change).map_err(|rule| tail.file.damaged(rule))?;
+            tail.catalog.apply(*group, change).map_err(|rule| tail.file.unreadable(rule))?;
             tail.appends += usize::from(matches!(change, Change::Append { .. }));
         }
         tail.last_batch = offset..end;

@@ -54,12 +54,13 @@ pub struct Sealed {
 impl Sealed {
     pub fn open(file: OpenFile) -> Result<Self, Error> {
         let trailer_offset = file.file.size()?.saturating_sub(8);
-        let (directory, end) = file.decode(u64_at(&file.read(trailer_offset, 8)?, 0))?;
+        let offset = u64_at(&file.read(trailer_offset, 8)?, 0);
+        let (directory, end) = file.frame(offset)?;
         // An unsealed segment can end in a caller's bytes, and those may point at some other frame.
         if end != trailer_offset {
             return Err(file.damaged("it does not end with its index"));
         }
-        Ok(Self { file, directory })
+        Ok(Self { directory: file.parse(offset, &directory)?, file })
     }
 
     fn table(&self, group: GroupId) -> Result<Table, Error> {

@@ -66,7 +66,7 @@ impl Entry {
     ) -> Result<(std::sync::Arc<Link>, Earlier), Error> {
         match Self::read(store, shard, position)? {
             Self { header, record: Record::Link(link) } => Ok((link, header.earlier)),
-            _ => Err(damaged(format!("record {position} of shard {shard} should be a link"))),
+            _ => Err(unreadable(format!("record {position} of shard {shard} should be a link"))),
         }
     }
 }
@@ -77,16 +77,16 @@ pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
     match bytes {
-        [FORMAT, body @ ..] => postcard::from_bytes(body).map_err(damaged),
+        [FORMAT, body @ ..] => postcard::from_bytes(body).map_err(unreadable),
         [found, ..] if *found > FORMAT => Err(Error::NewerFormat {
             path: STORE_DIR.into(),
             found: (*found).into(),
             supported: FORMAT.into(),
         }),
-        _ => Err(damaged("a value has no format")),
+        _ => Err(unreadable("a value has no format")),
     }
 }
 
-pub(crate) fn damaged(problem: impl ToString) -> Error {
-    Error::Damaged { path: STORE_DIR.into(), problem: problem.to_string() }
+pub(crate) fn unreadable(problem: impl ToString) -> Error {
+    Error::Unreadable { path: STORE_DIR.into(), problem: problem.to_string() }
 }
