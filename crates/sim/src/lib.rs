@@ -13,10 +13,12 @@
 mod faults;
 mod load;
 mod oracle;
+mod process;
 mod run;
 mod scenario;
 mod world;
 
+pub use process::Snapshot;
 pub use run::{Summary, simulate};
 pub use scenario::{Losses, Scenario, node_key, operator};
 pub use world::World;

@@ -6,23 +6,31 @@ use quorate_rules::fleet::{Charter, Node};
 use quorate_rules::{Config, Limits, Member, NodeId, Nonce};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
-pub(crate) const OPERATORS: usize = 12;
+pub(crate) const OPERATORS: usize = 64;
 
 /// Deriving keys and their tables would otherwise be most of a run, so all runs share them.
-static KEYS: LazyLock<Vec<SecretKey>> =
-    LazyLock::new(|| (0..64).map(|seed| SecretKey::from_seed([seed; 32])).collect());
+static KEYS: [OnceLock<SecretKey>; 1024] = [const { OnceLock::new() }; 1024];
 pub(crate) static VERIFIER: LazyLock<Arc<BulkVerifier>> = LazyLock::new(Arc::default);
+
+fn key(number: usize) -> &'static SecretKey {
+    KEYS[number].get_or_init(|| {
+        let mut seed = [0; 32];
+        seed[..8].copy_from_slice(&(number as u64).to_le_bytes());
+        SecretKey::from_seed(seed)
+    })
+}
 
 /// An operator's key, and their entry as a member. Operator 0 is the whole fleet committee.
 pub fn operator(number: usize) -> (&'static SecretKey, Member) {
-    let key = &KEYS[..OPERATORS][number];
+    assert!(number < OPERATORS, "there are {OPERATORS} operators");
+    let key = key(number);
     (key, Member::voter(format!("op{number}").parse().expect("a valid name"), key.public_key()))
 }
 
 pub fn node_key(id: NodeId) -> &'static SecretKey {
-    &KEYS[OPERATORS + id as usize]
+    key(OPERATORS + id as usize)
 }
 
 pub(crate) fn node(id: NodeId) -> Node {

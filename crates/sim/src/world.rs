@@ -1,8 +1,9 @@
 //! Machines, disks and a network, on a simulated clock.
 
+use crate::process::{Input, Process, Snapshot};
 use crate::scenario::{Scenario, VERIFIER, node_key};
 use bytes::Bytes;
-use quorate_replica::{Frame, Job, Metrics, Now, Replica, Settings, Stop, Ticket};
+use quorate_replica::{Frame, Metrics, Now, Settings, Stop, Ticket};
 use quorate_rules::fleet::Charter;
 use quorate_rules::{Answer, Millis, NodeId, Request, Unknown, admit};
 use quorate_store::SimDisk;
@@ -22,7 +23,7 @@ pub struct World {
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     pub machines: Vec<Machine>,
     now: u64,
-    agenda: BTreeMap<(u64, u64), (NodeId, Input)>,
+    agenda: BTreeMap<(u64, u64), (NodeId, Arrival)>,
     count: u64,
     answers: Vec<(Ticket, Answer)>,
 }
@@ -30,25 +31,25 @@ pub struct World {
 pub struct Machine {
     pub disk: SimDisk,
     pub paused_until: u64,
+    /// How far its time of day is ahead.
     pub clock_error_ms: i64,
+    /// How far its monotonic clock is ahead. Raising it makes every timer jump.
+    pub monotonic_error_ms: i64,
+    /// Added to every disk job.
+    pub slow_disk_ms: u64,
     /// Why it last stopped by itself.
     pub stopped: Option<Stop>,
     contacts: Vec<NodeId>,
     process: Option<Process>,
-}
-
-struct Process {
-    replica: Replica,
-    peers: BTreeSet<NodeId>,
-    owed: BTreeSet<Ticket>,
+    /// By its own monotonic clock.
     step_at: u64,
+    /// The caller's ticket for each of the process's, or none if the caller has hung up.
+    owed: BTreeMap<Ticket, Option<Ticket>>,
 }
 
-enum Input {
-    Frame(NodeId, Bytes),
-    PeerDown(NodeId),
-    Request(Ticket, Request),
-    Job(Job),
+enum Arrival {
+    Request(Ticket, Box<Request>),
+    Input(Input),
 }
 
 impl World {
@@ -101,18 +102,24 @@ impl World {
             disk,
             paused_until: 0,
             clock_error_ms: 0,
+            monotonic_error_ms: 0,
+            slow_disk_ms: 0,
             stopped: None,
             contacts,
             process: None,
+            step_at: 0,
+            owed: BTreeMap::new(),
         });
         self.start(id);
         id
     }
 
     fn clocks(&self, id: NodeId) -> Now {
-        let wall_ms =
-            self.time_of_day().saturating_add_signed(self.machines[id as usize].clock_error_ms);
-        Now { monotonic_ms: self.now, wall_ms }
+        let machine = &self.machines[id as usize];
+        Now {
+            monotonic_ms: self.now.saturating_add_signed(machine.monotonic_error_ms),
+            wall_ms: self.time_of_day().saturating_add_signed(machine.clock_error_ms),
+        }
     }
 
     pub fn start(&mut self, id: NodeId) {
@@ -131,30 +138,57 @@ impl World {
             retention_ms: self.scenario.retention_ms,
             tuning: self.scenario.tuning.clone(),
         };
-        match Replica::open(settings, Arc::new(machine.disk.clone()), VERIFIER.clone(), now) {
-            Ok(replica) => {
-                let peers = machine.contacts.iter().copied().collect();
-                machine.process =
-                    Some(Process { replica, peers, owed: BTreeSet::new(), step_at: self.now });
-            }
+        match Process::start(settings, &machine.disk, now) {
+            Ok(process) => (machine.process, machine.step_at) = (Some(process), 0),
             Err(stop) => machine.stopped = Some(stop),
         }
     }
 
     /// Ends the process. Its disk keeps what was written, synced or not, unless the caller cuts the power.
     pub fn kill(&mut self, id: NodeId) {
-        let Some(process) = self.machine(id).process.take() else { return };
+        if self.machine(id).process.take().is_none() {
+            return;
+        }
         tracing::debug!(now = self.now, id, "kill");
         self.machine(id).paused_until = 0;
-        self.agenda.retain(|_, (node, input)| *node != id || !matches!(input, Input::Job(_)));
-        process.owed.into_iter().for_each(|ticket| self.hang_up(ticket));
+        self.agenda
+            .retain(|_, (node, it)| *node != id || !matches!(it, Arrival::Input(Input::Job(_))));
+        for ticket in std::mem::take(&mut self.machine(id).owed).into_values().flatten() {
+            self.hang_up(ticket);
+        }
         for peer in self.ids().filter(|peer| *peer != id) {
             self.refuse(peer, id);
         }
     }
 
+    /// Copies a running node with its memory, as a hypervisor does.
+    /// Its disk must have met no fault since the process started.
+    pub fn snapshot(&self, id: NodeId) -> Snapshot {
+        let machine = &self.machines[id as usize];
+        let process = machine.process.as_ref().expect("only a running node has memory");
+        process.snapshot(&machine.disk, self.clocks(id), machine.owed.keys().copied().collect())
+    }
+
+    /// Puts a node back to its snapshot, where it runs on without starting anew. Its connections
+    /// close, its time of day stays, and its monotonic clock goes on from the snapshot's.
+    pub fn restore(&mut self, id: NodeId, snapshot: &Snapshot) {
+        self.kill(id);
+        tracing::debug!(now = self.now, id, "restore");
+        let machine = &mut self.machines[id as usize];
+        let process = Process::restore(snapshot, &machine.disk);
+        let jobs: Vec<_> = process.jobs.keys().copied().collect();
+        machine.monotonic_error_ms = snapshot.monotonic_ms as i64 - self.now as i64;
+        machine.owed = snapshot.owed.iter().map(|ticket| (*ticket, None)).collect();
+        (machine.process, machine.step_at) = (Some(process), 0);
+        jobs.into_iter().for_each(|number| self.run_job(id, number));
+    }
+
     pub fn hand_over(&mut self, id: NodeId) {
-        self.machine(id).process.iter_mut().for_each(|process| process.replica.hand_over());
+        let now = self.clocks(id);
+        self.machine(id)
+            .process
+            .iter_mut()
+            .for_each(|process| process.handle(now, Input::HandOver));
     }
 
     /// Cuts these nodes off from all others, both ways.
@@ -174,18 +208,18 @@ impl World {
     fn refuse(&mut self, caller: NodeId, callee: NodeId) {
         if self.scenario.refusals && !self.cuts.contains(&(callee, caller)) {
             let delay = self.rng.random_range(1..=2 * self.scenario.latency_ms);
-            self.schedule(delay, caller, Input::PeerDown(callee));
+            self.schedule(delay, caller, Arrival::Input(Input::PeerDown(callee)));
         }
     }
 
-    fn schedule(&mut self, delay: u64, node: NodeId, input: Input) {
+    fn schedule(&mut self, delay: u64, node: NodeId, arrival: Arrival) {
         self.count += 1;
-        self.agenda.insert((self.now + delay, self.count), (node, input));
+        self.agenda.insert((self.now + delay, self.count), (node, arrival));
     }
 
     /// Sends a request to a node. Its answer comes from [`World::advance`], under the same ticket.
     pub fn submit(&mut self, node: NodeId, ticket: Ticket, request: Request) {
-        self.schedule(0, node, Input::Request(ticket, request));
+        self.schedule(0, node, Arrival::Request(ticket, Box::new(request)));
     }
 
     /// Sends a request, and runs until it is answered.
@@ -214,7 +248,11 @@ impl World {
     /// Does the next thing that happens by `until`, if there is one. Inputs go before steps.
     fn turn(&mut self, until: u64) -> bool {
         let due = |(id, machine): (NodeId, &Machine)| {
-            Some((machine.process.as_ref()?.step_at.max(machine.paused_until), id))
+            let step_at = machine.step_at.saturating_add_signed(-machine.monotonic_error_ms);
+            machine
+                .process
+                .is_some()
+                .then_some((step_at.max(machine.paused_until).max(self.now), id))
         };
         let step = (0..).zip(&self.machines).filter_map(due).min().unwrap_or((u64::MAX, 0));
         let input_at = self.agenda.keys().next().map_or(u64::MAX, |(at, _)| *at);
@@ -223,52 +261,52 @@ impl World {
         if next > until {
             return false;
         } else if input_at <= step.0 {
-            let (_, (id, input)) = self.agenda.pop_first().expect("an input is due");
-            self.deliver(id, input);
+            let (_, (id, arrival)) = self.agenda.pop_first().expect("an input is due");
+            self.deliver(id, arrival);
         } else {
             self.step(step.1);
         }
         true
     }
 
-    fn deliver(&mut self, id: NodeId, input: Input) {
+    fn deliver(&mut self, id: NodeId, arrival: Arrival) {
         let (now, machine) = (self.clocks(id), &mut self.machines[id as usize]);
         if machine.paused_until > self.now {
             let delay = machine.paused_until - self.now;
-            return self.schedule(delay, id, input);
+            return self.schedule(delay, id, arrival);
         }
-        let Some(Process { replica, peers, owed, step_at }) = &mut machine.process else {
-            return match input {
-                Input::Frame(from, _) => self.refuse(from, id),
-                Input::Request(ticket, _) => self.hang_up(ticket),
-                Input::PeerDown(_) | Input::Job(_) => {}
+        let Some(process) = &mut machine.process else {
+            return match arrival {
+                Arrival::Input(Input::Frame(from, _)) => self.refuse(from, id),
+                Arrival::Request(ticket, _) => self.hang_up(ticket),
+                Arrival::Input(_) => {}
             };
         };
-        match input {
-            Input::Frame(from, _) if !peers.contains(&from) => return self.refuse(from, id),
-            Input::Frame(from, bytes) => {
-                replica.handle_frame(now, from, Frame::decode(bytes).expect("a whole frame"))
+        match arrival {
+            Arrival::Input(Input::Frame(from, _)) if !process.peers.contains(&from) => {
+                return self.refuse(from, id);
             }
-            Input::PeerDown(peer) => replica.handle_peer_down(now, peer),
-            Input::Job(job) => replica.handle_done(now, job.run()),
-            Input::Request(ticket, request) => {
-                match admit(vec![request], &VERIFIER).next().expect("one verdict") {
+            Arrival::Input(input) => process.handle(now, input),
+            Arrival::Request(ticket, request) => {
+                match admit(vec![*request], &VERIFIER).next().expect("one verdict") {
                     Ok(request) => {
-                        owed.insert(ticket);
-                        replica.handle_request(now, ticket, request);
+                        self.count += 1;
+                        machine.owed.insert(self.count, Some(ticket));
+                        process.handle(now, Input::Request(self.count, Box::new(request)));
                     }
                     Err(refusal) => self.answers.push((ticket, Err(refusal.into()))),
                 }
             }
         }
-        *step_at = replica.rests_until().max(self.now).min(*step_at);
+        machine.step_at = process.replica.rests_until().min(machine.step_at);
     }
 
     fn step(&mut self, id: NodeId) {
         let _span = tracing::debug_span!("node", id, now = self.now).entered();
         let (now, machine) = (self.clocks(id), &mut self.machines[id as usize]);
         let process = machine.process.as_mut().expect("only a process steps");
-        let output = match process.replica.step(now) {
+        let first_job = process.jobs_handed_out;
+        let mut output = match process.step(now) {
             Ok(output) => output,
             Err(stop) => {
                 tracing::debug!(%stop, "stopped");
@@ -276,22 +314,21 @@ impl World {
                 return self.kill(id);
             }
         };
-        process.step_at = process.replica.next_deadline().max(self.now + 1);
-        if let Some(peers) = output.peers {
-            process.peers =
-                peers.iter().map(|node| node.id).chain(machine.contacts.iter().copied()).collect();
-        }
+        machine.step_at = process.replica.next_deadline().max(now.monotonic_ms + 1);
         for (ticket, response) in output.responses {
-            assert!(process.owed.remove(&ticket), "node {id} answered a request twice");
-            self.answers.push((ticket, response.answer));
+            let caller = machine.owed.remove(&ticket).expect("a request is answered once");
+            self.answers.extend(caller.map(|ticket| (ticket, response.answer)));
         }
-        let frames: Vec<_> =
-            output.frames.into_iter().filter(|(to, _)| process.peers.contains(to)).collect();
-        frames.into_iter().for_each(|(to, frame)| self.transmit(id, to, &frame));
-        for job in output.jobs {
-            let delay = self.rng.random_range(0..=self.scenario.sync_ms);
-            self.schedule(delay, id, Input::Job(job));
-        }
+        output.frames.retain(|(to, _)| process.peers.contains(to));
+        let jobs = first_job..process.jobs_handed_out;
+        output.frames.into_iter().for_each(|(to, frame)| self.transmit(id, to, &frame));
+        jobs.for_each(|number| self.run_job(id, number));
+    }
+
+    fn run_job(&mut self, id: NodeId, number: u64) {
+        let delay =
+            self.rng.random_range(0..=self.scenario.sync_ms) + self.machine(id).slow_disk_ms;
+        self.schedule(delay, id, Arrival::Input(Input::Job(number)));
     }
 
     fn transmit(&mut self, from: NodeId, to: NodeId, frame: &Frame) {
@@ -304,9 +341,9 @@ impl World {
         let bytes = Bytes::from(bytes);
         if self.rng.random_bool(self.scenario.loss) {
             let delay = self.rng.random_range(0..3000);
-            self.schedule(delay, to, Input::Frame(from, bytes.clone()));
+            self.schedule(delay, to, Arrival::Input(Input::Frame(from, bytes.clone())));
         }
         let delay = self.rng.random_range(self.scenario.latency_ms / 2..=self.scenario.latency_ms);
-        self.schedule(delay, to, Input::Frame(from, bytes));
+        self.schedule(delay, to, Arrival::Input(Input::Frame(from, bytes)));
     }
 }

@@ -1,5 +1,7 @@
 //! A cluster with one committee of one member, which each rotation replaces by the next operator.
 
+#![allow(dead_code, reason = "several test programs share this file, and each uses a part")]
+
 use quorate_rules::fleet::{Order, SignedOrder};
 use quorate_rules::reply::{FleetView, Outcome};
 use quorate_rules::*;
@@ -21,7 +23,11 @@ fn signer(epoch: &Epoch) -> &'static quorate_crypto::SecretKey {
 impl Script {
     /// The committee shares its shard with the fleet committee.
     pub fn new(scenario: Scenario) -> Self {
-        let world = World::new(scenario, 1);
+        Self::seeded(scenario, 1)
+    }
+
+    pub fn seeded(scenario: Scenario, seed: u64) -> Self {
+        let world = World::new(scenario, seed);
         let shards = world.scenario.shards;
         let mut names = (0..).map(|at| format!("c{at}").parse::<Name>().unwrap());
         let name = names.find(|name| name.shard(shards) == Name::fleet().shard(shards)).unwrap();

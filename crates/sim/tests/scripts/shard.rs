@@ -162,3 +162,17 @@ fn a_replica_that_stays_dead_is_replaced() {
     let replicas = script.replicas(0);
     assert!(replicas.len() == 5 && !replicas.contains(&dead), "{replicas:?}");
 }
+
+#[test]
+fn a_leader_restored_with_its_memory_shows_no_old_epoch() {
+    let mut script = five();
+    let (leader, other) = (script.replicas(0)[0], script.replicas(0)[1]);
+    let snapshot = script.world.snapshot(leader);
+    script.rotate(leader);
+    script.world.kill(leader);
+    script.decide(other);
+    script.world.restore(leader, &snapshot);
+    assert_eq!(script.world.metrics(leader).map(|it| it.leading), Some(1));
+    assert_eq!(script.read(leader).0, 2);
+    script.decide(leader);
+}

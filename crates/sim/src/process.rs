@@ -1,0 +1,115 @@
+//! One life of a replica, with a tape of all that it was told.
+//!
+//! A replica cannot be cloned, but it is deterministic: playing the tape to a new one, on the disk
+//! that the old one started from, gives the same memory. That is how a machine's snapshot is restored.
+
+use crate::scenario::VERIFIER;
+use bytes::Bytes;
+use quorate_replica::{Frame, Job, Now, Output, Replica, Settings, Stop, Ticket};
+use quorate_rules::{NodeId, Verified};
+use quorate_store::{SimDisk, SimImage};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+pub(crate) struct Process {
+    pub replica: Replica,
+    /// The nodes that it will exchange frames with.
+    pub peers: BTreeSet<NodeId>,
+    /// Disk jobs that have not run yet, numbered in the order that they were handed out.
+    pub jobs: BTreeMap<u64, Job>,
+    pub jobs_handed_out: u64,
+    tape: Tape,
+}
+
+#[derive(Clone)]
+pub(crate) enum Input {
+    Frame(NodeId, Bytes),
+    PeerDown(NodeId),
+    Request(Ticket, Box<Verified>),
+    Job(u64),
+    HandOver,
+}
+
+#[derive(Clone)]
+struct Tape {
+    settings: Settings,
+    disk: SimImage,
+    started: Now,
+    /// With no input, it is a step.
+    entries: Vec<(Now, Option<Input>)>,
+}
+
+/// A running node's memory and disk at one instant.
+#[derive(Clone)]
+pub struct Snapshot {
+    tape: Tape,
+    files: Vec<(String, u64)>,
+    pub(crate) monotonic_ms: u64,
+    /// The requests that it had yet to answer.
+    pub(crate) owed: Vec<Ticket>,
+}
+
+impl Process {
+    pub fn start(settings: Settings, disk: &SimDisk, now: Now) -> Result<Self, Stop> {
+        let peers = settings.contacts.iter().copied().collect();
+        let tape = Tape { settings, disk: disk.snapshot(), started: now, entries: Vec::new() };
+        let replica =
+            Replica::open(tape.settings.clone(), Arc::new(disk.clone()), VERIFIER.clone(), now)?;
+        Ok(Self { replica, peers, jobs: BTreeMap::new(), jobs_handed_out: 0, tape })
+    }
+
+    pub fn handle(&mut self, now: Now, input: Input) {
+        self.tape.entries.push((now, Some(input.clone())));
+        let replica = &mut self.replica;
+        match input {
+            Input::Frame(from, bytes) => {
+                replica.handle_frame(now, from, Frame::decode(bytes).expect("a whole frame"))
+            }
+            Input::PeerDown(peer) => replica.handle_peer_down(now, peer),
+            Input::Request(ticket, request) => replica.handle_request(now, ticket, *request),
+            Input::Job(number) => {
+                replica.handle_done(now, self.jobs.remove(&number).expect("a waiting job").run())
+            }
+            Input::HandOver => replica.hand_over(),
+        }
+    }
+
+    /// The output's jobs and peers are kept here.
+    pub fn step(&mut self, now: Now) -> Result<Output, Stop> {
+        self.tape.entries.push((now, None));
+        let mut output = self.replica.step(now)?;
+        if let Some(peers) = output.peers.take() {
+            let contacts = self.tape.settings.contacts.iter().copied();
+            self.peers = peers.iter().map(|node| node.id).chain(contacts).collect();
+        }
+        for job in output.jobs.drain(..) {
+            self.jobs.insert(self.jobs_handed_out, job);
+            self.jobs_handed_out += 1;
+        }
+        Ok(output)
+    }
+
+    pub fn snapshot(&self, disk: &SimDisk, now: Now, owed: Vec<Ticket>) -> Snapshot {
+        Snapshot {
+            tape: self.tape.clone(),
+            files: disk.files(),
+            monotonic_ms: now.monotonic_ms,
+            owed,
+        }
+    }
+
+    pub fn restore(snapshot: &Snapshot, disk: &SimDisk) -> Self {
+        let Tape { settings, disk: image, started, entries } = snapshot.tape.clone();
+        disk.restore(&image);
+        disk.set_capacity(u64::MAX);
+        let mut process = Self::start(settings, disk, started).expect("it started before");
+        for (now, input) in entries {
+            match input {
+                Some(input) => process.handle(now, input),
+                None => drop(process.step(now).expect("it stepped before")),
+            }
+        }
+        assert_eq!(disk.files(), snapshot.files, "the tape holds no fault of the disk");
+        process
+    }
+}
