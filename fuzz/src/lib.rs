@@ -47,7 +47,7 @@ impl Story {
         let (limits, fleet, nodes) =
             (Limits::default(), config(0..1, 1), (0..NODES).map(node).collect());
         let charter =
-            Charter { nonce: Nonce::ZERO, shards: 1, replicas: NODES, limits, fleet, nodes };
+            Charter { retention_ms: None, nonce: Nonce::ZERO, shards: 1, replicas: NODES, limits, fleet, nodes };
         let epoch = |name: &str| {
             Epoch::first(charter.network(), name.parse().unwrap(), config(0..3, 2)).unwrap()
         };

@@ -61,6 +61,7 @@ fn classify(failure: &Failure) -> (&'static str, Class) {
             WaitingForWitnesses { .. } => ("waiting_for_witnesses", UNKNOWN),
             TimedOut => ("timed_out", UNKNOWN),
             Disconnected { .. } => ("disconnected", UNKNOWN),
+            Unsettled { .. } => ("unsettled", UNKNOWN),
         },
     }
 }

@@ -210,6 +210,7 @@ impl Samples {
 
     fn network(&self) -> NetworkView {
         NetworkView {
+            retention_ms: Some(9000),
             network: self.hash(),
             limits: Limits { max_life_ms: self.any(), ..Limits::default() },
             replicas: self.any(),
@@ -266,7 +267,14 @@ impl Samples {
             Reply::Chain(Chain { links: self.some(Self::link), receipt, live: self.any() }.into()),
             Reply::Certificate(certificate.into()),
             Reply::Items(
-                Items { decisions, proposals, next: self.maybe(self.id()), cursor }.into(),
+                Items {
+                    gaps: vec![Gap { from_ms: 1, until_ms: 2, cause: GapCause::Loss }],
+                    decisions,
+                    proposals,
+                    next: self.maybe(self.id()),
+                    cursor,
+                }
+                .into(),
             ),
             Reply::Events(Events { events: self.some(Self::event), cursor }.into()),
             Reply::Committees(

@@ -104,6 +104,7 @@ impl Founding {
         replicas: u32,
         shards: Option<u32>,
         limits: Limits,
+        retention: Option<Duration>,
         committee: Option<quorate_rules::Config>,
     ) -> Result<Self> {
         let (fleet, operator) = match committee {
@@ -115,8 +116,9 @@ impl Founding {
             }
         };
         let shards = shards.unwrap_or(Charter::default_shards(nodes.len() as u32, replicas));
-        let charter =
-            Charter { nonce: Nonce(rand::random()), shards, replicas, limits, fleet, nodes };
+        let retention_ms = retention.map(|it| it.as_millis().try_into()).transpose()?;
+        let nonce = Nonce(rand::random());
+        let charter = Charter { nonce, shards, replicas, limits, fleet, nodes, retention_ms };
         charter.check()?;
         Ok(Self { charter, operator })
     }
@@ -143,7 +145,7 @@ pub fn found_local(dir: &Path, options: &LocalOptions) -> Result<()> {
     let zones: Vec<_> = (0..zones).map(|zone| format!("zone-{zone}")).collect();
     let founders = Newcomer::local(0, nodes, &zones)?;
     let nodes = founders.iter().map(|founder| founder.node.clone()).collect();
-    let founding = Founding::new(nodes, replicas, shards, limits, None)?;
+    let founding = Founding::new(nodes, replicas, shards, limits, retention, None)?;
     founding.write(dir, &ClusterFile::new(&founding.charter))?;
     let threads = threads.and_then(NonZeroUsize::new);
     let template = Config { retention, threads, ..Config::default() };

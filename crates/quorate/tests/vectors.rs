@@ -74,6 +74,7 @@ fn node() -> Node {
 
 fn charter() -> Charter {
     Charter {
+        retention_ms: None,
         nonce: Nonce([7; 16]),
         shards: 20,
         replicas: 1,

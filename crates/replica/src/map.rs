@@ -22,6 +22,7 @@ pub(crate) fn network(host: &Host, shards: &Shards) -> NetworkView {
     NetworkView {
         network: host.network,
         limits: charter.limits,
+        retention_ms: roster.retention_ms(),
         replicas: charter.replicas,
         roster_version: roster.version(),
         next_node: roster.next_id(),

@@ -1,7 +1,7 @@
 //! The two ways in which a request is not done.
 
 use crate::reply::{Outcome, Tally};
-use crate::{Choice, EpochNumber, Generation, Millis, NodeId, ShardId};
+use crate::{Choice, EpochNumber, Generation, Millis, NodeId, Request, ShardId};
 use quorate_crypto::Hash;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -51,7 +51,7 @@ pub enum Refusal {
     #[error("the proposal has ended: {outcome}")]
     ProposalEnded { outcome: Outcome },
     #[error(
-        "interrupted: the shard lost data after this was signed, so it will never be judged or opened again"
+        "interrupted: this was signed for another generation of the shard, which has no record of it; it may have run then, and will never be judged or opened again"
     )]
     Interrupted,
     #[error("epoch {epoch} is frozen and opens no decisions")]
@@ -66,7 +66,7 @@ pub enum Refusal {
         "those events are no longer held; list what is pending and watch from the cursor it gives"
     )]
     CursorExpired,
-    #[error("the signatures of that decision are past the retention period")]
+    #[error("that is older than the retention, so whatever was known of it has been dropped")]
     PastRetention,
     #[error("the order is refused: {reason}")]
     OrderRefused { reason: String },
@@ -83,6 +83,55 @@ impl Refusal {
 
     pub fn limit(name: &str, limit: impl Into<u64>) -> Self {
         Self::LimitReached { name: name.into(), limit: limit.into() }
+    }
+
+    /// Whether `request` could take effect later, though it was refused for this reason now.
+    ///
+    /// It is false for a read, which has no effect.
+    pub fn can_clear(&self, request: &Request) -> bool {
+        let is_order = matches!(request, Request::Order(_));
+        request.is_write()
+            && match self {
+                Self::NoSuchCommittee
+                | Self::NoSuchItem
+                | Self::WrongParent { .. }
+                | Self::WrongGeneration { .. }
+                | Self::NotAnOpener { .. }
+                | Self::Frozen { .. }
+                | Self::TooFarAhead { .. }
+                | Self::LimitReached { .. }
+                | Self::OrderRefused { .. } => true,
+                // An order names no generation, and may name an epoch that is yet to come.
+                Self::TooLate { .. } | Self::WrongEpoch { .. } => is_order,
+                // A proposal that is yet to come looks like one that has been dropped.
+                Self::PastRetention => request.is_governance(),
+                Self::Invalid { .. }
+                | Self::BadSignature
+                | Self::NameTaken { .. }
+                | Self::Stale { .. }
+                | Self::NotAVoter { .. }
+                | Self::NotTheAuthor
+                | Self::AlreadyVoted { .. }
+                | Self::DecisionEnded { .. }
+                | Self::ProposalEnded { .. }
+                | Self::Interrupted
+                | Self::CursorExpired => false,
+            }
+    }
+}
+
+impl Failure {
+    /// What to report for `request` while another copy of it has no answer.
+    ///
+    /// An open is delayed in the network, its retry is refused as frozen, the committee thaws, and
+    /// the first copy arrives. A user who was told "refused" would pay twice.
+    pub fn with_copy_in_flight(self, request: &Request) -> Self {
+        match self {
+            Self::Refused(refusal) if refusal.can_clear(request) => {
+                Unknown::Unsettled { reason: refusal.to_string() }.into()
+            }
+            settled => settled,
+        }
     }
 }
 
@@ -103,4 +152,8 @@ pub enum Unknown {
     TimedOut,
     #[error("the connection failed: {reason}")]
     Disconnected { reason: String },
+    #[error(
+        "an earlier try has no answer and may yet take effect; the latest was refused: {reason}"
+    )]
+    Unsettled { reason: String },
 }

@@ -46,7 +46,8 @@ pub use signed::{Choice, Id, Nonce, Open, Proposal, Signed, Subject, Terms, Vote
 pub type NodeId = u32;
 /// A replicated group that owns a range of hashed committee names.
 pub type ShardId = u32;
-/// Counts the times that a shard lost data. Requests name it, so none can run on both sides of a loss.
+/// Changes whenever a shard may have lost data. Requests name it, so none can run on both sides of
+/// a loss. The first is 0, and later ones have no order.
 pub type Generation = u16;
 /// Milliseconds since 1970.
 pub type Millis = u64;

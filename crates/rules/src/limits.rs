@@ -18,6 +18,10 @@ pub const MAX_PAGE_SEATS: usize = 4000;
 pub const MAX_WAIT_MS: u32 = 30_000;
 /// How far ahead `submit_by_ms` may lie. A shard remembers an ended request until then.
 pub const MAX_SUBMIT_WINDOW_MS: Millis = DAY_MS;
+/// The largest number that JavaScript reads exactly. No larger one is accepted into signed bytes.
+pub const MAX_EXACT_NUMBER: u64 = (1 << 53) - 1;
+/// The shortest retention.
+pub const MIN_RETENTION_MS: Millis = 1000;
 /// The longest life of a decision in an epoch that does not choose one.
 pub const DEFAULT_MAX_LIFE_MS: Millis = 7 * DAY_MS;
 

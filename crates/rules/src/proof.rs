@@ -194,7 +194,7 @@ impl Certificate {
             (Outcome::Open, Outcome::Withdrawn) => {
                 self.withdrawal.is_some_and(|by| by.key == open.opener)
             }
-            (Outcome::Open, Outcome::Expired) => true,
+            (Outcome::Open, Outcome::Expired | Outcome::Interrupted) => true,
             (counted, claimed) => counted == claimed,
         };
         if !supported {

@@ -54,6 +54,9 @@ pub enum Outcome {
     Executed = 5,
     /// Proposals only: a rival executed first.
     Stale = 6,
+    /// Most of the shard restarted while it was open, and it has since expired or been withdrawn.
+    /// A lost part of the log may have ended it otherwise, so the service claims neither.
+    Interrupted = 7,
 }
 
 impl fmt::Display for Outcome {
@@ -125,6 +128,28 @@ pub struct Items {
     pub next: Option<Id>,
     /// A watch from the first page's cursor misses nothing that the list lacks.
     pub cursor: Cursor,
+    /// In a history: when items may have opened that it lacks. Oldest first.
+    pub gaps: Vec<Gap>,
+}
+
+/// Items that opened from `from_ms` to `until_ms`, both included, may be missing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Gap {
+    pub from_ms: Millis,
+    pub until_ms: Millis,
+    pub cause: GapCause,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum GapCause {
+    /// They are older than the network's retention.
+    Retention,
+    /// The shard is known to have lost data.
+    Loss,
+    /// Most of the shard restarted. Nothing is missing unless most of its disks were rolled back,
+    /// which it cannot tell.
+    Restart,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -170,6 +195,8 @@ pub struct Committees {
 pub struct NetworkView {
     pub network: Hash,
     pub limits: Limits,
+    /// How long ended items are kept. Absent if they are kept for ever.
+    pub retention_ms: Option<Millis>,
     /// How many replicas a shard should have.
     pub replicas: u32,
     pub roster_version: u64,
@@ -209,6 +236,10 @@ pub struct NodeReport {
     pub disk_low: bool,
     /// Whether its copy of every shard's ledger has caught up since it started.
     pub witness_sure: bool,
+    /// Shards placed on this node that it does not yet hold as a sure replica.
+    pub lacks: Vec<ShardId>,
+    /// Damaged records that await repair.
+    pub damaged: u32,
     pub replicas: Vec<ReplicaReport>,
 }
 

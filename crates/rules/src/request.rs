@@ -110,6 +110,14 @@ impl Request {
         }
     }
 
+    /// Whether this asks for a change.
+    pub fn is_write(&self) -> bool {
+        matches!(
+            self,
+            Self::Vote(_) | Self::Open(_) | Self::Propose(_) | Self::Found(_) | Self::Order(_)
+        )
+    }
+
     /// Whether this changes who signs or serves. Overload and a filling disk shed these last.
     pub fn is_governance(&self) -> bool {
         matches!(

@@ -135,6 +135,7 @@ impl Scenario {
 
     pub(crate) fn charter(&self) -> Charter {
         Charter {
+            retention_ms: self.retention_ms,
             nonce: Nonce::ZERO,
             shards: self.shards,
             replicas: self.replicas,

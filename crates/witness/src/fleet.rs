@@ -170,7 +170,7 @@ impl Fleet {
                     *kept = Placement { lineage, voters: replicas.clone(), ..Placement::default() };
                 }
             }
-            Order::ChangeRoster { .. } => {}
+            Order::ChangeRoster { .. } | Order::SetRetention { .. } => {}
         }
         self.orders.insert(id_of(&signed), signed);
     }

@@ -116,7 +116,8 @@ type SignedProposal = Signed<Proposal>;
 enumerations! {
     Subject { Decision, Proposal }
     Choice { Approve, Reject, Withdraw }
-    Outcome { Open, Approved, Rejected, Withdrawn, Expired, Executed, Stale }
+    Outcome { Open, Approved, Rejected, Withdrawn, Expired, Executed, Stale, Interrupted }
+    GapCause { Retention, Loss, Restart }
 }
 
 structs! {
@@ -141,7 +142,8 @@ structs! {
     ProposalView { id, proposal, outcome, tally, votes }
     Chain { links, receipt, live }
     Certificate { open, epoch, opened_ms, outcome, approvals, rejections, withdrawal, receipt }
-    Items { decisions, proposals, next, cursor }
+    Items { decisions, proposals, next, cursor, gaps }
+    Gap { from_ms, until_ms, cause }
     Event { cursor, committee, epoch, epoch_hash, change }
     Events { events, cursor }
     Committees { epochs, next, unreachable }
@@ -150,11 +152,14 @@ structs! {
         rotations_per_min
     }
     ShardView { lineage, lost, replicas }
-    NetworkView { network, limits, replicas, roster_version, next_node, nodes, written_off, shards }
+    NetworkView {
+        network, limits, retention_ms, replicas, roster_version, next_node, nodes, written_off,
+        shards
+    }
     ReplicaReport {
         shard, sure, leads, serving, term, applied, waiting_for, roster_version, moving
     }
-    NodeReport { node, disk_low, witness_sure, replicas }
+    NodeReport { node, disk_low, witness_sure, lacks, damaged, replicas }
     FleetView { network, reports, down, order_epoch }
 }
 
@@ -184,6 +189,7 @@ oneofs! {
         ChangeRoster { from_version, put, remove }
         WriteOff { nodes }
         Rebuild { shard, lineage, replicas }
+        SetRetention { from_version, retention_ms }
     }
     Reply in reply {
         Voted, Opened, Committee, Decision, Proposal, Chain, Certificate, Items, Events, Committees,
@@ -227,6 +233,7 @@ oneofs! {
         WaitingForWitnesses { shard }
         TimedOut {}
         Disconnected { reason }
+        Unsettled { reason }
     }
 }
 

@@ -148,6 +148,8 @@ pub(crate) fn publish_status(host: &mut Host, shards: &Shards) -> Result<(), Sto
         node: host.id(),
         disk_low: host.disk.is_low,
         witness_sure: host.witness_is_sure(),
+        lacks: Vec::new(),
+        damaged: 0,
         replicas,
     };
     let stuck =

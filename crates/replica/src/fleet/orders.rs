@@ -110,6 +110,8 @@ fn check_truth(
                 Ok(())
             }
         }
-        Order::ChangeRoster { .. } => refuse("a roster change is not detached".into()),
+        Order::ChangeRoster { .. } | Order::SetRetention { .. } => {
+            refuse("a roster change is not detached".into())
+        }
     }
 }

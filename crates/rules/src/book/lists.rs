@@ -113,6 +113,7 @@ impl Book {
             proposals: Vec::new(),
             next: None,
             cursor: self.cursor(),
+            gaps: Vec::new(),
         };
         let (mut last, mut seats) = (None, 0);
         for (count, item) in (0..).zip(&items) {

@@ -1,9 +1,10 @@
 //! The founding document of a network.
 
+use super::roster::check_retention;
 use super::{FleetError, Node, Roster};
 use crate::canonical::Canonical;
 use crate::proof::Trust;
-use crate::{Config, Epoch, Limits, Name, Nonce};
+use crate::{Config, Epoch, Limits, Millis, Name, Nonce};
 use quorate_crypto::Hash;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,9 @@ pub struct Charter {
     /// The first epoch of the fleet committee.
     pub fleet: Config,
     pub nodes: Vec<Node>,
+    /// How long ended items are kept, until the fleet committee changes it. With none, for ever.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retention_ms: Option<Millis>,
 }
 
 impl Charter {
@@ -39,6 +43,7 @@ impl Charter {
             return Err(FleetError::Shards { shards: self.shards, most: MAX_SHARDS });
         }
         Epoch::first(Hash::ZERO, Name::fleet(), self.fleet.clone())?.check_keys()?;
+        check_retention(self.retention_ms)?;
         Roster::check_nodes(&self.nodes, self.replicas)
     }
 
@@ -61,7 +66,8 @@ impl Charter {
             .number(decisions_per_shard)
             .number(foundings_per_min)
             .number(rotations_per_min);
-        self.fleet.write(head).list(&self.nodes, |to, node| node.write(to)).hash()
+        let body = self.fleet.write(head).list(&self.nodes, |to, node| node.write(to));
+        self.retention_ms.into_iter().fold(body, Canonical::number).hash()
     }
 
     pub fn fleet_genesis(&self) -> Epoch {

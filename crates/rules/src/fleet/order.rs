@@ -1,5 +1,6 @@
 //! What the fleet committee can tell the fleet.
 
+use super::roster::check_retention;
 use super::{FleetError, MAX_NODES, Node};
 use crate::canonical::Canonical;
 use crate::{Endorsement, Epoch, Millis, NodeId, Refusal, ShardId};
@@ -17,18 +18,32 @@ pub enum Order {
     WriteOff { nodes: Vec<NodeId> },
     /// Restarts a shard that lost most of its replicas, from what the witnesses hold.
     Rebuild { shard: ShardId, lineage: u32, replicas: Vec<NodeId> },
+    /// Makes the next version of the roster, with the same nodes and this retention. With none,
+    /// ended items are kept for ever.
+    SetRetention { from_version: u64, retention_ms: Option<Millis> },
 }
 
 impl Order {
     /// A detached order needs no shard, so it works while the fleet committee's own shard is down.
     pub fn is_detached(&self) -> bool {
-        !matches!(self, Self::ChangeRoster { .. })
+        self.roster_version().is_none()
+    }
+
+    /// The version of the roster that this order changes, unless it is detached.
+    pub fn roster_version(&self) -> Option<u64> {
+        match *self {
+            Self::ChangeRoster { from_version, .. } | Self::SetRetention { from_version, .. } => {
+                Some(from_version)
+            }
+            Self::WriteOff { .. } | Self::Rebuild { .. } => None,
+        }
     }
 
     pub(crate) fn check(&self) -> Result<(), FleetError> {
         let named = match self {
             Self::ChangeRoster { put, remove, .. } => put.len() + remove.len(),
             Self::WriteOff { nodes } | Self::Rebuild { replicas: nodes, .. } => nodes.len(),
+            Self::SetRetention { retention_ms, .. } => return check_retention(*retention_ms),
         };
         if (1..=MAX_NODES).contains(&named) { Ok(()) } else { Err(FleetError::OrderSize) }
     }
@@ -48,6 +63,9 @@ impl Order {
             Self::WriteOff { nodes } => to.number(2u8).list(nodes, id),
             Self::Rebuild { shard, lineage, replicas } => {
                 to.number(3u8).number(*shard).number(*lineage).list(replicas, id)
+            }
+            Self::SetRetention { from_version, retention_ms } => {
+                to.number(4u8).number(*from_version).number(retention_ms.unwrap_or(0))
             }
         }
     }

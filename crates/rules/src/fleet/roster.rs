@@ -3,7 +3,7 @@
 use super::plan::Plan;
 use super::{Charter, Order};
 use crate::canonical::Canonical;
-use crate::{EpochError, NodeId, ShardId};
+use crate::{EpochError, MAX_EXACT_NUMBER, MIN_RETENTION_MS, Millis, NodeId, ShardId};
 use quorate_crypto::{Algorithm, Hash, PublicKey};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -78,6 +78,13 @@ pub enum FleetError {
     Version { named: u64, current: u64 },
     #[error("the fleet committee: {0}")]
     Committee(#[from] EpochError),
+    #[error("a retention is from {MIN_RETENTION_MS} to {MAX_EXACT_NUMBER} ms, not {0}")]
+    Retention(Millis),
+}
+
+pub(super) fn check_retention(retention_ms: Option<Millis>) -> Result<(), FleetError> {
+    let wrong = retention_ms.filter(|ms| !(MIN_RETENTION_MS..=MAX_EXACT_NUMBER).contains(ms));
+    wrong.map_or(Ok(()), |ms| Err(FleetError::Retention(ms)))
 }
 
 /// A pure function of the charter and the orders since, so every node computes the same one.
@@ -90,6 +97,8 @@ pub struct Roster {
     next_id: NodeId,
     replicas: u32,
     plan: Plan,
+    #[serde(skip)]
+    retention_ms: Option<Millis>,
 }
 
 impl Roster {
@@ -101,18 +110,29 @@ impl Roster {
             next_id: 0,
             replicas: charter.replicas,
             plan,
+            retention_ms: charter.retention_ms,
         };
         nothing.with_nodes(Vec::new(), charter.nodes.clone())
     }
 
-    /// The roster after `order`. Orders of other kinds leave it as it is.
+    /// The roster after `order`. A detached order leaves it as it is.
     pub fn apply(&self, order: &Order) -> Result<Self, FleetError> {
-        let Order::ChangeRoster { from_version, put, remove } = order else {
-            return Ok(self.clone());
-        };
-        if *from_version != self.version() {
-            return Err(FleetError::Version { named: *from_version, current: self.version() });
+        if let Some(named) = order.roster_version().filter(|named| *named != self.version()) {
+            return Err(FleetError::Version { named, current: self.version() });
         }
+        let changes = [&self.changes[..], &[order.digest()]].concat();
+        match order {
+            Order::ChangeRoster { put, remove, .. } => {
+                Ok(self.with_nodes(changes, self.nodes_after(put, remove)?))
+            }
+            &Order::SetRetention { retention_ms, .. } => {
+                Ok(Self { changes, retention_ms, ..self.clone() })
+            }
+            Order::WriteOff { .. } | Order::Rebuild { .. } => Ok(self.clone()),
+        }
+    }
+
+    fn nodes_after(&self, put: &[Node], remove: &[NodeId]) -> Result<Vec<Node>, FleetError> {
         let mut nodes: BTreeMap<_, _> = self.nodes.iter().map(|node| (node.id, node)).collect();
         for id in remove {
             nodes.remove(id).ok_or(FleetError::Node(*id, "it is not in the roster"))?;
@@ -128,13 +148,13 @@ impl Roster {
         }
         let nodes: Vec<_> = nodes.into_values().cloned().collect();
         Self::check_nodes(&nodes, self.replicas)?;
-        Ok(self.with_nodes([&self.changes[..], &[order.digest()]].concat(), nodes))
+        Ok(nodes)
     }
 
     /// The version that `order` made, if it has been applied.
     pub fn version_made_by(&self, order: &Order) -> Option<u64> {
-        let Order::ChangeRoster { from_version, .. } = order else { return None };
-        let made = self.changes.get(usize::try_from(*from_version).ok()?)?;
+        let from_version = order.roster_version()?;
+        let made = self.changes.get(usize::try_from(from_version).ok()?)?;
         (*made == order.digest()).then_some(from_version + 1)
     }
 
@@ -142,7 +162,7 @@ impl Roster {
         nodes.sort_by_key(|node| node.id);
         let next_id = nodes.last().map_or(0, |node| node.id + 1).max(self.next_id);
         let plan = self.plan.adapt(&nodes, self.replicas as usize);
-        Self { changes, nodes, next_id, replicas: self.replicas, plan }
+        Self { changes, nodes, next_id, plan, ..*self }
     }
 
     pub(super) fn check_nodes(nodes: &[Node], replicas: u32) -> Result<(), FleetError> {
@@ -171,6 +191,11 @@ impl Roster {
 
     pub fn version(&self) -> u64 {
         self.changes.len() as u64
+    }
+
+    /// How long the network keeps ended items. With none, it keeps them for ever.
+    pub fn retention_ms(&self) -> Option<Millis> {
+        self.retention_ms
     }
 
     pub fn nodes(&self) -> &[Node] {

@@ -22,6 +22,7 @@ fn node(id: NodeId) -> Node {
 fn found(nodes: u32, shards: u32) -> Roster {
     let nodes = (0..nodes).map(node).collect();
     let charter = Charter {
+        retention_ms: None,
         nonce: Nonce::ZERO,
         shards,
         replicas: 5,

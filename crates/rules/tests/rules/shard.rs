@@ -100,6 +100,7 @@ impl Shard {
             zone: "a".into(),
         }];
         let charter = Charter {
+            retention_ms: None,
             nonce: Nonce::ZERO,
             shards: 1,
             replicas: 1,

@@ -71,6 +71,7 @@ impl Cluster {
             zone: String::new(),
         };
         let map = NetworkView {
+            retention_ms: None,
             network: NETWORK,
             limits: Limits::default(),
             replicas: size,
@@ -327,7 +328,14 @@ async fn a_watch_follows_every_shard_and_resumes_from_a_saved_position() {
         Request::Pending { .. } => {
             let cursor = Cursor { generation: 0, sequence: 0 };
             Some(Ok(Reply::Items(
-                Items { decisions: Vec::new(), proposals: Vec::new(), next: None, cursor }.into(),
+                Items {
+                    gaps: Vec::new(),
+                    decisions: Vec::new(),
+                    proposals: Vec::new(),
+                    next: None,
+                    cursor,
+                }
+                .into(),
             )))
         }
         Request::Events { topic: Topic::Inbox { shard, .. }, after: Some(after), .. }

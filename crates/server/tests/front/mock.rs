@@ -232,6 +232,7 @@ impl Exchange {
 pub fn cluster_file(addresses: impl IntoIterator<Item = SocketAddr>) -> ClusterFile {
     let fleet = crate::fixtures::genesis().config().clone();
     let charter = Charter {
+        retention_ms: None,
         nonce: Nonce::ZERO,
         shards: 1,
         replicas: 1,
