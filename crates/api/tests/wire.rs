@@ -276,7 +276,7 @@ impl Samples {
                 }
                 .into(),
             ),
-            Reply::Events(Events { events: self.some(Self::event), cursor }.into()),
+            Reply::Events(Events { events: self.some(Self::event), cursor, time_ms: 7 }.into()),
             Reply::Committees(
                 Committees { epochs, next: self.maybe(self.name()), unreachable }.into(),
             ),

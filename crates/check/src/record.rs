@@ -150,6 +150,7 @@ pub enum Outcome {
     Expired,
     Executed,
     Stale,
+    Interrupted,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -26,6 +26,7 @@ pub fn found(path: &Path, out: &Path) -> Result<Charter> {
         fleet.replicas.unwrap_or(DEFAULT_REPLICAS),
         fleet.shards,
         fleet.limits.unwrap_or_default(),
+        fleet.retention,
         committee,
     )?;
     let mut clients = ClusterFile::new(&founding.charter);

@@ -63,7 +63,7 @@ pub enum Refusal {
     #[error("the limit `{name}` of {limit} is reached")]
     LimitReached { name: String, limit: u64 },
     #[error(
-        "those events are no longer held; list what is pending and watch from the cursor it gives"
+        "those events are no longer held; read the history from the time of your last page, then watch anew"
     )]
     CursorExpired,
     #[error("that is older than the retention, so whatever was known of it has been dropped")]

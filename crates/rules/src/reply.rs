@@ -179,6 +179,8 @@ pub struct Events {
     pub events: Vec<Event>,
     /// Resume from here. It moves on even when no event matched.
     pub cursor: Cursor,
+    /// The shard's time. Unless the page is full, whatever opens after `cursor` opens no earlier.
+    pub time_ms: Millis,
 }
 
 /// One page of live epochs, by name.

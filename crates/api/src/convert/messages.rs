@@ -145,7 +145,7 @@ structs! {
     Items { decisions, proposals, next, cursor, gaps }
     Gap { from_ms, until_ms, cause }
     Event { cursor, committee, epoch, epoch_hash, change }
-    Events { events, cursor }
+    Events { events, cursor, time_ms }
     Committees { epochs, next, unreachable }
     Limits {
         max_life_ms, open_per_member, proposals_per_member, decisions_per_shard, foundings_per_min,

@@ -129,5 +129,6 @@ fn outcome(outcome: Outcome) -> record::Outcome {
         Outcome::Expired => To::Expired,
         Outcome::Executed => To::Executed,
         Outcome::Stale => To::Stale,
+        Outcome::Interrupted => To::Interrupted,
     }
 }

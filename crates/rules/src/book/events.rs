@@ -87,6 +87,6 @@ impl Book {
             .map(event)
             .collect();
         let cursor = events.get(MAX_PAGE as usize - 1).map_or(self.cursor(), |last| last.cursor);
-        Ok(Events { events, cursor })
+        Ok(Events { events, cursor, time_ms: self.state.time_ms })
     }
 }

@@ -344,7 +344,7 @@ async fn a_watch_follows_every_shard_and_resumes_from_a_saved_position() {
             let cursor = Cursor { sequence: after.sequence + 1, ..after };
             let (epoch, change) = (shard.into(), Change::EpochActivated);
             let event = Event { cursor, committee: treasury(), epoch, epoch_hash: NETWORK, change };
-            Some(Ok(Reply::Events(Events { events: vec![event], cursor }.into())))
+            Some(Ok(Reply::Events(Events { events: vec![event], cursor, time_ms: 0 }.into())))
         }
         _ => None,
     });
