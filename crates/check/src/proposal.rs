@@ -108,7 +108,7 @@ impl Proposal {
                 require!(self.may_have_failed(), Justification, "too few voted against it");
             }
             Outcome::Approved => return Err(breach!(Protocol, "only a decision is approved")),
-            Outcome::Open | Outcome::Expired | Outcome::Withdrawn => {}
+            Outcome::Open | Outcome::Interrupted | Outcome::Expired | Outcome::Withdrawn => {}
         }
         Ok(())
     }
