@@ -91,7 +91,9 @@ impl Ends {
             Some(Outcome::Rejected) => &mut self.rejected,
             Some(Outcome::Stale) => &mut self.stale,
             Some(Outcome::Expired) => &mut self.expired,
-            Some(Outcome::Open | Outcome::Withdrawn) | None => &mut self.refused,
+            Some(Outcome::Open | Outcome::Interrupted | Outcome::Withdrawn) | None => {
+                &mut self.refused
+            }
         } += 1;
     }
 
