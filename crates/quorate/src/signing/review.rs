@@ -93,6 +93,10 @@ pub fn order(order: &Order) -> String {
         Order::Rebuild { shard, lineage, replicas } => {
             format!("rebuild shard {shard} on {} (lineage {lineage})", numbered("node", replicas))
         }
+        Order::SetRetention { from_version, retention_ms } => {
+            let span = retention_ms.map_or("ever".into(), describe::life);
+            format!("keep ended decisions for {span}, from roster version {from_version}")
+        }
     }
 }
 
@@ -113,5 +117,9 @@ fn consequences(order: &Order) -> String {
             "This is final, and each node counts as a lost disk. Sign only if they can never run again.".into()
         }
         Order::Rebuild { .. } => "Committees keep every epoch. A rebuilt shard's decisions are lost.".into(),
+        Order::SetRetention { retention_ms: Some(_), .. } => {
+            "Every node deletes what is older, with its signatures, for good.".into()
+        }
+        Order::SetRetention { .. } => "Nothing more is deleted.".into(),
     })
 }
