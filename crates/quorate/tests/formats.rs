@@ -8,6 +8,8 @@
 //! record, a write-off and a rebuild. What it must answer is what was exported before it stopped.
 
 mod desk;
+mod ledger;
+mod upgrade;
 
 use desk::{BINARY, Desk};
 use quorate_client::ClusterFile;

@@ -1,0 +1,188 @@
+//! The nodes of `fixtures/v1-fleet` in one thread, on simulated disks and a clock of their own.
+
+use crate::desk::Desk;
+use quorate_crypto::{Algorithm, BulkVerifier, Hash, SecretKey};
+use quorate_node::config::{read_charter, read_json};
+use quorate_replica::{Now, Replica, Settings, Stop, Tuning};
+use quorate_rules::fleet::Charter;
+use quorate_rules::{Answer, Failure, Millis, NodeId, Reply, Request, admit};
+use quorate_store::{Disk, SimDisk};
+use serde::Deserialize;
+use serde_json::Value;
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::Arc;
+
+const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v1-fleet/fleet.tar.xz");
+const STEP_MS: u64 = 10;
+const DOWNTIME_MS: Millis = 60_000;
+const PATIENCE_MS: u64 = 120_000;
+
+pub fn key_of(owner: &str, algorithm: Algorithm) -> SecretKey {
+    SecretKey::from_bytes(algorithm, &Hash::of(owner.as_bytes()).0).unwrap()
+}
+
+/// What the nodes answered just before they stopped.
+#[derive(Deserialize)]
+pub struct Recorded {
+    pub network: Value,
+    pub committees: Vec<Value>,
+    pub key_owners: BTreeMap<NodeId, String>,
+    stopped_ms: Millis,
+}
+
+pub struct Fleet {
+    pub charter: Arc<Charter>,
+    pub recorded: Arc<Recorded>,
+    pub disks: BTreeMap<NodeId, SimDisk>,
+    running: BTreeMap<NodeId, Replica>,
+    /// The nodes that a failed write has stopped.
+    pub crashed: Vec<NodeId>,
+    elapsed_ms: u64,
+    starts: u64,
+}
+
+impl Fleet {
+    /// With every node stopped.
+    pub fn unpack() -> Self {
+        let desk = Desk::new();
+        desk.ok(&format!("tar xJf '{FIXTURE}'"));
+        let recorded: Recorded = read_json(&desk.path("answers.json")).unwrap();
+        let load = |&id: &NodeId| {
+            let disk = SimDisk::new(id.into());
+            for store in ["log", "witness"] {
+                for entry in fs::read_dir(desk.path(&format!("nodes/{id}/{store}"))).unwrap() {
+                    let entry = entry.unwrap();
+                    let file = disk.create(&format!("{store}/{}", entry.file_name().display()));
+                    let file = file.unwrap();
+                    file.write_at(0, &fs::read(entry.path()).unwrap()).unwrap();
+                    file.sync().unwrap();
+                }
+                disk.sync_dir(store).unwrap();
+            }
+            (id, disk)
+        };
+        Self {
+            charter: Arc::new(read_charter(&desk.path("charter.json")).unwrap()),
+            disks: recorded.key_owners.keys().map(load).collect(),
+            recorded: Arc::new(recorded),
+            running: BTreeMap::new(),
+            crashed: Vec::new(),
+            elapsed_ms: 0,
+            starts: 0,
+        }
+    }
+
+    pub fn ids(&self) -> Vec<NodeId> {
+        self.disks.keys().copied().collect()
+    }
+
+    pub fn now(&self) -> Now {
+        let wall_ms = self.recorded.stopped_ms + DOWNTIME_MS + self.elapsed_ms;
+        Now { monotonic_ms: self.elapsed_ms, wall_ms }
+    }
+
+    pub fn start(&mut self, id: NodeId) {
+        self.starts += 1;
+        let settings = Settings {
+            id,
+            key: key_of(&self.recorded.key_owners[&id], Algorithm::Ed25519),
+            charter: self.charter.clone(),
+            contacts: self.ids().into_iter().filter(|other| *other != id).collect(),
+            seed: self.starts,
+            retention_ms: None,
+            // Replicas compare their states at each checkpoint.
+            tuning: Tuning { checkpoint_ms: 1000, ..Tuning::default() },
+        };
+        let disk = Arc::new(self.disks[&id].clone());
+        match Replica::open(settings, disk, Arc::default(), self.now()) {
+            Ok(replica) => drop(self.running.insert(id, replica)),
+            Err(stop) => self.note_crash(id, stop),
+        }
+    }
+
+    pub fn start_all(&mut self) {
+        self.ids().into_iter().for_each(|id| self.start(id));
+    }
+
+    pub fn cut_power(&mut self, id: NodeId) {
+        self.running.remove(&id);
+        self.crashed.retain(|other| *other != id);
+        self.disks[&id].power_loss();
+    }
+
+    fn note_crash(&mut self, id: NodeId, stop: Stop) {
+        assert!(matches!(stop, Stop::Disk(_)), "node {id} stopped: {stop}");
+        self.running.remove(&id);
+        self.crashed.push(id);
+    }
+
+    fn step(&mut self) -> Option<Answer> {
+        self.elapsed_ms += STEP_MS;
+        let (now, mut answer) = (self.now(), None);
+        for id in self.ids() {
+            let Some(mut replica) = self.running.remove(&id) else { continue };
+            let output = match replica.step(now) {
+                Ok(output) => output,
+                Err(stop) => {
+                    self.note_crash(id, stop);
+                    continue;
+                }
+            };
+            output.jobs.into_iter().for_each(|job| replica.handle_done(now, job.run()));
+            for (to, frame) in output.frames {
+                match self.running.get_mut(&to) {
+                    Some(peer) => peer.handle_frame(now, id, frame),
+                    None => replica.handle_peer_down(now, to),
+                }
+            }
+            answer = output.responses.into_iter().map(|(_, it)| it.answer).next().or(answer);
+            self.running.insert(id, replica);
+        }
+        answer
+    }
+
+    pub fn run(&mut self, ms: u64) {
+        (0..ms / STEP_MS).for_each(|_| drop(self.step()));
+    }
+
+    /// Runs until every node holds the shards that it held before, and has caught up.
+    pub fn settle(&mut self) {
+        let give_up_at = self.elapsed_ms + PATIENCE_MS;
+        let replicas = (self.charter.shards * self.charter.replicas) as usize;
+        loop {
+            self.run(500);
+            assert_eq!(self.crashed, [0; 0], "a node stopped");
+            let all: Vec<_> = self.running.values().map(Replica::metrics).collect();
+            let held: usize = all.iter().map(|it| it.shards).sum();
+            if held >= replicas && all.iter().all(|it| it.ready && it.witness_sure) {
+                break;
+            }
+            assert!(self.elapsed_ms < give_up_at, "the fleet does not settle: {all:#?}");
+        }
+        // Peers would refill a store that was set aside, and hide that it could not be read.
+        for (path, _) in self.disks.values().flat_map(SimDisk::files) {
+            assert!(!path.contains("damaged"), "{path} was set aside");
+        }
+    }
+
+    /// Asks again for as long as the outcome is unknown.
+    pub fn answer(&mut self, request: &Request) -> Answer {
+        let give_up_at = self.elapsed_ms + PATIENCE_MS;
+        loop {
+            let verified = admit(vec![request.clone()], &BulkVerifier::default()).next().unwrap();
+            let now = self.now();
+            self.running.values_mut().next().unwrap().handle_request(now, 0, verified.unwrap());
+            let answer = (0..PATIENCE_MS / STEP_MS).find_map(|_| self.step());
+            match answer.expect("every request is answered") {
+                Err(Failure::Unknown(_)) if self.elapsed_ms < give_up_at => self.run(100),
+                answer => return answer,
+            }
+        }
+    }
+
+    #[track_caller]
+    pub fn ask(&mut self, request: Request) -> Reply {
+        self.answer(&request).unwrap_or_else(|why| panic!("{why}: {request:?}"))
+    }
+}

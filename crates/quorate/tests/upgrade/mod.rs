@@ -1,0 +1,300 @@
+//! A fleet that version 0.1.0 left behind carries on under today's code.
+//!
+//! `fixtures/v1-fleet/made-by.rs` made it. Its four nodes hold sealed segments in both stores, a full
+//! archive file, a trimmed log, two rebuilt shards, and a roster that grew, shrank and was rekeyed.
+//! Items of every outcome lie in the archive, in the last checkpoint and in the log after it.
+
+mod fleet;
+
+use fleet::{Fleet, key_of};
+use quorate_crypto::{Algorithm, BulkVerifier, SecretKey};
+use quorate_rules::proof::{Certificate, Chain, Trust};
+use quorate_rules::reply::{Cast, CommitteeView, DecisionView, Outcome, ProposalView};
+use quorate_rules::{
+    Choice, Epoch, Failure, Id, Member, Name, Nonce, Open, Payload, Refusal, Reply, Request,
+    Subject, Terms, Vote,
+};
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+/// What has become of the items that were open when the fixture was made.
+#[derive(Clone, Copy, PartialEq)]
+enum OpenItems {
+    Untouched,
+    Finished,
+}
+
+fn parse<T: DeserializeOwned>(json: &Value) -> T {
+    T::deserialize(json).unwrap()
+}
+
+/// Whether `actual` says all that `recorded` does. Later versions may add fields, and any node may
+/// sign a receipt.
+fn says(actual: &Value, recorded: &Value) -> bool {
+    match (actual, recorded) {
+        (Value::Object(_), Value::Object(fields)) => {
+            fields.iter().all(|(name, value)| name == "receipt" || says(&actual[name], value))
+        }
+        (Value::Array(actual), Value::Array(recorded)) => {
+            actual.len() == recorded.len() && actual.iter().zip(recorded).all(|(a, b)| says(a, b))
+        }
+        _ => actual == recorded,
+    }
+}
+
+#[track_caller]
+fn assert_says(actual: Value, recorded: &Value) {
+    assert!(says(&actual, recorded), "read {actual}\nand recorded {recorded}");
+}
+
+fn list<'a>(committee: &'a Value, field: &str) -> &'a [Value] {
+    committee[field].as_array().unwrap()
+}
+
+fn secret(member: &Member) -> SecretKey {
+    key_of(member.name.as_str(), member.key.algorithm())
+}
+
+impl Fleet {
+    fn trust(&self) -> Trust {
+        let mut trust = self.charter.trust();
+        let owners = self.recorded.key_owners.values();
+        trust.nodes.extend(owners.map(|owner| key_of(owner, Algorithm::Ed25519).public_key()));
+        trust
+    }
+
+    fn live(&mut self, committee: Name) -> CommitteeView {
+        let Reply::Committee(view) = self.ask(Request::Committee { committee }) else { panic!() };
+        view
+    }
+
+    fn chain(&mut self, committee: Name, limit: u32) -> Chain {
+        let reply = self.ask(Request::Chain { committee, from: 1, limit });
+        let Reply::Chain(chain) = reply else { panic!() };
+        chain.verify(&self.trust(), None).unwrap();
+        *chain
+    }
+
+    fn certificate(&mut self, captured: &Epoch, id: Id) -> Certificate {
+        let reply = self.ask(Request::Certificate { committee: captured.committee(), id });
+        let Reply::Certificate(certificate) = reply else { panic!() };
+        certificate.verify(&self.trust(), captured, &BulkVerifier::default()).unwrap();
+        *certificate
+    }
+
+    fn history(&mut self, committee: Name) -> (Vec<DecisionView>, Vec<ProposalView>) {
+        let (mut decisions, mut proposals, mut after) = (Vec::new(), Vec::new(), None);
+        loop {
+            let reply = self.ask(Request::History { committee, after, limit: 100 });
+            let Reply::Items(page) = reply else { panic!() };
+            decisions.extend(page.decisions);
+            proposals.extend(page.proposals);
+            after = page.next;
+            if after.is_none() {
+                return (decisions, proposals);
+            }
+        }
+    }
+
+    fn check_everything(&mut self, open_items: OpenItems) {
+        let recorded = self.recorded.clone();
+        let Reply::Network(mut view) = self.ask(Request::Network) else { panic!() };
+        let mut expected = recorded.network.clone();
+        view.shards.iter_mut().for_each(|shard| shard.replicas.sort_unstable());
+        for shard in expected["shards"].as_array_mut().unwrap() {
+            shard["replicas"].as_array_mut().unwrap().sort_by_key(Value::as_u64);
+        }
+        assert_says(json!(view), &expected);
+        for committee in &recorded.committees {
+            self.check_committee(committee, open_items);
+            self.check_unlisted(committee);
+        }
+    }
+
+    fn check_committee(&mut self, recorded: &Value, open_items: OpenItems) {
+        let committee = parse(&recorded["name"]);
+        let links = &recorded["chain"]["links"];
+        let length = links.as_array().unwrap().len();
+        let chain = self.chain(committee, length as u32);
+        assert_says(json!(chain.links), links);
+        let is_finished = |outcome: &Value| open_items == OpenItems::Finished && outcome == "open";
+        let rotated = list(recorded, "proposals").iter().any(|it| is_finished(&it["outcome"]));
+        assert_eq!(self.live(committee).epoch.number(), length as u64 + u64::from(rotated));
+
+        let (decisions, proposals) = self.history(committee);
+        for (view, certificate) in
+            list(recorded, "decisions").iter().zip(list(recorded, "certificates"))
+        {
+            let id = parse(&view["id"]);
+            let listed = decisions.iter().find(|it| it.id == id).expect("a decision is missing");
+            let read = self.certificate(chain.links[listed.tally.epoch as usize - 1].epoch(), id);
+            if is_finished(&certificate["outcome"]) {
+                assert_eq!(
+                    (listed.tally.outcome, read.outcome),
+                    (Outcome::Approved, Outcome::Approved)
+                );
+                assert_says(json!(read.epoch), &certificate["epoch"]);
+            } else {
+                assert_says(json!(listed), view);
+                assert_says(json!(read), certificate);
+            }
+        }
+        for view in list(recorded, "proposals") {
+            let id = parse(&view["id"]);
+            let listed = proposals.iter().find(|it| it.id == id).expect("a proposal is missing");
+            if is_finished(&view["outcome"]) {
+                assert_eq!(listed.outcome, Outcome::Executed);
+            } else {
+                assert_says(json!(listed), view);
+            }
+        }
+    }
+
+    /// The items that a rebuild lost, or that the retention dropped.
+    fn check_unlisted(&mut self, recorded: &Value) {
+        let committee = parse(&recorded["name"]);
+        for item in list(recorded, "unlisted") {
+            let (subject, id) = (parse(&item["subject"]), parse(&item["id"]));
+            let (label, then) = (item["label"].as_str().unwrap(), &item["answer"]);
+            let was_trimmed = label.starts_with("trimmed");
+            let outcome = match self.answer(&Request::Item { committee, subject, id, wait_ms: 0 }) {
+                Ok(Reply::Decision(view)) => view.tally.outcome,
+                Ok(Reply::Proposal(view)) => view.outcome,
+                Err(Failure::Refused(Refusal::PastRetention)) if was_trimmed => continue,
+                Err(Failure::Refused(Refusal::Interrupted)) if then != "executed" => continue,
+                Err(Failure::Refused(why)) if json!(why) == *then => continue,
+                other => panic!("{item} reads {other:?}"),
+            };
+            // A chain names its winners, and a refilled replica replays a little that was trimmed.
+            assert!(label.ends_with(&format!(" {outcome}")), "{item} is now {outcome}");
+        }
+    }
+
+    /// Those who have not voted approve, one by one. The votes cast before the upgrade must count.
+    fn approve(
+        &mut self,
+        (subject, id): (Subject, Id),
+        epoch: &Epoch,
+        voters: &[Member],
+        cast: &[Cast],
+    ) -> usize {
+        let has_yet_to_vote =
+            |it: &&Member| it.weight > 0 && cast.iter().all(|by| by.key != it.key);
+        let ends = |voter: &Member| {
+            let vote = Vote::sign(subject, epoch, id, Choice::Approve, &secret(voter));
+            match self.ask(Request::Vote(vote)) {
+                Reply::Voted(tally) => tally.outcome != Outcome::Open,
+                Reply::Proposal(view) => view.outcome != Outcome::Open,
+                other => panic!("{other:?}"),
+            }
+        };
+        1 + voters.iter().filter(has_yet_to_vote).position(ends).expect("the item passes")
+    }
+
+    fn finish_open_items(&mut self) {
+        let mut finished = 0;
+        for committee in &self.recorded.clone().committees {
+            let views: Vec<DecisionView> = parse(&committee["decisions"]);
+            for (view, certificate) in views.iter().zip(list(committee, "certificates")) {
+                if view.tally.outcome == Outcome::Open {
+                    let epoch: Epoch = parse(&certificate["epoch"]);
+                    let item = (Subject::Decision, view.id);
+                    assert_eq!(self.approve(item, &epoch, epoch.members(), &view.votes), 1);
+                    finished += 1;
+                }
+            }
+            let views: Vec<ProposalView> = parse(&committee["proposals"]);
+            for view in views.iter().filter(|view| view.outcome == Outcome::Open) {
+                let next = &view.proposal.body.next;
+                let live = self.live(next.committee()).epoch;
+                let item = (Subject::Proposal, view.id);
+                assert_eq!(self.approve(item, &live, next.members(), &view.votes), 2);
+                finished += 1;
+            }
+        }
+        assert_eq!(finished, 16);
+    }
+
+    /// Has every committee approve a new decision, and runs on until each shard has checkpointed.
+    fn decide_anew(&mut self) {
+        for committee in &self.recorded.clone().committees {
+            let CommitteeView { epoch, generation, .. } = self.live(parse(&committee["name"]));
+            let (opener, now_ms) = (&epoch.members()[0], self.now().wall_ms);
+            let open = Open {
+                committee: epoch.committee(),
+                genesis: epoch.genesis(),
+                opener: opener.key,
+                terms: Terms {
+                    generation,
+                    nonce: Nonce::ZERO,
+                    submit_by_ms: now_ms + 2000,
+                    deadline_ms: now_ms + 60_000,
+                },
+                payload: Payload("after the upgrade".into()),
+            };
+            let id = open.id();
+            self.ask(Request::Open(open.sign(&secret(opener)).into()));
+            self.approve((Subject::Decision, id), &epoch, epoch.members(), &[]);
+            assert_eq!(self.certificate(&epoch, id).outcome, Outcome::Approved);
+        }
+        self.run(4000);
+    }
+
+    fn restart_all(&mut self) {
+        self.ids().into_iter().for_each(|id| self.cut_power(id));
+        self.start_all();
+        self.settle();
+    }
+}
+
+#[test]
+fn the_fleet_answers_as_before_and_finishes_what_was_open() {
+    let mut fleet = Fleet::unpack();
+    fleet.restart_all();
+    fleet.check_everything(OpenItems::Untouched);
+    fleet.finish_open_items();
+    fleet.decide_anew();
+    fleet.check_everything(OpenItems::Finished);
+    fleet.restart_all();
+    fleet.check_everything(OpenItems::Finished);
+}
+
+/// A refilled replica replays the old entries, where its peers loaded an old checkpoint. A replica
+/// whose state then differs stops.
+#[test]
+fn every_disk_in_turn_is_wiped_and_refilled_from_the_others() {
+    let mut fleet = Fleet::unpack();
+    fleet.restart_all();
+    for id in fleet.ids() {
+        fleet.cut_power(id);
+        fleet.disks[&id].wipe();
+        fleet.start(id);
+        fleet.settle();
+        fleet.decide_anew();
+    }
+    fleet.check_everything(OpenItems::Untouched);
+    fleet.finish_open_items();
+    fleet.restart_all();
+    fleet.check_everything(OpenItems::Finished);
+}
+
+#[test]
+fn the_power_may_fail_at_any_write_of_the_first_start() {
+    let mut fleet = Fleet::unpack();
+    let images: Vec<_> = fleet.disks.values().map(|disk| disk.snapshot()).collect();
+    for writes in 0.. {
+        for (id, image) in fleet.ids().into_iter().zip(&images) {
+            fleet.cut_power(id);
+            fleet.disks[&id].restore(image);
+            fleet.disks[&id].crash_after(writes);
+        }
+        fleet.start_all();
+        fleet.run(2000);
+        if fleet.crashed.is_empty() {
+            assert!(writes > 10, "a start takes more than {writes} writes");
+            break;
+        }
+        fleet.restart_all();
+        fleet.check_everything(OpenItems::Untouched);
+    }
+}
