@@ -1,5 +1,6 @@
 //! This node's picture of the network, drawn from its own copy of the ledgers. It is only a hint.
 
+use crate::fleet::Losses;
 use crate::host::Host;
 use crate::router::Shards;
 use quorate_rules::NodeId;
@@ -7,7 +8,7 @@ use quorate_rules::fleet::Node;
 use quorate_rules::reply::{NetworkView, ShardView};
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(crate) fn network(host: &Host, shards: &Shards) -> NetworkView {
+pub(crate) fn network(host: &Host, shards: &Shards, losses: &Losses) -> NetworkView {
     let (charter, roster) = (&host.settings.charter, host.witness.roster());
     let shard_view = |shard| {
         let placement = host.witness.placement(shard);
@@ -16,7 +17,7 @@ pub(crate) fn network(host: &Host, shards: &Shards) -> NetworkView {
         replicas.sort_by_key(|node| {
             (Some(*node) != known_leader, Some(node) != roster.planned(shard).first())
         });
-        let lost = placement.is_lost(|node| host.witness.written_off().contains(node));
+        let lost = losses.includes(host, shard, &placement);
         ShardView { lineage: placement.lineage, lost, replicas }
     };
     NetworkView {

@@ -1,18 +1,25 @@
 //! What a node shows its operator.
 
+use crate::fleet::readiness;
 use crate::host::Host;
 use crate::router::Shards;
 use crate::shard::Shard;
+use quorate_rules::NodeId;
 
 /// Gauges. Each counts this node's replicas only.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Metrics {
-    /// Every replica that votes here is sure, and knows its leader.
+    /// It carries its whole share, so that the fleet can afford to lose another node.
     pub ready: bool,
+    /// Why not, in one word.
+    pub unready: Option<&'static str>,
+    /// Its own copy of the roster shows that it was voted out.
+    pub removed: bool,
     /// Its copy of every shard's ledger has caught up since it started.
     pub witness_sure: bool,
     pub shards: usize,
     pub leading: usize,
+    /// Shards placed here that it does not hold as a sure replica.
     pub unsure: usize,
     pub leaderless: usize,
     /// Since it started. This one is a counter.
@@ -29,23 +36,23 @@ pub struct Metrics {
     pub unwritten_bytes: usize,
     pub disk_low: bool,
     pub roster_version: u64,
+    /// The lowest number that its roster has not given out.
+    pub next_node: NodeId,
 }
 
 impl Metrics {
     pub(crate) fn of(host: &Host, shards: &Shards, forwarded: usize) -> Self {
         let sum = |each: fn(&Shard) -> usize| shards.values().map(each).sum();
-        let voting = || {
-            let rafts = shards.values().map(|shard| &shard.core.raft);
-            rafts.filter(|raft| raft.membership().is_some_and(|it| it.is_voter(host.id())))
-        };
-        let unsure = voting().filter(|raft| !raft.is_sure()).count();
-        let leaderless = voting().filter(|raft| raft.leader().is_none()).count();
+        let unready = readiness::unready(host, shards);
+        let leaderless = readiness::voting(host, shards).filter(|it| it.leader().is_none()).count();
         Self {
-            ready: unsure + leaderless == 0 && !host.handing_over,
+            ready: unready.is_none(),
+            unready,
+            removed: readiness::is_removed(host),
             witness_sure: host.witness_is_sure(),
             shards: shards.len(),
             leading: sum(|shard| shard.leads().into()),
-            unsure,
+            unsure: readiness::lacks(host, shards).len(),
             leaderless,
             elections_won: host.elections_won,
             open_items: sum(|shard| shard.core.book.open_items()),
@@ -56,6 +63,7 @@ impl Metrics {
             unwritten_bytes: host.disk.store.unwritten_bytes(),
             disk_low: host.disk.is_low,
             roster_version: host.witness.roster().version(),
+            next_node: host.witness.roster().next_id(),
         }
     }
 }

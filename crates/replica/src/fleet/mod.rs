@@ -2,6 +2,7 @@
 //! whose shard is down.
 
 mod orders;
+pub(crate) mod readiness;
 mod reads;
 
 use crate::host::{Caller, Host, Pending};
@@ -15,6 +16,8 @@ use quorate_witness::{MAX_STATUS_BYTES, Token};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+pub(crate) use orders::Losses;
+
 /// Requests that wait for the witnesses.
 const MAX_WAITING: usize = 20_000;
 
@@ -23,6 +26,7 @@ const MAX_WAITING: usize = 20_000;
 struct Status {
     /// The newest epoch of the fleet committee that it holds.
     fleet_epoch: EpochNumber,
+    roster_version: u64,
     /// Shards for which its own log names voters that are mostly written off.
     stuck: Vec<ShardId>,
     report: NodeReport,
@@ -36,6 +40,8 @@ pub(crate) struct Fleet {
     asked: BTreeMap<Token, Vec<Pending>>,
     waiting: usize,
     surveying: Option<Token>,
+    losses: Losses,
+    lookout: readiness::Lookout,
 }
 
 impl Fleet {
@@ -49,8 +55,12 @@ impl Fleet {
     ) {
         let group = match &*pending.request {
             Request::Network => {
-                return host
-                    .reply(pending.caller, Ok(Reply::Network(map::network(host, shards).into())));
+                let network = map::network(host, shards, &self.losses);
+                return host.reply(pending.caller, Ok(Reply::Network(network.into())));
+            }
+            _ if !readiness::is_member(host) => {
+                let reason = format!("node {} is not in the roster", host.id());
+                return host.reply(pending.caller, Err(Unknown::Disconnected { reason }.into()));
             }
             _ if self.waiting >= MAX_WAITING => {
                 return host.reply(pending.caller, Err(Unknown::Busy.into()));
@@ -63,6 +73,7 @@ impl Fleet {
     }
 
     pub fn advance(&mut self, host: &mut Host) {
+        self.lookout.advance(host);
         for (shard, group) in std::mem::take(&mut self.to_refresh) {
             let shards = shard
                 .map_or_else(|| (0..host.settings.charter.shards).collect(), |shard| vec![shard]);
@@ -105,17 +116,18 @@ impl Fleet {
             Some((*node, format::decode::<Status>(bytes).ok()?.0))
         };
         let statuses: BTreeMap<_, _> = statuses.iter().filter_map(decode).collect();
+        self.losses = Losses::of(host, &statuses);
+        let version = host.witness.roster().version();
+        let is_behind = statuses.values().any(|status| status.roster_version > version);
         for (caller, request) in self.take(token) {
-            let answer = if let Request::Order(signed) = &*request {
-                orders::carry_out(host, signed, &statuses)?
-            } else if statuses.keys().all(|id| host.witness.roster().node(*id).is_none()) {
-                // Only a removed node that is cut off hears nobody of the roster, not even itself.
-                Err(Unknown::TimedOut.into())
+            let answer = if is_behind || !readiness::is_member(host) {
+                // It has surveyed another fleet than today's.
+                let reason = format!("node {} has an old roster", host.id());
+                Err(Unknown::Disconnected { reason }.into())
+            } else if let Request::Order(signed) = &*request {
+                orders::carry_out(host, signed, &statuses, &self.losses)?
             } else {
-                let mut network = map::network(host, shards);
-                for (shard, view) in (0..).zip(&mut network.shards) {
-                    view.lost = orders::is_lost(host, shard, &statuses);
-                }
+                let network = map::network(host, shards, &self.losses);
                 let down = network
                     .nodes
                     .iter()
@@ -137,25 +149,28 @@ pub(crate) fn publish_status(host: &mut Host, shards: &Shards) -> Result<(), Sto
     let fleet = Name::fleet();
     let fleet_epoch =
         host.witness.witnessed(fleet.shard(host.settings.charter.shards)).epoch_number(&fleet)?;
-    // A report is under 64 bytes, so this leaves out nothing below a thousand shards on a node.
+    // A replica's report is under 64 bytes, and the two lists of shards take up to 4 bytes a shard.
+    // So this leaves out nothing below 750 shards on a node.
+    let room = MAX_STATUS_BYTES - 4 * host.settings.charter.shards as usize;
     let replicas = shards
         .values()
         .filter(|shard| shard.is_member(host))
-        .take(MAX_STATUS_BYTES / 64 - 1)
+        .take(room / 64 - 1)
         .map(|shard| shard.report(host))
         .collect();
     let report = NodeReport {
         node: host.id(),
         disk_low: host.disk.is_low,
         witness_sure: host.witness_is_sure(),
-        lacks: Vec::new(),
+        lacks: readiness::lacks(host, shards),
         damaged: 0,
         replicas,
     };
     let stuck =
         shards.iter().filter(|(_, it)| it.is_stuck(host)).map(|(shard, _)| *shard).collect();
     let mut bytes = Vec::new();
-    format::encode(&Status { fleet_epoch: fleet_epoch.unwrap_or(1), stuck, report }, &mut bytes);
+    let (fleet_epoch, roster_version) = (fleet_epoch.unwrap_or(1), host.witness.roster().version());
+    format::encode(&Status { fleet_epoch, roster_version, stuck, report }, &mut bytes);
     host.witness.set_status(bytes.into());
     Ok(())
 }

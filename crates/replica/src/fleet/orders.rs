@@ -8,6 +8,7 @@ use super::Status;
 use crate::Stop;
 use crate::host::Host;
 use quorate_rules::fleet::{Order, SignedOrder};
+use quorate_rules::ledger::Placement;
 use quorate_rules::{Answer, Epoch, Name, NodeId, Refusal, Reply, ShardId, Unknown};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -31,6 +32,7 @@ pub(super) fn carry_out(
     host: &mut Host,
     signed: &SignedOrder,
     reached: &BTreeMap<NodeId, Status>,
+    losses: &Losses,
 ) -> Result<Answer, Stop> {
     let (witness, charter) = (&host.witness, &host.settings.charter);
     let done = Ok(Reply::Ordered { roster_version: witness.roster().version() });
@@ -46,7 +48,7 @@ pub(super) fn carry_out(
     let time = host.peers.median_time(host.now, reached.keys().copied());
     if let Err(refusal) = signed
         .check_authority(&fleet, time)
-        .and_then(|()| check_truth(host, &signed.order, reached))
+        .and_then(|()| check_truth(host, &signed.order, reached, losses))
     {
         return Ok(Err(refusal.into()));
     }
@@ -55,20 +57,37 @@ pub(super) fn carry_out(
     Ok(done)
 }
 
-/// Whether only a rebuild can bring the shard back.
+/// Which shards only a rebuild can bring back. Every answer and every order is judged by this.
 ///
 /// The fleet's record may not show it: a shard can enter a move and lose the new voters before that
 /// is witnessed. Then its survivors' word is taken, if all of them were reached and none leads.
-pub(super) fn is_lost(host: &Host, shard: ShardId, reached: &BTreeMap<NodeId, Status>) -> bool {
-    let (placement, gone) = (host.witness.placement(shard), host.witness.written_off());
-    let survivors =
-        || placement.nodes().filter(|node| !gone.contains(node)).map(|node| reached.get(&node));
-    let leads =
-        |status: &Status| status.report.replicas.iter().any(|it| it.shard == shard && it.leads);
-    placement.is_lost(|node| gone.contains(node))
-        || survivors().flatten().any(|status| status.stuck.contains(&shard))
-            && survivors().all(|status| status.is_some())
-            && !reached.values().any(leads)
+#[derive(Default)]
+pub(crate) struct Losses {
+    /// What the last survey found that way, each with the placement on record then.
+    stuck: BTreeMap<ShardId, Placement>,
+}
+
+impl Losses {
+    pub(super) fn of(host: &Host, reached: &BTreeMap<NodeId, Status>) -> Self {
+        let gone = host.witness.written_off();
+        let is_confirmed = |(shard, placement): &(ShardId, Placement)| {
+            let survivors =
+                || placement.nodes().filter(|it| !gone.contains(it)).map(|it| reached.get(&it));
+            let mut replicas = reached.values().flat_map(|status| &status.report.replicas);
+            survivors().flatten().any(|status| status.stuck.contains(shard))
+                && survivors().all(|status| status.is_some())
+                && !replicas.any(|it| it.shard == *shard && it.leads)
+        };
+        let named: BTreeSet<_> = reached.values().flat_map(|status| &status.stuck).collect();
+        let named = named.into_iter().map(|&shard| (shard, host.witness.placement(shard)));
+        Self { stuck: named.filter(is_confirmed).collect() }
+    }
+
+    /// `placement` is the one on record now.
+    pub fn includes(&self, host: &Host, shard: ShardId, placement: &Placement) -> bool {
+        placement.is_lost(|node| host.witness.written_off().contains(node))
+            || self.stuck.get(&shard) == Some(placement)
+    }
 }
 
 /// The committee is trusted to say that a node is gone, but an order that is plainly wrong is refused.
@@ -76,6 +95,7 @@ fn check_truth(
     host: &Host,
     order: &Order,
     reached: &BTreeMap<NodeId, Status>,
+    losses: &Losses,
 ) -> Result<(), Refusal> {
     let (roster, gone) = (host.witness.roster(), host.witness.written_off());
     let refuse = |reason: String| Err(Refusal::order(reason));
@@ -100,7 +120,7 @@ fn check_truth(
             };
             if *lineage != old.lineage + 1 {
                 refuse(format!("the next lineage of shard {shard} is {}", old.lineage + 1))
-            } else if !is_lost(host, *shard, reached) {
+            } else if !losses.includes(host, *shard, &old) {
                 refuse(format!("no majority of the replicas of shard {shard} is written off"))
             } else if replicas.len() != wanted || BTreeSet::from_iter(replicas).len() != wanted {
                 refuse(format!("a shard needs {wanted} different replicas"))
