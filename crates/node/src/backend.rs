@@ -1,14 +1,16 @@
 //! The node as the server and the transport see it.
 
 use crate::inbox::{Inbox, Input};
+use crate::known_peers::KnownPeers;
+use crate::readiness::{Moment, Sample};
 use crate::{metrics, transport};
 use bytes::Bytes;
 use quorate_crypto::BulkVerifier;
-use quorate_replica::{Frame, MAX_FRAME_BYTES, Metrics};
-use quorate_rules::{NodeId, Response, Unknown, Verified};
+use quorate_replica::{Frame, MAX_FRAME_BYTES};
+use quorate_rules::{NodeId, Request, Response, Unknown, Verified};
 use quorate_server::{Backend, Metric, Responder, Ticket};
 use std::sync::{Arc, Mutex, MutexGuard};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 /// Bytes of frames that may wait for the core thread before peers are no longer read.
 const MAX_INBOX_BYTES: usize = 2 * MAX_FRAME_BYTES;
@@ -21,13 +23,14 @@ pub struct Node {
     pub traffic: Arc<transport::Counters>,
     frame_budget: Arc<Semaphore>,
     report: Mutex<Report>,
+    known: watch::Receiver<KnownPeers>,
 }
 
 /// What the core thread last said about itself.
 #[derive(Default, Clone)]
 pub struct Report {
     /// Absent while the replica is being opened.
-    pub replica: Option<Metrics>,
+    pub replica: Option<Sample>,
     pub stopping: bool,
     pub steps: u64,
     pub busy_seconds: f64,
@@ -35,7 +38,7 @@ pub struct Report {
 }
 
 impl Node {
-    pub fn new(id: NodeId, verifier: BulkVerifier) -> Self {
+    pub fn new(id: NodeId, verifier: BulkVerifier, known: watch::Receiver<KnownPeers>) -> Self {
         Self {
             id,
             responder: Responder::default(),
@@ -44,34 +47,61 @@ impl Node {
             traffic: Arc::default(),
             frame_budget: Arc::new(Semaphore::new(MAX_INBOX_BYTES)),
             report: Mutex::default(),
+            known,
         }
     }
 
     pub fn report(&self) -> MutexGuard<'_, Report> {
         self.report.lock().expect("no holder panics")
     }
-}
 
-impl Backend for Node {
-    fn submit(&self, batch: Vec<(Ticket, Verified)>) {
-        if self.report().replica.is_some() {
-            return self.inbox.push(Input::Requests(batch));
+    /// Why the node is not ready, in one word.
+    pub fn unready(&self) -> Option<&'static str> {
+        let report = self.report();
+        match &report.replica {
+            _ if self.known.borrow().removed => Some("removed"),
+            _ if report.stopping => Some("stopping"),
+            None => Some("starting"),
+            Some(sample) => sample.unready(Moment::now()),
         }
-        // Opening the data directory can take a second, which a client had better spend elsewhere.
-        let answer = Err(Unknown::Disconnected { reason: "the node is starting".into() }.into());
+    }
+
+    /// The client had better spend its time on another node.
+    fn turn_away(&self, batch: Vec<(Ticket, Verified)>, why: &str) {
+        let answer =
+            Err(Unknown::Disconnected { reason: format!("node {} {why}", self.id) }.into());
         let response = Response { answer, served_by: self.id };
         self.responder
             .respond(batch.into_iter().map(|(ticket, _)| (ticket, response.clone())).collect());
     }
+}
+
+/// A client that knows only removed nodes finds their successors this way. But the map of a node
+/// that was removed in its absence still lists it, and would pass for the fleet's.
+fn is_for_outsiders(request: &Request, map_shows_removal: bool) -> bool {
+    matches!(request, Request::Network if map_shows_removal)
+}
+
+impl Backend for Node {
+    fn submit(&self, mut batch: Vec<(Ticket, Verified)>) {
+        let shows_removal = self.report().replica.as_ref().map(|it| it.metrics.removed);
+        let Some(shows_removal) = shows_removal else {
+            return self.turn_away(batch, "is starting");
+        };
+        if shows_removal || self.known.borrow().removed {
+            let refused = batch.extract_if(.., |(_, it)| !is_for_outsiders(it, shows_removal));
+            self.turn_away(refused.collect(), "was removed from the fleet");
+        }
+        self.inbox.push(Input::Requests(batch));
+    }
 
     fn is_ready(&self) -> bool {
-        let report = self.report();
-        !report.stopping && report.replica.as_ref().is_some_and(|replica| replica.ready)
+        self.unready().is_none()
     }
 
     fn metrics(&self) -> Vec<Metric> {
         let report = self.report().clone();
-        metrics::collect(&report, &self.traffic, &self.verifier)
+        metrics::collect(&report, self.unready(), &self.traffic, &self.verifier)
     }
 }
 

@@ -4,23 +4,27 @@ use crate::backend::Node;
 use crate::config::{Config, LogFormat, LogLevel, read_charter, read_json};
 use crate::core_loop::{Clock, Core};
 use crate::inbox::Input;
+use crate::known_peers::{self, KnownPeers};
+use crate::listen::listen;
 use crate::transport::{self, Transport};
-use crate::{data_dir, make_durable};
+use crate::{data_dir, make_durable, private};
 use anyhow::{Context, Result, ensure};
 use quorate_crypto::{BulkVerifier, PublicKey};
 use quorate_keys::{no_passphrase, read_secret_key, read_text};
 use quorate_replica::{Settings, Tuning};
 use quorate_rules::fleet::{self, Charter};
 use quorate_server::{Security, Server};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::fs::Mode;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tracing::{Level, info, warn};
+use tokio::sync::watch;
+use tracing::{Level, error, info, warn};
 
 /// With the core thread and three disk lanes, this makes eight threads.
 const MAX_DEFAULT_WORKERS: usize = 4;
@@ -48,8 +52,17 @@ pub fn run(args: Args) -> Result<()> {
     config.pace = args.pace_ms.map(Duration::from_millis).or(config.pace);
     start_logging(&config);
     allow_many_files();
+    keep_private(&config);
+    if config.retention.is_some() {
+        warn!(
+            "`retention` in {} is ignored, and deletes nothing. The network has one retention: set \
+             it with `quorate fleet retention`, and take the line out",
+            args.config.display()
+        );
+    }
+    let peers_file = config.peers_file.clone().unwrap_or(args.config.with_extension("peers.json"));
     let runtime = runtime(&config)?;
-    let core = runtime.block_on(start(config.clone()))?;
+    let core = runtime.block_on(start(config.clone(), peers_file))?;
     make_durable(config.paths().into_iter().map(|path| &**path).chain([&*args.config]));
     if let Some(path) = args.wait_for {
         let waited = File::open(&path).and_then(|file| file.lock_shared());
@@ -84,6 +97,14 @@ fn allow_many_files() {
     }
 }
 
+/// A secret on a read-only mount cannot be mended, and is no reason to stay down.
+fn keep_private(config: &Config) {
+    umask(Mode::RWXG | Mode::RWXO);
+    for error in config.secrets().filter_map(|path| private::restrict(path).err()) {
+        warn!("{error:#}");
+    }
+}
+
 fn runtime(config: &Config) -> std::io::Result<Runtime> {
     let spare_cores = std::thread::available_parallelism()?.get() - 1;
     let workers = config.threads.map_or(spare_cores.clamp(1, MAX_DEFAULT_WORKERS), usize::from);
@@ -97,19 +118,22 @@ fn runtime(config: &Config) -> std::io::Result<Runtime> {
         .build()
 }
 
-async fn start(config: Config) -> Result<Core> {
+async fn start(config: Config, peers_file: PathBuf) -> Result<Core> {
     let stop = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
     let Config { id, .. } = config;
     let key = read_secret_key(&config.key, no_passphrase)?;
     let charter = read_charter(&config.charter)?;
     let contacts: Vec<_> = config.contacts.as_deref().map_or(Ok(Vec::new()), read_json)?;
     let [peer_address, client_address] = addresses(&config, key.public_key(), &charter, &contacts)?;
-    let network = charter.network();
+    let (network, retention_ms) = (charter.network(), charter.retention_ms);
     let disk = Arc::new(data_dir::open(&config.data_dir, network, id)?);
 
     let cache = config.verifier_cache_mib.map(|mib| (mib as usize) << 20);
     let cache = cache.unwrap_or(BulkVerifier::DEFAULT_CACHE_BYTES);
-    let node = Arc::new(Node::new(config.id, BulkVerifier::new(cache)));
+    let known = watch::Sender::new(KnownPeers::load(&peers_file, network, id));
+    let node = Arc::new(Node::new(config.id, BulkVerifier::new(cache), known.subscribe()));
+    tokio::spawn(known_peers::keep_saved(peers_file, known.subscribe()));
+    tokio::spawn(tell_of_removal(known.subscribe()));
 
     let options = quorate_server::Options {
         node: id,
@@ -120,16 +144,19 @@ async fn start(config: Config) -> Result<Core> {
         responder: node.responder.clone(),
     };
     let server = Server::new(listen(&client_address).await?, options, node.clone())?;
+    let mut others: BTreeSet<_> = known.borrow().admitted.peers.ids().collect();
+    others.extend(contacts.iter().map(|contact| contact.id));
+    others.retain(|other| *other != id && !known.borrow().admitted.is_out(*other));
     let settings = Settings {
         id,
         key: key.clone(),
         charter: Arc::new(charter),
-        contacts: contacts.iter().map(|contact| contact.id).filter(|other| *other != id).collect(),
+        contacts: others.into_iter().collect(),
         seed: rand::random(),
-        retention_ms: config.retention.map(millis),
+        retention_ms,
         tuning: tuning(&config)?,
     };
-    let peers = transport::Settings { id, key, network, contacts, dial: config.dial };
+    let peers = transport::Settings { id, key, network, contacts, dial: config.dial, known };
     let listener = listen(&peer_address).await?;
     let transport = Transport::start(peers, listener, node.clone(), node.traffic.clone())?;
     tokio::spawn(serve_clients(server, node.clone(), stop));
@@ -137,6 +164,12 @@ async fn start(config: Config) -> Result<Core> {
     info!(node = id, %network, peer_address, client_address, version, %verifier, "listening");
 
     Ok(Core { node, settings, disk, transport, clock: Clock::start() })
+}
+
+async fn tell_of_removal(mut known: watch::Receiver<KnownPeers>) {
+    if known.wait_for(|known| known.removed).await.is_ok() {
+        error!("this node was removed from the fleet, and serves nothing; it can be stopped");
+    }
 }
 
 /// Where to listen for peers, and for clients.
@@ -186,10 +219,6 @@ fn security(config: &Config) -> Result<Security> {
     Ok(Security { tls: tls.transpose()?, token: token.map(|token| token.trim().into()) })
 }
 
-async fn listen(address: &str) -> Result<TcpListener> {
-    TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))
-}
-
 /// A planned stop hands over first and drains second, so that no request meets an election.
 async fn serve_clients(
     server: Server,
@@ -204,7 +233,7 @@ async fn serve_clients(
         info!("stopping");
         node.report().stopping = true;
         node.inbox.push(Input::HandOver);
-        let leads = || node.report().replica.as_ref().is_some_and(|replica| replica.leading > 0);
+        let leads = || node.report().replica.as_ref().is_some_and(|it| it.metrics.leading > 0);
         let until_none = async {
             while leads() {
                 tokio::time::sleep(HAND_OVER_POLL).await;

@@ -23,11 +23,15 @@ pub struct Config {
     /// A JSON list of recent nodes, for a node that is younger than the charter or has lost its disk.
     pub contacts: Option<PathBuf>,
     pub data_dir: PathBuf,
-    /// Where to listen for other nodes. By default, at the node's address in the charter or contacts.
+    /// Where the node notes who is in the fleet, to know it after losing `data_dir`. By default,
+    /// `node.peers.json` beside `node.toml`.
+    pub peers_file: Option<PathBuf>,
+    /// Where to listen for other nodes: `host:port`, or `*:port` for every address. By default, at
+    /// the node's address in the charter or contacts.
     pub peer_listen: Option<String>,
     /// Where to listen for clients, with the same default.
     pub client_listen: Option<String>,
-    /// How long finished decisions are kept. By default, for ever.
+    /// Ignored, with a warning. In release 0.1.0 each node had its own; now the network has one.
     #[serde(default, with = "humantime_serde")]
     pub retention: Option<Duration>,
     /// Threads for sockets, TLS and signatures.
@@ -93,10 +97,16 @@ impl Config {
         Ok(config)
     }
 
+    /// The files that nobody else may read.
+    pub(crate) fn secrets(&self) -> impl Iterator<Item = &PathBuf> {
+        let tls_key = self.tls.iter().map(|tls| &tls.key);
+        [&self.key].into_iter().chain(&self.token_file).chain(tls_key)
+    }
+
     pub(crate) fn paths(&mut self) -> Vec<&mut PathBuf> {
-        let Self { key, charter, contacts, data_dir, token_file, tls, .. } = self;
+        let Self { key, charter, contacts, data_dir, peers_file, token_file, tls, .. } = self;
         let mut paths = vec![key, charter, data_dir];
-        paths.extend(contacts.iter_mut().chain(token_file));
+        paths.extend(contacts.iter_mut().chain(peers_file).chain(token_file));
         paths.extend(tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]));
         paths
     }

@@ -2,11 +2,12 @@
 
 use crate::backend::Node;
 use crate::inbox::Input;
+use crate::known_peers::{Admitted, PeerList};
 use crate::lanes::Lanes;
+use crate::readiness::{Moment, Sample};
 use crate::transport::Transport;
 use anyhow::{Result, bail};
-use quorate_replica::{Now, Output, Replica, Settings, Stop};
-
+use quorate_replica::{Metrics, Now, Output, Replica, Settings, Stop};
 use quorate_store::Disk;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -23,7 +24,6 @@ pub struct Core {
     pub settings: Settings,
     pub disk: Arc<dyn Disk>,
     pub transport: Transport<Node>,
-
     pub clock: Clock,
 }
 
@@ -93,13 +93,18 @@ impl Core {
                     Input::Exit => return Ok(()),
                 }
             }
-            self.hand_out(replica.step(now)?, lanes);
+            self.hand_out(replica.step(now)?, &replica, lanes);
 
             let mut report = node.report();
             report.steps += 1;
             report.busy_seconds += woke.elapsed().as_secs_f64();
             if now.monotonic_ms >= next_report_ms || report.stopping {
-                report.replica = Some(replica.metrics());
+                let (metrics, last) = (replica.metrics(), report.replica.as_ref());
+                if last.is_none_or(|last| last.metrics.ready != metrics.ready) {
+                    self.transport.use_contacts(!metrics.ready);
+                }
+                report.replica =
+                    Some(Sample::new(metrics, lanes.writing_for(), Moment::now(), last));
                 next_report_ms = (now.monotonic_ms + 1).next_multiple_of(REPORT_EVERY_MS);
             }
             drop(report);
@@ -110,11 +115,13 @@ impl Core {
         }
     }
 
-    fn hand_out(&self, output: Output, lanes: &Lanes) {
+    fn hand_out(&self, output: Output, replica: &Replica, lanes: &Lanes) {
         let Output { responses, frames, jobs, peers } = output;
         jobs.into_iter().for_each(|job| lanes.run(job));
         if let Some(peers) = peers {
-            self.transport.set_peers(peers);
+            let (Metrics { roster_version, next_node, .. }, peers) =
+                (replica.metrics(), PeerList::new(peers));
+            self.transport.set_peers(Admitted { roster_version, next_node, peers });
         }
         self.transport.send(frames);
         if !responses.is_empty() {

@@ -1,40 +1,35 @@
 //! A data directory belongs to one node of one network, and says so.
 
+use crate::private;
 use anyhow::{Context, Result, ensure};
 use quorate_crypto::Hash;
 use quorate_rules::NodeId;
 use quorate_store::RealDisk;
-use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 
 const OWNER: &str = "owner";
 
-/// Creates and locks the directory. Another node's state would make two replicas of one.
+/// Creates and locks the directory, and makes it private. Another node's state would make two replicas of one.
 pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
     let attempt = || {
         let disk = RealDisk::open(dir)?;
         let ours = format!("quorate/1 node {id} of network {network}\n");
         match fs::read(dir.join(OWNER)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => record(dir, &ours)?,
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                private::write(&dir.join(OWNER), &ours)?
+            }
             found => {
                 let found = String::from_utf8_lossy(&found?).into_owned();
                 let (ours, found) = (ours.trim(), found.trim());
                 ensure!(found == ours, "its file `{OWNER}` says {found:?}, and this is {ours:?}");
             }
         }
+        private::restrict_all(dir)?;
         Ok(disk)
     };
     attempt().with_context(|| format!("cannot use the data directory {}", dir.display()))
-}
-
-fn record(dir: &Path, owner: &str) -> std::io::Result<()> {
-    let draft = dir.join(OWNER).with_extension("new");
-    let mut file = File::create(&draft)?;
-    file.write_all(owner.as_bytes())?;
-    file.sync_all()?;
-    fs::rename(draft, dir.join(OWNER))?;
-    File::open(dir)?.sync_all()
 }
 
 #[cfg(test)]

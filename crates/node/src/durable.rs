@@ -1,11 +1,28 @@
-//! Files that somebody else wrote, perhaps a moment ago with a plain copy.
+//! Files that survive a power cut.
 
+use anyhow::{Context, Result};
 use std::collections::BTreeSet;
-use std::fs::File;
+use std::fs::{File, Permissions};
+use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-/// Makes `paths`, and the directories that lead to them, survive a power cut. A node that had its
-/// data but an empty key file would be lost all the same.
+/// A reader meanwhile, or after a power cut, finds the old text or the new.
+pub fn replace_file(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let attempt = || {
+        let mut file = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(mode))
+            .tempfile_in(path.with_file_name("."))?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        anyhow::Ok(File::open(path.with_file_name("."))?.sync_all()?)
+    };
+    attempt().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Syncs files that somebody else wrote, perhaps a moment ago with a plain copy, and the directories
+/// that lead to them. A node that had its data but an empty key file would be lost all the same.
 ///
 /// A failure is only logged: read-only mounts, a usual home for keys, may not support it.
 pub fn make_durable<'a>(paths: impl IntoIterator<Item = &'a Path>) {

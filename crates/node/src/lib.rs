@@ -16,9 +16,13 @@ mod core_loop;
 mod data_dir;
 mod durable;
 mod inbox;
+mod known_peers;
 mod lanes;
+mod listen;
 mod metrics;
+pub mod private;
+mod readiness;
 mod transport;
 
 pub use command::{Args, run};
-pub use durable::make_durable;
+pub use durable::{make_durable, replace_file};

@@ -14,28 +14,35 @@ macro_rules! samples {
     };
 }
 
-pub fn collect(report: &Report, traffic: &Counters, verifier: &BulkVerifier) -> Vec<Metric> {
+pub fn collect(
+    report: &Report,
+    unready: Option<&str>,
+    traffic: &Counters,
+    verifier: &BulkVerifier,
+) -> Vec<Metric> {
     let mut samples = samples! {
+        ready = u8::from(unready.is_none()), "1 while /readyz passes.";
         core_steps_total = report.steps, "Turns of the core thread.";
         core_busy_seconds_total = report.busy_seconds, "Time that the core thread spent working.";
         repairs_total = report.repairs, "Times that damage was found while running.";
         verifier_cached_keys = verifier.cached_keys(), "Keys with tables in the verifier's cache.";
     };
+    let why = Metric::new("quorate_unready", "1, with the reason, while /readyz fails.", 1.0);
+    samples.extend(unready.map(|reason| why.labelled("reason", reason)));
     samples.extend(of_traffic(traffic));
-    samples.extend(report.replica.iter().flat_map(of_replica));
+    samples.extend(report.replica.iter().flat_map(|sample| of_replica(&sample.metrics)));
     samples
 }
 
 #[rustfmt::skip]
 fn of_replica(it: &Metrics) -> Vec<Metric> {
     samples! {
-        ready = u8::from(it.ready), "1 if every voting replica here is sure and knows its leader.";
         witness_sure = u8::from(it.witness_sure), "1 if the witness has caught up since it started.";
         disk_low = u8::from(it.disk_low), "1 if the disk is so full that decisions are refused.";
         roster_version = it.roster_version, "The newest roster that this node knows.";
         replicas = it.shards, "Shards with a replica here.";
         replicas_leading = it.leading, "Shards that this node leads.";
-        replicas_unsure = it.unsure, "Voting replicas that have not caught up since the start.";
+        replicas_unsure = it.unsure, "Shards placed here that have not caught up since the start.";
         replicas_leaderless = it.leaderless, "Voting replicas that know of no leader.";
         elections_won = it.elections_won, "Elections that this node has won since it started.";
         open_items = it.open_items, "Decisions and proposals that are open.";

@@ -2,9 +2,15 @@
 //!
 //! TLS proves only that the other end holds the key that it shows. Whose key that is gets decided
 //! here for the node that was dialled, and by the switchboard for a caller, before any frame moves.
+//!
+//! ```text
+//! hello     oldest version: u16, newest version: u16, network: 32 bytes, caller's number: u32
+//! verdict   0 and the version to speak: u16; or 1 and the two versions of the node called; or 2 to 4
+//! ```
 
-use super::peers::Peer;
 use super::socket::Socket;
+use super::version::{SPOKEN, Versions};
+use crate::known_peers::Peer;
 use quorate_crypto::{Hash, PublicKey, SecretKey, Signature};
 use quorate_rules::NodeId;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -13,35 +19,61 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme};
-use std::{io, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{error::Error, io, net::Ipv4Addr, sync::Arc, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-const WIRE_VERSION: u32 = 1;
 /// No longer than TCP's first retransmission, so that a healed partition is noticed within a second.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The DER of an Ed25519 `SubjectPublicKeyInfo`, up to the key itself.
 const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const WELCOME: u8 = 0;
+const OTHER_VERSION: u8 = 1;
+const OTHER_NETWORK: u8 = 2;
+const NOT_IN_ROSTER: u8 = 3;
+const REMOVED: u8 = 4;
 
 pub(super) type Stream = TlsStream<Socket>;
 
-#[derive(Debug, Clone, Copy, thiserror::Error)]
+#[derive(Debug, Clone, Copy, PartialEq, thiserror::Error)]
 pub(super) enum Rejection {
-    #[error("the two nodes speak different versions of the peer protocol")]
-    Version = 1,
+    #[error(
+        "this node speaks {ours} of the peer protocol, and the other {theirs}; upgrade the older one"
+    )]
+    Version { ours: Versions, theirs: Versions },
     #[error("the two nodes belong to different networks")]
-    Network = 2,
+    Network,
     #[error("the caller's key is not in the roster of the node that it called")]
-    NotInRoster = 3,
+    NotInRoster,
+    #[error("the caller was removed from the fleet")]
+    Removed,
+}
+
+impl Rejection {
+    /// The verdict that ended a handshake, if one did.
+    pub fn behind(error: &io::Error) -> Option<Self> {
+        error.get_ref()?.downcast_ref().copied()
+    }
+
+    fn to_bytes(self) -> Vec<u8> {
+        match self {
+            Self::Version { ours, .. } => {
+                [&[OTHER_VERSION][..], &ours.to_word().to_be_bytes()].concat()
+            }
+            Self::Network => vec![OTHER_NETWORK],
+            Self::NotInRoster => vec![NOT_IN_ROSTER],
+            Self::Removed => vec![REMOVED],
+        }
+    }
 }
 
 pub(super) struct Identity {
     pub id: NodeId,
     network: Hash,
+    versions: Versions,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
@@ -50,13 +82,16 @@ pub(super) struct Identity {
 pub(super) struct Caller {
     stream: Box<Stream>,
     pub key: PublicKey,
-    version: u32,
+    versions: Versions,
     network: Hash,
-    id: NodeId,
+    pub id: NodeId,
 }
 
 /// A caller that passed every check, and waits to hear so.
-pub(super) struct Welcome(Box<Stream>);
+pub(super) struct Welcome {
+    stream: Box<Stream>,
+    version: u16,
+}
 
 impl Identity {
     pub fn new(id: NodeId, key: &SecretKey, network: Hash) -> anyhow::Result<Self> {
@@ -93,7 +128,7 @@ impl Identity {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own)));
         server.send_tls13_tickets = 0;
         let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        Ok(Self { id, network, connector, acceptor })
+        Ok(Self { id, network, versions: SPOKEN, connector, acceptor })
     }
 
     pub async fn dial(&self, peer: &Peer) -> io::Result<Box<Stream>> {
@@ -106,66 +141,81 @@ impl Identity {
             if proven_key(&stream)? != peer.key {
                 return Err(refused("another key than the roster's answers at that address"));
             }
-            let hello = [&WIRE_VERSION.to_be_bytes()[..], &self.network.0, &self.id.to_be_bytes()];
+            let versions = self.versions.to_word().to_be_bytes();
+            let hello = [&versions[..], &self.network.0, &self.id.to_be_bytes()];
             send(&mut stream, &hello.concat()).await?;
-            let known = [Rejection::Version, Rejection::Network, Rejection::NotInRoster];
-            match stream.read_u8().await? {
-                WELCOME => Ok(stream),
-                code => {
-                    let why = known.into_iter().find(|why| *why as u8 == code);
-                    Err(refused(why.unwrap_or(Rejection::Version)))
-                }
-            }
+            self.read_verdict(&mut stream).await.map(|()| stream)
         })
         .await?
+    }
+
+    async fn read_verdict(&self, stream: &mut Stream) -> io::Result<()> {
+        let why = match stream.read_u8().await? {
+            WELCOME => {
+                let chosen = stream.read_u16().await?;
+                let Err(why) = self.agree(Versions { oldest: chosen, newest: chosen }) else {
+                    return Ok(());
+                };
+                why
+            }
+            OTHER_VERSION => {
+                let theirs = stream.read_u32().await.map_or(Versions::FIRST, Versions::from_word);
+                Rejection::Version { ours: self.versions, theirs }
+            }
+            OTHER_NETWORK => Rejection::Network,
+            NOT_IN_ROSTER => Rejection::NotInRoster,
+            REMOVED => Rejection::Removed,
+            code => return Err(refused(format!("the node refused the call, with code {code}"))),
+        };
+        Err(refused(why))
     }
 
     pub async fn greet(&self, socket: TcpStream) -> io::Result<Caller> {
         timeout(HANDSHAKE_TIMEOUT, async {
             let mut stream =
                 Box::new(Stream::from(self.acceptor.accept(Socket::new(socket)?).await?));
-            let version = stream.read_u32().await?;
+            let versions = Versions::from_word(stream.read_u32().await?);
             let mut network = Hash::ZERO;
             stream.read_exact(&mut network.0).await?;
             let id = stream.read_u32().await?;
-            Ok(Caller { key: proven_key(&stream)?, stream, version, network, id })
+            Ok(Caller { key: proven_key(&stream)?, stream, versions, network, id })
         })
         .await?
     }
 
-    /// The number that a caller from our own network claims.
-    pub fn check(&self, caller: &Caller) -> Result<NodeId, Rejection> {
-        if caller.version != WIRE_VERSION {
-            Err(Rejection::Version)
-        } else if caller.network != self.network {
-            Err(Rejection::Network)
-        } else {
-            Ok(caller.id)
-        }
+    /// The version to speak with a caller from our own network.
+    pub fn check(&self, caller: &Caller) -> Result<u16, Rejection> {
+        let version = self.agree(caller.versions)?;
+        if caller.network == self.network { Ok(version) } else { Err(Rejection::Network) }
+    }
+
+    fn agree(&self, theirs: Versions) -> Result<u16, Rejection> {
+        let ours = self.versions;
+        ours.newest_shared(theirs).ok_or(Rejection::Version { ours, theirs })
     }
 }
 
 impl Caller {
-    pub fn welcome(self) -> Welcome {
-        Welcome(self.stream)
+    pub fn welcome(self, version: u16) -> Welcome {
+        Welcome { stream: self.stream, version }
     }
 
     /// Tells the caller why, and ends as a failed handshake.
     pub async fn refuse(mut self, why: Rejection) -> io::Result<Self> {
-        send(&mut self.stream, &[why as u8]).await?;
+        send(&mut self.stream, &why.to_bytes()).await?;
         Err(refused(why))
     }
 }
 
 impl Welcome {
     pub async fn finish(mut self) -> io::Result<Box<Stream>> {
-        send(&mut self.0, &[WELCOME]).await?;
-        Ok(self.0)
+        send(&mut self.stream, &[&[WELCOME][..], &self.version.to_be_bytes()].concat()).await?;
+        Ok(self.stream)
     }
 }
 
-fn refused(why: impl ToString) -> io::Error {
-    io::Error::new(io::ErrorKind::PermissionDenied, why.to_string())
+pub(super) fn refused(why: impl Into<Box<dyn Error + Send + Sync>>) -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, why)
 }
 
 async fn send(stream: &mut Stream, bytes: &[u8]) -> io::Result<()> {
@@ -272,5 +322,49 @@ mod tests {
             let (dialled, greeted) = tokio::join!(caller.dial(&peer), answer);
             assert!(dialled.is_err() && greeted.is_err());
         }
+    }
+
+    /// What each end makes of a call from a node that speaks `calling` to one that speaks `called`.
+    async fn meet(
+        calling: [u16; 2],
+        called: [u16; 2],
+    ) -> (Result<(), String>, Result<u16, String>) {
+        let key = SecretKey::from_seed([1; 32]);
+        let [caller, called] = [calling, called].map(|[oldest, newest]| Identity {
+            versions: Versions { oldest, newest },
+            ..Identity::new(1, &key, Hash::ZERO).unwrap()
+        });
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string().into();
+        let peer = Peer { id: 1, key: key.public_key(), address };
+        let answer = async {
+            let caller = called.greet(listener.accept().await?.0).await?;
+            match called.check(&caller) {
+                Ok(version) => caller.welcome(version).finish().await.map(|_| version),
+                Err(why) => caller.refuse(why).await.map(|_| unreachable!()),
+            }
+        };
+        let (dialled, answered) = tokio::join!(caller.dial(&peer), answer);
+        (dialled.map(drop).map_err(|it| it.to_string()), answered.map_err(|it| it.to_string()))
+    }
+
+    #[tokio::test]
+    async fn overlapping_ranges_agree_on_the_newest_shared_version() {
+        assert_eq!(meet([2, 4], [3, 7]).await, (Ok(()), Ok(4)));
+        assert_eq!(meet([2, 4], [2, 2]).await, (Ok(()), Ok(2)));
+    }
+
+    #[tokio::test]
+    async fn both_ends_name_both_ranges_when_they_share_no_version() {
+        let (dialled, answered) = meet([2, 3], [4, 4]).await;
+        let (dialled, answered) = (dialled.unwrap_err(), answered.unwrap_err());
+        assert!(dialled.contains("speaks versions 2 to 3") && dialled.contains("other version 4"));
+        assert!(
+            answered.contains("speaks version 4") && answered.contains("other versions 2 to 3")
+        );
+
+        // These four bytes are the hello of the first release.
+        let (_, answered) = meet([0, 1], [SPOKEN.oldest, SPOKEN.newest]).await;
+        assert!(answered.unwrap_err().contains("release 0.1.0"));
     }
 }

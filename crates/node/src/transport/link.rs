@@ -4,9 +4,9 @@
 //! Any other end is reported to the host as the peer being down.
 
 use super::framing::{self, PING, PONG};
-use super::handshake::{Stream, Welcome};
-use super::peers::Peer;
+use super::handshake::{Rejection, Stream, Welcome, refused};
 use super::{Host, Shared};
+use crate::known_peers::Peer;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -168,7 +168,13 @@ impl<H: Host> Keeper<H> {
 
     fn dial(&mut self) {
         let (state, shared) = (self.state.clone(), self.shared.clone());
-        self.dialling.spawn(async move { shared.identity.dial(&state.peer).await });
+        self.dialling.spawn(async move {
+            // It would find only peers that have forgotten. A shard that needs it still calls it.
+            if shared.known.borrow().removed {
+                return Err(refused(Rejection::Removed));
+            }
+            shared.identity.dial(&state.peer).await
+        });
     }
 
     /// A new connection usually means that the old one is dead, so it takes over. But when both
@@ -192,6 +198,9 @@ impl<H: Host> Keeper<H> {
 
     fn fail(&mut self, error: &io::Error) {
         let Peer { id: peer, address, .. } = &self.state.peer;
+        if Rejection::behind(error) == Some(Rejection::Removed) {
+            self.shared.known.send_if_modified(|it| !std::mem::replace(&mut it.removed, true));
+        }
         let refused = error.kind() == io::ErrorKind::PermissionDenied;
         if refused && self.backoff != REFUSED_BACKOFF {
             warn!(peer, %address, %error, "a connection was refused");

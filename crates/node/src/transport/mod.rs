@@ -15,7 +15,9 @@ mod peers;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod version;
 
+use crate::known_peers::{Admitted, KnownPeers, PeerList};
 use bytes::Bytes;
 use handshake::{Caller, Identity, Rejection};
 use link::Link;
@@ -23,12 +25,12 @@ use peers::Peers;
 use quorate_crypto::{Hash, SecretKey};
 use quorate_rules::NodeId;
 use quorate_rules::fleet::Node;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use tracing::{debug, warn};
@@ -66,6 +68,8 @@ pub struct Settings {
     pub network: Hash,
     pub contacts: Vec<Node>,
     pub dial: BTreeMap<NodeId, String>,
+    /// The transport keeps this up to date.
+    pub known: watch::Sender<KnownPeers>,
 }
 
 #[derive(Debug, Default)]
@@ -90,14 +94,20 @@ impl Counters {
 pub struct Transport<H: Host> {
     steps: mpsc::Sender<Vec<(NodeId, H::Frame)>>,
     /// Unbounded, because none may be lost, and each takes a vote of the fleet committee.
-    rosters: mpsc::UnboundedSender<Vec<Node>>,
+    rosters: mpsc::UnboundedSender<News>,
     counters: Arc<Counters>,
+}
+
+enum News {
+    Admitted(Admitted),
+    UseContacts(bool),
 }
 
 /// What every task of the transport needs.
 struct Shared<H> {
     host: Arc<H>,
     identity: Identity,
+    known: watch::Sender<KnownPeers>,
     counters: Arc<Counters>,
 }
 
@@ -109,11 +119,18 @@ impl<H: Host> Transport<H> {
         host: Arc<H>,
         counters: Arc<Counters>,
     ) -> anyhow::Result<Self> {
-        let Settings { id, key, network, contacts, dial } = settings;
+        let Settings { id, key, network, contacts, dial, known } = settings;
         let identity = Identity::new(id, &key, network)?;
         let switchboard = Switchboard {
-            shared: Arc::new(Shared { host, identity, counters: counters.clone() }),
-            peers: Peers::new(id, key.public_key(), contacts, dial),
+            shared: Arc::new(Shared { host, identity, known, counters: counters.clone() }),
+            peers: Peers {
+                me: id,
+                my_key: key.public_key(),
+                contacts: PeerList::new(contacts),
+                uses_contacts: true,
+                dial,
+            },
+            other_versions: BTreeSet::new(),
             links: BTreeMap::new(),
         };
         let (steps, queued_steps) = mpsc::channel(MAX_QUEUED_STEPS);
@@ -123,9 +140,18 @@ impl<H: Host> Transport<H> {
     }
 
     /// Says who may connect and where they are. Anyone else is disconnected.
-    pub fn set_peers(&self, nodes: Vec<Node>) {
+    pub fn set_peers(&self, admitted: Admitted) {
+        self.tell(News::Admitted(admitted));
+    }
+
+    /// A node that is ready has the newest roster, to which its contacts add nothing true.
+    pub fn use_contacts(&self, wanted: bool) {
+        self.tell(News::UseContacts(wanted));
+    }
+
+    fn tell(&self, news: News) {
         // The switchboard ends first only when the runtime is shutting down.
-        let _ = self.rosters.send(nodes);
+        let _ = self.rosters.send(news);
     }
 
     /// Never blocks.
@@ -140,6 +166,8 @@ impl<H: Host> Transport<H> {
 struct Switchboard<H> {
     shared: Arc<Shared<H>>,
     peers: Peers,
+    /// Peers whose version of the protocol has been logged as unusable.
+    other_versions: BTreeSet<NodeId>,
     links: BTreeMap<NodeId, Link>,
 }
 
@@ -148,17 +176,17 @@ impl<H: Host> Switchboard<H> {
         mut self,
         listener: TcpListener,
         mut steps: mpsc::Receiver<Vec<(NodeId, H::Frame)>>,
-        mut rosters: mpsc::UnboundedReceiver<Vec<Node>>,
+        mut rosters: mpsc::UnboundedReceiver<News>,
     ) {
         let (mut handshakes, mut paused_until) = (JoinSet::new(), None);
         let Some(first) = rosters.recv().await else { return };
-        self.set_peers(first);
+        self.learn(first);
         loop {
             tokio::select! {
                 // A roster goes first, since the frames of its own step may be for its new nodes.
                 biased;
                 roster = rosters.recv() => match roster {
-                    Some(nodes) => self.set_peers(nodes),
+                    Some(news) => self.learn(news),
                     None => return,
                 },
                 Some(frames) = steps.recv() => self.enqueue(frames),
@@ -174,14 +202,19 @@ impl<H: Host> Switchboard<H> {
         }
     }
 
-    fn set_peers(&mut self, nodes: Vec<Node>) {
-        self.peers.set(nodes);
-        self.links.retain(|id, link| self.peers.get(*id).as_ref() == Some(link.peer()));
+    fn learn(&mut self, news: News) {
+        match news {
+            News::Admitted(news) => drop(self.shared.known.send_if_modified(|it| it.learn(news))),
+            News::UseContacts(wanted) => self.peers.uses_contacts = wanted,
+        }
+        let admitted = &self.shared.known.borrow().admitted;
+        self.links.retain(|id, link| self.peers.get(admitted, *id).as_ref() == Some(link.peer()));
     }
 
     fn link(&mut self, id: NodeId) -> Option<&Link> {
         if !self.links.contains_key(&id) {
-            self.links.insert(id, Link::spawn(self.peers.get(id)?, self.shared.clone()));
+            let peer = self.peers.get(&self.shared.known.borrow().admitted, id)?;
+            self.links.insert(id, Link::spawn(peer, self.shared.clone()));
         }
         self.links.get(&id)
     }
@@ -197,13 +230,15 @@ impl<H: Host> Switchboard<H> {
     }
 
     fn answer(&mut self, caller: Caller, handshakes: &mut JoinSet<std::io::Result<Caller>>) {
-        let claimed = self.shared.identity.check(&caller).and_then(|id| {
-            let known = self.peers.get(id).is_some_and(|peer| peer.key == caller.key);
-            known.then_some(id).ok_or(Rejection::NotInRoster)
-        });
-        match claimed {
-            Ok(id) => self.link(id).expect("the peer is known").offer(caller.welcome()),
+        let id = caller.id;
+        let standing = self.peers.check(&self.shared.known.borrow().admitted, id, caller.key);
+        match self.shared.identity.check(&caller).and_then(|version| standing.map(|()| version)) {
+            Ok(version) => self.link(id).expect("the peer is known").offer(caller.welcome(version)),
             Err(why) => {
+                let is_version = matches!(why, Rejection::Version { .. });
+                if is_version && standing.is_ok() && self.other_versions.insert(id) {
+                    warn!(peer = id, error = %why, "a peer's call was refused");
+                }
                 self.shared.counters.callers_refused.fetch_add(1, Relaxed);
                 handshakes.spawn(caller.refuse(why));
             }

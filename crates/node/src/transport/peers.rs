@@ -1,69 +1,49 @@
 //! Who counts as a peer: the roster, and for a while the contacts from the node's configuration.
 
+use super::handshake::Rejection;
+use crate::known_peers::{Admitted, Peer, PeerList};
 use quorate_crypto::PublicKey;
 use quorate_rules::NodeId;
-use quorate_rules::fleet::Node;
 use std::collections::BTreeMap;
 
-#[derive(Debug, Clone, PartialEq)]
-pub(super) struct Peer {
-    pub id: NodeId,
-    pub key: PublicKey,
-    pub address: Box<str>,
-}
-
-impl From<Node> for Peer {
-    fn from(node: Node) -> Self {
-        Self { id: node.id, key: node.key, address: node.peer_address.into() }
-    }
-}
-
+/// What the node's configuration says, to be read together with what it has learnt since.
 pub(super) struct Peers {
-    me: NodeId,
-    my_key: PublicKey,
-    /// By number.
-    roster: Vec<Peer>,
-    /// By number. They outrank the roster, which keeps only those that it is too old to judge.
-    contacts: Vec<Peer>,
-    dial: BTreeMap<NodeId, String>,
+    pub me: NodeId,
+    pub my_key: PublicKey,
+    pub contacts: PeerList,
+    pub uses_contacts: bool,
+    pub dial: BTreeMap<NodeId, String>,
 }
 
 impl Peers {
-    pub fn new(
-        me: NodeId,
-        my_key: PublicKey,
-        contacts: Vec<Node>,
-        dial: BTreeMap<NodeId, String>,
-    ) -> Self {
-        Self { me, my_key, roster: Vec::new(), contacts: by_number(contacts), dial }
-    }
-
-    /// A roster that lacks this node is older than the contacts, so they all stand. Any other has
-    /// the last word on every number up to its highest, for numbers are given out in order. So a
-    /// contact that the fleet has since removed does not stay trusted.
-    pub fn set(&mut self, roster: Vec<Node>) {
-        self.roster = by_number(roster);
-        if find(&self.roster, self.me).is_some_and(|me| me.key == self.my_key) {
-            let highest = self.roster.last().map_or(self.me, |peer| peer.id);
-            self.contacts.retain(|contact| contact.id > highest);
-            self.contacts.shrink_to_fit();
-        }
-    }
-
-    pub fn get(&self, id: NodeId) -> Option<Peer> {
-        let peer = find(&self.contacts, id).or_else(|| find(&self.roster, id))?;
+    /// Whom this node may call under the number `id`.
+    pub fn get(&self, admitted: &Admitted, id: NodeId) -> Option<Peer> {
+        let listed = admitted.peers.get(id);
+        let contact = self.contacts.get(id).filter(|_| self.uses_contacts);
+        // The charter is older than any contact, and so is a roster that lacks this node.
+        let contacts_are_newer = admitted.roster_version == 0 || !self.is_member(admitted);
+        let peer = if contacts_are_newer { contact.or(listed) } else { listed.or(contact) };
+        let peer = peer.filter(|_| !admitted.is_out(id))?;
         let address = self.dial.get(&id).map_or(&*peer.address, String::as_str).into();
         Some(Peer { address, ..*peer })
     }
-}
 
-fn by_number(nodes: Vec<Node>) -> Vec<Peer> {
-    let mut peers: Vec<Peer> = nodes.into_iter().map(Peer::from).collect();
-    peers.sort_unstable_by_key(|peer| peer.id);
-    peers.shrink_to_fit();
-    peers
-}
+    /// Whether a caller that holds `key` is let in as node `id`.
+    ///
+    /// Contacts include nodes that are prepared and not voted in. So a member may call one, to find
+    /// the fleet again, but takes calls only from nodes that its roster lists.
+    pub fn check(&self, admitted: &Admitted, id: NodeId, key: PublicKey) -> Result<(), Rejection> {
+        let is_expected = admitted.peers.get(id).is_some() || !self.is_member(admitted);
+        if admitted.is_out(id) {
+            Err(Rejection::Removed)
+        } else if is_expected && self.get(admitted, id).is_some_and(|peer| peer.key == key) {
+            Ok(())
+        } else {
+            Err(Rejection::NotInRoster)
+        }
+    }
 
-fn find(peers: &[Peer], id: NodeId) -> Option<&Peer> {
-    peers.binary_search_by_key(&id, |peer| peer.id).ok().map(|at| &peers[at])
+    fn is_member(&self, admitted: &Admitted) -> bool {
+        admitted.peers.get(self.me).is_some_and(|me| me.key == self.my_key)
+    }
 }

@@ -1,5 +1,4 @@
 use super::*;
-use tokio::sync::watch;
 
 const NETWORK: Hash = Hash([7; 32]);
 
@@ -36,11 +35,13 @@ struct End {
     node: Node,
     transport: Transport<Recorder>,
     events: mpsc::UnboundedReceiver<Event>,
+    known: watch::Sender<KnownPeers>,
 }
 
 fn settings(id: NodeId) -> Settings {
     let key = SecretKey::from_seed([id as u8; 32]);
-    Settings { id, key, network: NETWORK, contacts: Vec::new(), dial: BTreeMap::new() }
+    let known = watch::Sender::new(KnownPeers::none(NETWORK, id));
+    Settings { id, key, network: NETWORK, contacts: Vec::new(), dial: BTreeMap::new(), known }
 }
 
 impl End {
@@ -53,15 +54,22 @@ impl End {
             client_address: String::new(),
             zone: String::new(),
         };
+        let known = settings.known.clone();
         let (record, events) = mpsc::unbounded_channel();
         let transport =
             Transport::start(settings, listener, Arc::new(Recorder(record)), Arc::default())
                 .unwrap();
-        Self { node, transport, events }
+        Self { node, transport, events, known }
     }
 
     fn know(&self, ends: &[&End]) {
-        self.transport.set_peers(ends.iter().map(|end| end.node.clone()).collect());
+        let next_node = ends.iter().map(|end| end.node.id + 1).max().unwrap_or(0);
+        self.know_version(0, next_node, ends);
+    }
+
+    fn know_version(&self, roster_version: u64, next_node: NodeId, ends: &[&End]) {
+        let peers = PeerList::new(ends.iter().map(|end| end.node.clone()).collect());
+        self.transport.set_peers(Admitted { roster_version, next_node, peers });
     }
 
     fn say(&self, to: NodeId, text: &'static str) {
@@ -86,12 +94,17 @@ async fn acquainted(a: Settings, b: Settings) -> (End, End) {
 }
 
 async fn until(holds: impl Fn() -> bool) {
-    let wait = async {
-        while !holds() {
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(300), wait).await.expect("it comes to hold");
+    repeat_until(holds, async || ()).await;
+}
+
+/// The deadline is by the real clock, since a step may move tokio's.
+async fn repeat_until(holds: impl Fn() -> bool, step: impl AsyncFn()) {
+    let deadline = std::time::Instant::now() + Duration::from_secs(120);
+    while !holds() {
+        assert!(std::time::Instant::now() < deadline, "it never came to hold");
+        step().await;
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
 }
 
 /// Forwards connections to `target`. Each change of the watch turns the open ones silent for good.
@@ -177,7 +190,8 @@ async fn a_caller_with_another_key_number_or_network_is_refused() {
 async fn nothing_is_sent_to_another_key_at_a_peers_address() {
     let (mut a, other) = acquainted(settings(0), Settings { id: 1, ..settings(2) }).await;
     let expected = Node { key: settings(1).key.public_key(), ..other.node.clone() };
-    a.transport.set_peers(vec![a.node.clone(), expected]);
+    let peers = PeerList::new(vec![a.node.clone(), expected]);
+    a.transport.set_peers(Admitted { roster_version: 1, next_node: 2, peers });
     a.say(1, "secret");
     assert_eq!(a.next().await, Event::Down(1));
 }
@@ -199,6 +213,48 @@ async fn a_contact_is_trusted_until_the_roster_has_passed_it() {
 }
 
 #[tokio::test]
+async fn a_removed_contact_with_the_highest_number_is_told_so_and_calls_no_more() {
+    let mut removed = End::start(settings(1)).await;
+    let member = End::start(Settings { contacts: vec![removed.node.clone()], ..settings(0) }).await;
+    member.know_version(2, 2, &[&member]);
+    removed.know_version(1, 2, &[&member, &removed]);
+    for _ in 0..2 {
+        removed.say(0, "let me in");
+        assert_eq!(removed.next().await, Event::Down(0));
+        assert!(removed.known.borrow().removed);
+        assert_eq!(member.transport.counters.callers_refused.load(Relaxed), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_replica_that_is_catching_up_does_not_let_a_removed_node_back_in() {
+    for version in [1, 2, 3] {
+        let (member, mut removed) = acquainted(settings(0), settings(1)).await;
+        member.know_version(2, 2, &[&member]);
+        member.know_version(version, 2, &[&member, &removed]);
+        removed.say(0, "let me in");
+        assert_eq!(removed.next().await, Event::Down(0));
+    }
+}
+
+#[tokio::test]
+async fn a_member_takes_no_call_from_a_contact_and_drops_it_once_it_is_ready() {
+    let mut prepared = End::start(settings(1)).await;
+    let member =
+        End::start(Settings { contacts: vec![prepared.node.clone()], ..settings(0) }).await;
+    member.know(&[&member]);
+    prepared.know(&[&member, &prepared]);
+    prepared.say(0, "let me in");
+    assert_eq!(prepared.next().await, Event::Down(0));
+    assert!(!prepared.known.borrow().removed);
+
+    member.say(1, "where is the fleet?");
+    assert_eq!(prepared.next().await, Event::Frame(0, "where is the fleet?".into()));
+    member.transport.use_contacts(false);
+    assert_eq!(prepared.next().await, Event::Down(0));
+}
+
+#[tokio::test]
 async fn a_peer_that_exits_is_reported_without_a_write() {
     let (mut a, b, _silence) = proxied().await;
     drop(b);
@@ -209,10 +265,7 @@ async fn a_peer_that_exits_is_reported_without_a_write() {
 async fn a_silent_connection_is_reported_and_replaced() {
     let (mut a, mut b, silence) = proxied().await;
     silence.send_replace(());
-    while b.events.is_empty() {
-        a.say(1, "anyone?");
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
+    repeat_until(|| !b.events.is_empty(), async || a.say(1, "anyone?")).await;
     assert_eq!(a.next().await, Event::Down(1));
     assert_eq!(b.next().await, Event::Frame(0, "anyone?".into()));
 }
@@ -228,12 +281,12 @@ async fn frames_for_a_peer_that_stops_reading_are_dropped() {
 #[tokio::test]
 async fn an_idle_connection_closes_without_a_report() {
     let (mut a, mut b, _silence) = proxied().await;
-    while a.connections() + b.connections() > 0 {
+    let skip_a_minute = async || {
         tokio::time::pause();
         tokio::time::advance(Duration::from_secs(61)).await;
         tokio::time::resume();
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
+    };
+    repeat_until(|| a.connections() + b.connections() == 0, skip_a_minute).await;
     b.say(0, "awake");
     assert_eq!(a.next().await, Event::Frame(1, "awake".into()));
     a.say(1, "good");

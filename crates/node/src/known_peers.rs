@@ -1,0 +1,117 @@
+//! What a node has learnt of who is in the fleet. It only ever moves forwards.
+//!
+//! A replica that lost its disk, or got an old one back, starts from an old roster, and would let
+//! in nodes and keys that were voted out since. So this is kept apart from the data directory,
+//! beside the node's configuration, and outranks whatever older roster the replica shows.
+
+use crate::config::read_json;
+use crate::private;
+use quorate_crypto::{Hash, PublicKey};
+use quorate_rules::NodeId;
+use quorate_rules::fleet::Node;
+use serde::{Deserialize, Serialize};
+use std::path::{Path, PathBuf};
+use tokio::sync::watch;
+use tracing::warn;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Peer {
+    pub id: NodeId,
+    pub key: PublicKey,
+    pub address: Box<str>,
+}
+
+/// In order of their numbers.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct PeerList(Vec<Peer>);
+
+impl PeerList {
+    pub fn new(nodes: Vec<Node>) -> Self {
+        let peer =
+            |node: Node| Peer { id: node.id, key: node.key, address: node.peer_address.into() };
+        let mut peers: Vec<_> = nodes.into_iter().map(peer).collect();
+        peers.sort_unstable_by_key(|peer| peer.id);
+        peers.shrink_to_fit();
+        Self(peers)
+    }
+
+    pub fn get(&self, id: NodeId) -> Option<&Peer> {
+        self.0.binary_search_by_key(&id, |peer| peer.id).ok().map(|at| &self.0[at])
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = NodeId> {
+        self.0.iter().map(|peer| peer.id)
+    }
+}
+
+/// Who may connect, by one version of the roster.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Admitted {
+    pub roster_version: u64,
+    /// Numbers are given out in order and never twice, so a lower one that is not listed is out for good.
+    pub next_node: NodeId,
+    /// The roster, and removed nodes that a shard still needs.
+    pub peers: PeerList,
+}
+
+impl Admitted {
+    pub fn is_out(&self, id: NodeId) -> bool {
+        id < self.next_node && self.peers.get(id).is_none()
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct KnownPeers {
+    network: Hash,
+    node: NodeId,
+    /// This node is out for good, by its own roster or by a peer's word.
+    pub removed: bool,
+    pub admitted: Admitted,
+}
+
+impl KnownPeers {
+    pub fn none(network: Hash, node: NodeId) -> Self {
+        Self { network, node, removed: false, admitted: Admitted::default() }
+    }
+
+    /// A file that is damaged, or another node's, is passed over: the replica knows as much
+    /// unless its disk was lost too.
+    pub fn load(path: &Path, network: Hash, node: NodeId) -> Self {
+        match path.exists().then(|| read_json::<Self>(path)) {
+            Some(Ok(known)) if (known.network, known.node) == (network, node) => return known,
+            Some(Ok(_)) => warn!("{} is another node's, and will be replaced", path.display()),
+            Some(Err(error)) => warn!("{error:#}; it will be replaced"),
+            None => {}
+        }
+        Self::none(network, node)
+    }
+
+    /// Takes what is not older than what it knows, and says whether anything changed.
+    pub fn learn(&mut self, mut news: Admitted) -> bool {
+        if news.roster_version < self.admitted.roster_version {
+            return false;
+        }
+        // A replica that is catching up takes removed nodes to be needed until it sees the shards move.
+        news.peers.0.retain(|peer| !self.admitted.is_out(peer.id));
+        self.removed |= news.is_out(self.node);
+        std::mem::replace(&mut self.admitted, news) != self.admitted
+    }
+}
+
+/// Writes each change to `path`, unless the charter says as much.
+pub async fn keep_saved(path: PathBuf, mut known: watch::Receiver<KnownPeers>) {
+    while known.changed().await.is_ok() {
+        let (path, latest) = (path.clone(), known.borrow_and_update().clone());
+        if latest.admitted.roster_version == 0 && !latest.removed {
+            continue;
+        }
+        let save = move || {
+            let text = serde_json::to_string(&latest).expect("peers serialise");
+            if let Err(error) = private::write(&path, &text) {
+                warn!("{error:#}; set `peers_file`, or a lost disk may let removed nodes back in");
+            }
+        };
+        // It fails only when the runtime is shutting down.
+        let _ = tokio::task::spawn_blocking(save).await;
+    }
+}
