@@ -1,9 +1,9 @@
 //! `quorate cluster`.
 
-use crate::files::{CLUSTER_FILE, JOINING, MACHINES};
+use crate::files::{CERTIFICATE, CERTIFICATE_KEY, CLUSTER_FILE, JOINING, MACHINES};
 use crate::founding::found_local;
-use crate::{LocalCluster, LocalOptions, health, machines};
-use anyhow::{Result, ensure};
+use crate::{LocalCluster, LocalOptions, Retention, layout, machines};
+use anyhow::{Context, Result, ensure};
 use quorate_rules::NodeId;
 use std::io::Write;
 use std::num::NonZeroUsize;
@@ -64,6 +64,9 @@ enum Command {
         /// How many nodes to add to a local cluster
         #[arg(long, conflicts_with = "fleet")]
         nodes: Option<std::num::NonZeroU32>,
+        /// Make no TLS certificates, because the machines get theirs from your own authority
+        #[arg(long, conflicts_with = "nodes")]
+        no_certificates: bool,
     },
     /// Add nodes to a local cluster, and wait until the shards have spread over them
     Grow {
@@ -110,8 +113,8 @@ struct Up {
     #[arg(long, default_value_t = 1)]
     zones: u32,
     /// How long a new cluster keeps finished decisions, such as 30days [default: for ever]
-    #[arg(long, value_parser = humantime::parse_duration)]
-    retention: Option<Duration>,
+    #[arg(long)]
+    retention: Option<Retention>,
     /// Worker threads of each node of a new cluster [default: by the cores, at most 4]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -146,17 +149,27 @@ pub fn run(args: Args) -> Result<()> {
         Command::Found { fleet, out } => {
             let charter = machines::found(&fleet, &out)?;
             format!(
-                "Founded network {} with {} nodes and {} shards.\n{}\nClients need {}, and the files that it names.",
+                "Founded network {} with {} nodes and {} shards.\n{}\n{}\nClients need {}, and the files that it names.",
                 charter.network(),
                 charter.nodes.len(),
                 charter.shards,
+                layout::describe(&charter),
                 copy_advice(&out),
                 out.join(CLUSTER_FILE).display(),
             )
         }
-        Command::Prepare { at, fleet, nodes } => {
+        Command::Prepare { at, fleet, nodes, no_certificates } => {
             let (joining, advice) = match fleet {
-                Some(fleet) => (machines::prepare(&fleet, &at.dir)?, copy_advice(&at.dir)),
+                Some(fleet) => {
+                    let joining = machines::prepare(&fleet, &at.dir, !no_certificates)?;
+                    let own = format!(
+                        "Each machine's directory needs your {CERTIFICATE} and {CERTIFICATE_KEY}.\n"
+                    );
+                    (
+                        joining,
+                        if no_certificates { own } else { String::new() } + &copy_advice(&at.dir),
+                    )
+                }
                 None => (
                     at.open()?.prepare(nodes.map_or(0, u32::from))?,
                     format!("Start them with: quorate cluster start --dir {}", at.dir.display()),
@@ -191,11 +204,21 @@ impl Up {
             if LocalCluster::exists(&self.at.dir) { self.reopen()? } else { self.found()? };
         start(&cluster, &[], self.data_root.as_deref())?;
         let (ids, timeout) = (cluster.ids(), self.timeout.unwrap_or(cluster.patience()));
-        cluster.wait(timeout, &ids, None, |fleet| health::serving(fleet, &ids)).map_err(
-            |error| {
-                error.context("the cluster does not serve; `quorate cluster down` stops its nodes")
-            },
-        )?;
+        let health = (cluster.wait(timeout, &ids, |health| health.check_ready(&ids)))
+            .context("the cluster is not ready; `quorate cluster down` stops its nodes")?;
+        let retention = Retention(health.retention_ms);
+        if self.retention.is_some_and(|asked| asked != retention) {
+            eprintln!(
+                "The cluster keeps its retention ({retention}); `quorate fleet retention` changes it."
+            );
+        }
+        let (removed, ids): (Vec<NodeId>, Vec<NodeId>) =
+            ids.iter().partition(|id| health.is_removed(**id));
+        for id in removed {
+            eprintln!(
+                "Node {id} was removed from the fleet, and serves nothing. Stop it for good."
+            );
+        }
         Ok(format!(
             "{} nodes serve {} shards, after {:.1} s. Clients read {}",
             ids.len(),
@@ -213,7 +236,7 @@ impl Up {
             replicas: self.replicas.unwrap_or(most),
             shards: self.shards,
             zones: self.zones,
-            retention: self.retention,
+            retention: self.retention.unwrap_or_default().duration(),
             threads: self.threads.map(usize::from),
             ..LocalOptions::default()
         };

@@ -1,10 +1,11 @@
 //! The names in a cluster's directory, and how files get there.
 
 use anyhow::{Context, Result};
+use quorate_client::ClusterFile;
+use quorate_node::private;
 use serde::Serialize;
-use std::fs::{self, File, Permissions};
-use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
 pub const CHARTER: &str = "charter.json";
@@ -27,16 +28,29 @@ pub const NODE_LOG: &str = "node.log";
 pub const NODE_PID: &str = "node.pid";
 pub const NODE_DATA: &str = "data";
 
-pub fn create_dir(path: &Path) -> Result<()> {
-    fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))
+/// For a directory that holds keys, or will. Missing parents become private too.
+pub fn create_private_dir(path: &Path) -> Result<()> {
+    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    created.with_context(|| format!("cannot create {}", path.display()))
 }
 
+/// A file that is replaced keeps its mode, which may guard a token.
 pub fn write(path: &Path, text: &str) -> Result<()> {
-    replace(path, text, 0o644)
+    let mode = fs::metadata(path).map_or(0o644, |old| old.permissions().mode());
+    quorate_node::replace_file(path, text, mode)
 }
 
-pub fn write_private(path: &Path, text: &str) -> Result<()> {
-    replace(path, text, 0o600)
+/// Makes the secrets of a cluster's directory private again, as after a copy that dropped their modes.
+/// The directory itself stays as it is, since other users' clients may read `cluster.toml` there.
+pub fn guard_secrets(dir: &Path) -> Result<()> {
+    for name in [FLEET_KEYS, NODES, REMOVED, MACHINES, TOKEN, AUTHORITY_KEY, CERTIFICATE_KEY] {
+        private::restrict(&dir.join(name))?;
+    }
+    let path = dir.join(CLUSTER_FILE);
+    if ClusterFile::load(&path).is_ok_and(|file| file.token.is_some()) {
+        private::restrict(&path)?;
+    }
+    Ok(())
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
@@ -51,18 +65,4 @@ pub fn share(name: &str, from: &Path, to: &Path) -> Result<()> {
     }
     fs::hard_link(from.join(name), &copy)
         .with_context(|| format!("cannot write {}", copy.display()))
-}
-
-/// A node that starts meanwhile, or after a power cut, finds the old text or the new.
-fn replace(path: &Path, text: &str, mode: u32) -> Result<()> {
-    let attempt = || {
-        let mut file = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(mode))
-            .tempfile_in(path.with_file_name("."))?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        anyhow::Ok(File::open(path.with_file_name("."))?.sync_all()?)
-    };
-    attempt().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -1,16 +1,16 @@
 //! The file that lists a fleet's machines.
 
+use crate::Retention;
 use crate::founding::Newcomer;
 use anyhow::{Context, Result, ensure};
 use quorate_crypto::PublicKey;
 use quorate_rules::fleet::MAX_NODES;
 use quorate_rules::{Config, Limits, Member, Name, NodeId, Weight};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::Path;
-use std::time::Duration;
 
 const DEFAULT_BASE_PORT: u16 = 7400;
 
@@ -21,8 +21,10 @@ pub struct FleetFile {
     pub shards: Option<u32>,
     pub limits: Option<Limits>,
     pub committee: Option<Committee>,
-    #[serde(default, with = "humantime_serde")]
-    pub retention: Option<Duration>,
+    pub retention: Option<Retention>,
+    /// Found the network although it stops with one of its machines.
+    #[serde(default)]
+    pub allow_crowding: bool,
     pub threads: Option<NonZeroUsize>,
     #[serde(rename = "machine")]
     pub machines: Vec<Machine>,
@@ -39,6 +41,7 @@ pub struct Committee {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Machine {
+    #[serde(deserialize_with = "host")]
     pub host: String,
     zone: String,
     nodes: Option<u16>,
@@ -47,6 +50,13 @@ pub struct Machine {
     /// One public key for each node, if the machine made its own.
     #[serde(default)]
     keys: Vec<String>,
+}
+
+/// One spelling for each host, since nodes share a machine if their hosts are equal.
+fn host<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+    let host = String::deserialize(from)?.trim().to_lowercase();
+    let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    Ok(ip.map_or(host, |ip| ip.to_string()))
 }
 
 impl Committee {
@@ -68,6 +78,14 @@ impl FleetFile {
             ensure!(count <= MAX_NODES, "a network has at most {MAX_NODES} nodes");
             machines.push((machine.host.as_str(), nodes));
         }
+        let is_loopback = |machine: &&Machine| {
+            let host = &machine.host;
+            host == "localhost" || host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback())
+        };
+        if let Some(Machine { host, .. }) = self.machines.iter().find(is_loopback) {
+            let alike = self.machines.iter().all(|machine| is_loopback(&machine));
+            ensure!(alike, "machine {host:?}: no other machine can call a loopback address");
+        }
         Ok(machines)
     }
 }
@@ -80,7 +98,14 @@ impl Machine {
             !label.is_empty() && label.chars().all(|c| c.is_ascii_alphanumeric() || c == '-')
         };
         ensure!(ip.is_some() || host.split('.').all(label), "a host is a name or an IP address");
+        ensure!(
+            !ip.is_some_and(|ip| ip.is_unspecified()),
+            "no other machine can call that address"
+        );
+        let zone = zone.trim();
+        ensure!(!zone.is_empty(), "a zone needs a name");
         let count = nodes.map_or(keys.len().max(1), usize::from);
+        ensure!(count > 0, "a machine runs at least one node");
         ensure!(keys.is_empty() || keys.len() == count, "{count} nodes need {count} keys");
         let base = usize::from(base_port.unwrap_or(DEFAULT_BASE_PORT));
         ensure!(base > 0 && base + 2 * count <= 1 << 16, "ports run from 1 to 65535");

@@ -2,7 +2,7 @@
 
 use crate::files::{self, *};
 use crate::reserve_ports;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use quorate_client::ClusterFile;
 use quorate_crypto::{Algorithm, PublicKey, SecretKey};
 use quorate_node::config::Config;
@@ -70,7 +70,7 @@ impl Newcomer {
     /// Makes the node's directory in `cluster`, configured like `template`.
     pub fn write(&self, cluster: &Path, template: &Config) -> Result<()> {
         let dir = cluster.join(NODES).join(self.node.id.to_string());
-        files::create_dir(&dir)?;
+        files::create_private_dir(&dir)?;
         if let Some(secret) = &self.secret {
             quorate_keys::write_secret_key(dir.join(NODE_KEY), secret, None)?;
         }
@@ -120,6 +120,10 @@ impl Founding {
         let nonce = Nonce(rand::random());
         let charter = Charter { nonce, shards, replicas, limits, fleet, nodes, retention_ms };
         charter.check()?;
+        let limits = toml::Table::try_from(limits)?;
+        if let Some((name, _)) = limits.iter().find(|(_, limit)| limit.as_integer() == Some(0)) {
+            bail!("the limit `{name}` is 0, which would refuse every such request for good");
+        }
         Ok(Self { charter, operator })
     }
 
@@ -128,9 +132,9 @@ impl Founding {
         for name in [CHARTER, NODES, FLEET_KEYS, MACHINES] {
             ensure!(!dir.join(name).exists(), "{} already exists", dir.join(name).display());
         }
-        files::create_dir(dir)?;
+        std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         if let Some(key) = &self.operator {
-            files::create_dir(&dir.join(FLEET_KEYS))?;
+            files::create_private_dir(&dir.join(FLEET_KEYS))?;
             quorate_keys::write_secret_key(dir.join(FLEET_KEYS).join("operator.key"), key, None)?;
         }
         files::write_json(&dir.join(CONTACTS), &[(); 0])?;
@@ -148,6 +152,6 @@ pub fn found_local(dir: &Path, options: &LocalOptions) -> Result<()> {
     let founding = Founding::new(nodes, replicas, shards, limits, retention, None)?;
     founding.write(dir, &ClusterFile::new(&founding.charter))?;
     let threads = threads.and_then(NonZeroUsize::new);
-    let template = Config { retention, threads, ..Config::default() };
+    let template = Config { threads, ..Config::default() };
     founders.iter().try_for_each(|founder| founder.write(dir, &template))
 }

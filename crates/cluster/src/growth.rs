@@ -1,9 +1,10 @@
 //! Nodes that join and leave. The fleet committee decides; this prepares files, and for a local
 //! cluster, whose committee's keys lie in its directory, also signs.
 
+use crate::Retention;
 use crate::files::{self, *};
 use crate::founding::Newcomer;
-use crate::health;
+use crate::health::Health;
 use crate::local::{LocalCluster, ask};
 use crate::process::Process;
 use anyhow::{Context, Result, ensure};
@@ -26,24 +27,31 @@ const MOVE_PATIENCE: Duration = Duration::from_secs(3600);
 pub struct Contacts {
     pub nodes: Vec<Node>,
     pub next_id: NodeId,
+    pub retention: Retention,
 }
 
 impl Contacts {
     pub fn fetch(dir: &Path) -> Result<Self> {
-        let network = ask(dir, PATIENCE, async |client| client.network().await)?
-            .context("cannot read the roster")?;
+        let network = ask(dir, PATIENCE, async |client| client.fleet().await)?
+            .context("cannot read the roster")?
+            .network;
         let mut prepared: Vec<Node> = read_json(&dir.join(CONTACTS))?;
         prepared.retain(|node| node.id >= network.next_node);
         let next_id = prepared.iter().map(|node| node.id + 1).max().unwrap_or(network.next_node);
-        Ok(Self { nodes: [network.nodes, prepared].concat(), next_id })
+        Ok(Self {
+            nodes: [network.nodes, prepared].concat(),
+            next_id,
+            retention: Retention(network.retention_ms),
+        })
     }
 
     /// Tells the nodes and the clients of `dir` about `joining`, and lists them for the order.
     pub fn write(self, dir: &Path, joining: &[Node]) -> Result<()> {
         let nodes = [&self.nodes, joining].concat();
         let path = dir.join(CLUSTER_FILE);
-        let mut clients: ClusterFile = read_toml(&path)?;
+        let mut clients = ClusterFile::load(&path)?;
         clients.add_nodes(&nodes);
+        files::guard_secrets(dir)?;
         files::write(&path, &clients.to_toml())?;
         files::write_json(&dir.join(CONTACTS), &nodes)?;
         files::write_json(&dir.join(JOINING), &joining)
@@ -80,8 +88,7 @@ impl LocalCluster {
         let newest = self.ids().pop().context("no nodes live in this directory")?;
         let like: Config = read_toml(&self.process(newest).dir.join(NODE_CONFIG))?;
         ensure!(like.tls.is_none(), "nodes for a fleet's machines are prepared from a fleet file");
-        let template =
-            Config { retention: like.retention, threads: like.threads, ..<_>::default() };
+        let template = Config { threads: like.threads, ..<_>::default() };
 
         let contacts = Contacts::fetch(&self.dir)?;
         let zones: BTreeSet<_> = contacts.nodes.iter().map(|node| node.zone.clone()).collect();
@@ -105,7 +112,7 @@ impl LocalCluster {
         self.change_roster(Vec::new(), ids.into())?;
         self.end(ids, Signal::TERM)?;
         let removed = self.dir.join(REMOVED);
-        files::create_dir(&removed)?;
+        files::create_private_dir(&removed)?;
         for id in ids {
             self.nodes.write().expect("no holder panics").remove(id);
             let dir = removed.join(id.to_string());
@@ -132,13 +139,23 @@ impl LocalCluster {
         })??)
     }
 
-    fn change_roster(&self, put: Vec<Node>, remove: Vec<NodeId>) -> Result<()> {
-        let network = ask(&self.dir, PATIENCE, async |client| client.network().await)??;
+    /// Returns once the change is complete, and every node that runs here and stays is ready.
+    fn change_roster(&self, put: Vec<Node>, mut remove: Vec<NodeId>) -> Result<()> {
+        let network = ask(&self.dir, PATIENCE, async |client| client.fleet().await)??.network;
+        let joining = put.iter().map(|node| node.id);
+        let mut staying = Vec::from_iter(self.running().into_iter().chain(joining));
+        staying.retain(|id| !remove.contains(id) && !network.written_off.contains(id));
+        // Nodes may have been prepared for a later vote.
+        staying.retain(|id| *id < network.next_node || put.iter().any(|node| node.id == *id));
+        // The committee may have voted some out already, or never in.
+        remove.retain(|id| network.nodes.iter().any(|node| node.id == *id));
         let from_version = network.roster_version;
-        let staying = network.nodes.iter().map(|node| node.id).find(|id| !remove.contains(id));
-        let version = self.order(Order::ChangeRoster { from_version, put, remove })?;
-        self.wait(MOVE_PATIENCE, &[], staying, |fleet| {
-            health::serving(fleet, &[]).and_then(|()| health::moved(fleet, version))
-        })
+        let version = match put.is_empty() && remove.is_empty() {
+            true => from_version,
+            false => self.order(Order::ChangeRoster { from_version, put, remove })?,
+        };
+        let is_done =
+            |health: &Health| health.check_moved(version).and(health.check_ready(&staying));
+        self.wait(MOVE_PATIENCE, &[], is_done).map(drop)
     }
 }

@@ -1,44 +1,239 @@
-//! Reading the fleet's reports: what still keeps a cluster from serving, or from having moved.
+//! From every node's report to what an operator must know. `quorate fleet status` shows this, and
+//! `quorate cluster` waits on it.
 
-use quorate_rules::reply::{FleetView, ReplicaReport};
-use quorate_rules::{NodeId, ShardId};
-use std::collections::BTreeMap;
+use quorate_rules::reply::{FleetView, NodeReport, ReplicaReport, ShardView};
+use quorate_rules::{Millis, NodeId, ShardId};
+use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// `Ok` once every shard has a serving leader, and each of `running` is sure of all it holds.
-pub fn serving(fleet: &FleetView, running: &[NodeId]) -> Result<(), String> {
-    if let Some(node) = running.iter().find(|node| **node >= fleet.network.next_node) {
-        return Err(format!("node {node} has not been voted in"));
-    }
-    if let Some(node) = running.iter().find(|node| fleet.down.contains(node)) {
-        return Err(format!("node {node} does not report"));
-    }
-    let mut shards: BTreeMap<ShardId, Vec<&ReplicaReport>> = BTreeMap::new();
-    for replica in fleet.reports.iter().flat_map(|report| &report.replicas) {
-        shards.entry(replica.shard).or_default().push(replica);
-    }
-    for shard in 0..fleet.network.shards.len() as ShardId {
-        let replicas = shards.remove(&shard).unwrap_or_default();
-        if !replicas.iter().any(|replica| replica.leads && replica.serving) {
-            return Err(match replicas.iter().find(|replica| !replica.waiting_for.is_empty()) {
-                Some(replica) => format!("shard {shard} waits for nodes {:?}", replica.waiting_for),
-                None => format!("shard {shard} has no serving leader"),
-            });
-        }
-    }
-    for report in fleet.reports.iter().filter(|report| running.contains(&report.node)) {
-        if let Some(replica) = report.replicas.iter().find(|replica| !replica.sure) {
-            return Err(format!("node {} is catching up on shard {}", report.node, replica.shard));
-        }
-    }
-    Ok(())
+#[derive(Debug, Serialize)]
+pub struct Health {
+    /// Every shard serves.
+    pub serving: bool,
+    /// Every shard serves, and nothing below needs attention. So the fleet can lose any one node,
+    /// unless it was founded with one replica of each shard.
+    pub healthy: bool,
+    pub roster_version: u64,
+    /// Absent if ended items are kept for ever.
+    pub retention_ms: Option<Millis>,
+    /// How many replicas a shard should have.
+    pub replicas: u32,
+    pub nodes: usize,
+    /// Nodes that did not report and are not written off.
+    pub down: Vec<NodeId>,
+    /// Those that are still in the roster, where they count against every majority.
+    pub written_off: Vec<NodeId>,
+    /// So many are written off that one more failure would stop every rotation.
+    pub bare_majority: bool,
+    /// Nodes whose witness has not caught up since they started.
+    pub catching_up: Vec<NodeId>,
+    /// Nodes with records that await repair.
+    pub damaged: Vec<NodeId>,
+    pub disk_low: Vec<NodeId>,
+    pub shards: Vec<ShardHealth>,
+    #[serde(skip)]
+    roster: BTreeSet<NodeId>,
+    #[serde(skip)]
+    next_node: NodeId,
 }
 
-/// `Ok` once every shard is witnessed by roster `version`, and lives where that roster plans.
-pub fn moved(fleet: &FleetView, version: u64) -> Result<(), String> {
-    let replicas = fleet.reports.iter().flat_map(|report| &report.replicas);
-    let mut leaders = replicas.filter(|replica| replica.leads);
-    match leaders.find(|leader| leader.moving || leader.roster_version < version) {
-        Some(leader) => Err(format!("shard {} is still moving", leader.shard)),
-        None => Ok(()),
+#[derive(Debug, Serialize)]
+pub struct ShardHealth {
+    pub shard: ShardId,
+    pub state: ShardState,
+    pub leader: Option<NodeId>,
+    pub replicas: Vec<NodeId>,
+    /// Replicas in the roster that did not report.
+    pub missing: Vec<NodeId>,
+    /// Replicas on removed nodes. Those are not asked for reports, and must run until the shard has left.
+    pub leaving: Vec<NodeId>,
+    /// Replicas that restarted, and whose votes do not count yet.
+    pub unsure: Vec<NodeId>,
+    /// Replicas that must come back, or be written off, before it can serve.
+    pub waiting_for: Vec<NodeId>,
+    /// Replicas that are up, but that another replica does not hear.
+    pub unheard: Vec<NodeId>,
+    /// It is not yet on the nodes, or witnessed by the roster, that the last order asks for.
+    pub moving: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ShardState {
+    Serving,
+    /// It has a leader, which a majority of the fleet has yet to witness.
+    AwaitingWitnesses,
+    Electing,
+    Waiting,
+    /// A majority of its replicas are written off.
+    Lost,
+}
+
+/// What the judgement of each shard needs of the whole fleet.
+struct Nodes {
+    roster_version: u64,
+    roster: BTreeSet<NodeId>,
+    up: BTreeSet<NodeId>,
+    gone: BTreeSet<NodeId>,
+}
+
+#[derive(Default)]
+struct ShardReports<'a> {
+    replicas: Vec<(NodeId, &'a ReplicaReport)>,
+    lacking: BTreeSet<NodeId>,
+}
+
+impl Health {
+    pub fn of(fleet: &FleetView) -> Self {
+        let FleetView { network, reports, down, .. } = fleet;
+        let nodes = Nodes {
+            roster_version: network.roster_version,
+            roster: network.nodes.iter().map(|node| node.id).collect(),
+            up: reports.iter().map(|report| report.node).collect(),
+            gone: network.written_off.iter().copied().collect(),
+        };
+        let mut by_shard = BTreeMap::<_, ShardReports>::new();
+        for report in reports {
+            for replica in &report.replicas {
+                by_shard.entry(replica.shard).or_default().replicas.push((report.node, replica));
+            }
+            for shard in &report.lacks {
+                by_shard.entry(*shard).or_default().lacking.insert(report.node);
+            }
+        }
+        let shards: Vec<_> = (0..)
+            .zip(&network.shards)
+            .map(|(shard, view)| {
+                ShardHealth::of(shard, view, by_shard.remove(&shard).unwrap_or_default(), &nodes)
+            })
+            .collect();
+        let reporting = |ails: fn(&NodeReport) -> bool| {
+            Vec::from_iter(reports.iter().filter(|it| ails(it)).map(|it| it.node))
+        };
+        let written_off: Vec<_> = nodes.roster.intersection(&nodes.gone).copied().collect();
+        let size = nodes.roster.len();
+        let mut health = Self {
+            serving: shards.iter().all(|shard| shard.state == ShardState::Serving),
+            healthy: false,
+            roster_version: network.roster_version,
+            retention_ms: network.retention_ms,
+            replicas: network.replicas,
+            nodes: size,
+            down: down.iter().copied().filter(|node| !nodes.gone.contains(node)).collect(),
+            bare_majority: !written_off.is_empty() && 2 * (written_off.len() + 1) >= size,
+            written_off,
+            catching_up: reporting(|it| !it.witness_sure),
+            damaged: reporting(|it| it.damaged > 0),
+            disk_low: reporting(|it| it.disk_low),
+            shards,
+            roster: nodes.roster,
+            next_node: network.next_node,
+        };
+        let ailing = [&health.down, &health.catching_up, &health.damaged, &health.disk_low];
+        health.healthy = ailing.iter().all(|nodes| nodes.is_empty())
+            && !health.bare_majority
+            && health.shards.iter().all(ShardHealth::is_sound);
+        health
+    }
+
+    pub(crate) fn is_removed(&self, node: NodeId) -> bool {
+        node < self.next_node && !self.roster.contains(&node)
+    }
+
+    /// `Ok` once every shard serves, and each of `nodes` carries its whole share or was removed.
+    pub(crate) fn check_ready(&self, nodes: &[NodeId]) -> Result<(), String> {
+        let first_of = |ailing: &[NodeId]| ailing.iter().copied().find(|it| nodes.contains(it));
+        if let Some(node) = nodes.iter().find(|node| **node >= self.next_node) {
+            return Err(format!("node {node} has not been voted in"));
+        }
+        if let Some(node) = first_of(&self.down) {
+            return Err(format!("node {node} does not report"));
+        }
+        for ShardHealth { shard, state, waiting_for, .. } in &self.shards {
+            match state {
+                ShardState::Serving => {}
+                ShardState::Waiting => {
+                    return Err(format!("shard {shard} waits for nodes {waiting_for:?}"));
+                }
+                _ => return Err(format!("shard {shard} has no serving leader")),
+            }
+        }
+        for ShardHealth { shard, unsure, .. } in &self.shards {
+            if let Some(node) = first_of(unsure) {
+                return Err(format!("node {node} is catching up on shard {shard}"));
+            }
+        }
+        if let Some(node) = first_of(&self.catching_up) {
+            return Err(format!("the witness of node {node} is catching up"));
+        }
+        first_of(&self.damaged).map_or(Ok(()), |node| Err(format!("node {node} awaits a repair")))
+    }
+
+    /// `Ok` once every shard has followed roster `version`, and needs no removed node.
+    pub(crate) fn check_moved(&self, version: u64) -> Result<(), String> {
+        if self.roster_version < version {
+            return Err(format!("the node asked has yet to hear of roster version {version}"));
+        }
+        let moving = self.shards.iter().find(|shard| shard.moving);
+        moving.map_or(Ok(()), |it| Err(format!("shard {} is still moving", it.shard)))
     }
 }
+
+impl ShardHealth {
+    fn of(shard: ShardId, view: &ShardView, reports: ShardReports, nodes: &Nodes) -> Self {
+        let (Nodes { roster, up, gone, .. }, ShardReports { replicas: reports, mut lacking }) =
+            (nodes, reports);
+        let mut replicas = view.replicas.clone();
+        replicas.sort_unstable();
+        let among = |test: &dyn Fn(&NodeId) -> bool| {
+            replicas.iter().copied().filter(test).collect::<Vec<_>>()
+        };
+        let are_most = |some: Vec<NodeId>| 2 * some.len() > replicas.len();
+        let leader =
+            reports.iter().filter(|(_, it)| it.leads).max_by_key(|(_, it)| (it.serving, it.term));
+        let sure = |node: &NodeId| reports.iter().any(|(by, it)| by == node && it.sure);
+        let named = |node: &NodeId| reports.iter().any(|(_, it)| it.waiting_for.contains(node));
+        let is_missing = |node: &NodeId| roster.contains(node) && !up.contains(node);
+        // Only nodes that are down: the advice is to write them off, and one that is up may just be
+        // slow. Of a removed node, only its fellow replicas can say that it is down.
+        let mut waiting_for = BTreeSet::from_iter(among(&is_missing));
+        let awaited = reports.iter().flat_map(|(_, it)| &it.waiting_for);
+        waiting_for.extend(awaited.filter(|node| !up.contains(node)));
+        waiting_for.retain(|node| !gone.contains(node));
+        // A leader may not have noticed yet that it has lost its majority.
+        let state = match leader.filter(|_| !are_most(among(&is_missing))) {
+            _ if view.lost => ShardState::Lost,
+            Some((_, report)) if report.serving => ShardState::Serving,
+            Some(_) => ShardState::AwaitingWitnesses,
+            None if waiting_for.is_empty() || !are_most(among(&|node| !sure(node))) => {
+                ShardState::Electing
+            }
+            None => ShardState::Waiting,
+        };
+        waiting_for.retain(|_| state == ShardState::Waiting);
+        lacking.extend(among(&|node| up.contains(node) && !sure(node)));
+        let leaving = among(&|node| !roster.contains(node));
+        let is_behind = |it: &ReplicaReport| it.moving || it.roster_version < nodes.roster_version;
+        Self {
+            shard,
+            state,
+            leader: leader.map(|(node, _)| *node),
+            missing: among(&is_missing),
+            unsure: lacking.into_iter().collect(),
+            waiting_for: waiting_for.into_iter().collect(),
+            unheard: among(&|node| up.contains(node) && named(node)),
+            moving: !leaving.is_empty() || leader.is_some_and(|(_, report)| is_behind(report)),
+            leaving,
+            replicas,
+        }
+    }
+
+    /// It serves where it belongs, with every replica counting.
+    pub fn is_sound(&self) -> bool {
+        let ailing = [&self.missing, &self.unsure, &self.unheard];
+        self.state == ShardState::Serving && !self.moving && ailing.iter().all(|it| it.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests;

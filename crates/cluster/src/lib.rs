@@ -8,7 +8,7 @@
 //! contacts.json     the nodes as of the last change, for those that join or lose their disks
 //! cluster.toml      what clients need
 //! fleet/            keys of the fleet committee, where they were generated here
-//! nodes/ID/         node.toml, node.key, node.log, node.pid, and data/ with nothing but state
+//! nodes/ID/         node.toml, node.key, node.log, node.pid, node.peers.json, and data/ with nothing but state
 //! ```
 //!
 //! There is no supervisor: nodes outlive the command that started them, and one that exits stays
@@ -21,12 +21,16 @@ mod fleet_file;
 mod founding;
 mod growth;
 mod health;
+mod layout;
 mod local;
 mod machines;
 mod ports;
 mod process;
+mod retention;
 
 pub use command::{Args, run};
 pub use founding::LocalOptions;
+pub use health::{Health, ShardHealth, ShardState};
 pub use local::{LocalCluster, NodeStatus};
 pub use ports::reserve_ports;
+pub use retention::Retention;

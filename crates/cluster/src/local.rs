@@ -2,13 +2,12 @@
 
 use crate::files::{self, *};
 use crate::founding::{LocalOptions, found_local};
-use crate::health;
+use crate::health::Health;
 use crate::process::Process;
 use anyhow::{Context, Result, bail, ensure};
 use quorate_client::{Client, ClusterFile};
 use quorate_node::config::{Config, read_charter, read_json, read_toml};
 use quorate_rules::fleet::{Charter, Node};
-use quorate_rules::reply::FleetView;
 use quorate_rules::{Failure, NodeId};
 use rustix::process::Signal;
 use serde::Serialize;
@@ -167,6 +166,7 @@ impl LocalCluster {
     /// roster for live neighbours, and take the machine from those that are still starting.
     pub(crate) fn start_together(&self, ids: &[NodeId]) -> Result<()> {
         ids.iter().try_for_each(|id| self.resident(*id).map(drop))?;
+        files::guard_secrets(&self.dir)?;
         // Each node does the same for its own files.
         let ours = [CLUSTER_FILE, AUTHORITY].map(|name| self.dir.join(name));
         quorate_node::make_durable(ours.iter().map(PathBuf::as_path));
@@ -242,22 +242,20 @@ impl LocalCluster {
         files::write(&path, &toml::to_string(&config)?)
     }
 
-    /// Returns when every shard serves, and the running nodes have caught up. Fails early if one
+    /// Returns when every shard serves, and the running nodes are ready. Fails early if one
     /// of them exits.
     pub fn wait_until_serving(&self, timeout: Duration) -> Result<()> {
         let running = self.running();
-        self.wait(timeout, &running, None, |fleet| health::serving(fleet, &running))
+        self.wait(timeout, &running, |health| health.check_ready(&running)).map(drop)
     }
 
     /// Asks the fleet until `check` passes. Each of `ids` must keep running meanwhile.
-    /// `via` should be a member, since a node that has left the roster sees nothing of the fleet.
     pub(crate) fn wait(
         &self,
         timeout: Duration,
         ids: &[NodeId],
-        via: Option<NodeId>,
-        check: impl Fn(&FleetView) -> Result<(), String>,
-    ) -> Result<()> {
+        check: impl Fn(&Health) -> Result<(), String>,
+    ) -> Result<Health> {
         let deadline = Instant::now() + timeout;
         let mut told = Instant::now();
         // Each question goes to every node, so a large fleet is asked less often.
@@ -266,11 +264,12 @@ impl LocalCluster {
             if let Some(&id) = ids.iter().find(|id| self.pid(**id).is_none()) {
                 bail!("node {id} has exited; its log ends:\n{}", self.process(id).last_words());
             }
-            let fleet = ask(&self.dir, ASK_TIMEOUT, async |client| {
-                via.map_or(client.clone(), |id| client.via(id)).fleet().await
-            })?;
-            let verdict = fleet.map_err(|failure| failure.to_string()).and_then(|it| check(&it));
-            let Err(why) = verdict else { return Ok(()) };
+            let fleet = ask(&self.dir, ASK_TIMEOUT, async |client| client.fleet().await)?;
+            let health = fleet.map(|it| Health::of(&it)).map_err(|failure| failure.to_string());
+            let why = match health.and_then(|health| check(&health).map(|()| health)) {
+                Ok(health) => return Ok(health),
+                Err(why) => why,
+            };
             ensure!(Instant::now() < deadline, "after {timeout:?}, {why}");
             if told.elapsed() > TELL_EVERY {
                 (self.on_delay)(&why);

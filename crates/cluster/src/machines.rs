@@ -5,9 +5,11 @@ use crate::files::{self, *};
 use crate::fleet_file::FleetFile;
 use crate::founding::{Founding, Newcomer, shared};
 use crate::growth::Contacts;
-use anyhow::{Result, ensure};
+use crate::layout;
+use anyhow::{Context, Result, ensure};
 use quorate_client::ClusterFile;
 use quorate_node::config::{Config, Tls, read_charter, read_toml};
+use quorate_node::private;
 use quorate_rules::fleet::{Charter, Node};
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -26,39 +28,58 @@ pub fn found(path: &Path, out: &Path) -> Result<Charter> {
         fleet.replicas.unwrap_or(DEFAULT_REPLICAS),
         fleet.shards,
         fleet.limits.unwrap_or_default(),
-        fleet.retention,
+        fleet.retention.unwrap_or_default().duration(),
         committee,
     )?;
+    if !fleet.allow_crowding {
+        layout::check_spread(&founding.charter)?;
+    }
     let mut clients = ClusterFile::new(&founding.charter);
     clients.ca_file = Some(AUTHORITY.into());
     clients.token_file = Some(TOKEN.into());
     founding.write(out, &clients)?;
-    files::write_private(&out.join(TOKEN), &(hex::encode(rand::random::<[u8; 32]>()) + "\n"))?;
+    private::write(&out.join(TOKEN), &(hex::encode(rand::random::<[u8; 32]>()) + "\n"))?;
     let authority = Authority::create(out, founding.charter.network())?;
-    write(&fleet, &machines, &authority, out)?;
+    write(&fleet, &machines, Some(&authority), out)?;
     Ok(founding.charter)
 }
 
 /// Adds the machines of a fleet file to the network that was founded in `out`.
-pub fn prepare(path: &Path, out: &Path) -> Result<Vec<Node>> {
+pub fn prepare(path: &Path, out: &Path, certify: bool) -> Result<Vec<Node>> {
     let fleet: FleetFile = read_toml(path)?;
     let FleetFile { replicas: None, shards: None, limits: None, committee: None, .. } = fleet
     else {
         anyhow::bail!("replicas, shards, limits and committee can be given only at the founding");
     };
-    let authority = Authority::open(out, read_charter(&out.join(CHARTER))?.network())?;
+    let authority = certify.then(|| authority(out)).transpose().context(
+        "cannot make certificates that clients would accept; to bring your own, add --no-certificates",
+    )?;
     let contacts = Contacts::fetch(out)?;
+    ensure!(
+        fleet.retention.is_none_or(|named| named == contacts.retention),
+        "the network has one retention ({}); `quorate fleet retention` changes it",
+        contacts.retention
+    );
     let machines = fleet.newcomers(path, contacts.next_id)?;
     let joining = nodes(&machines, &contacts.nodes)?;
     contacts.write(out, &joining)?;
-    write(&fleet, &machines, &authority, out)?;
+    write(&fleet, &machines, authority.as_ref(), out)?;
     Ok(joining)
+}
+
+fn authority(out: &Path) -> Result<Authority> {
+    let trusted = ClusterFile::load(out.join(CLUSTER_FILE))?.ca_file;
+    let trusted = trusted.with_context(|| format!("{CLUSTER_FILE} names no `ca_file`"))?;
+    Authority::open(out, read_charter(&out.join(CHARTER))?.network(), &out.join(trusted))
 }
 
 /// The new nodes, unless one would listen where another does.
 fn nodes(machines: &Machines, present: &[Node]) -> Result<Vec<Node>> {
     let newcomers = machines.iter().flat_map(|(_, newcomers)| newcomers);
     let nodes: Vec<_> = newcomers.map(|newcomer| newcomer.node.clone()).collect();
+    // The roster's own zones were voted in, however they are spelt.
+    let is_new = |node: &&Node| present.iter().all(|old| old.zone != node.zone);
+    layout::check_zones(nodes.iter().filter(is_new), present)?;
     let mut taken = BTreeSet::new();
     for node in present.iter().chain(&nodes) {
         for address in [&node.peer_address, &node.client_address] {
@@ -68,9 +89,13 @@ fn nodes(machines: &Machines, present: &[Node]) -> Result<Vec<Node>> {
     Ok(nodes)
 }
 
-fn write(fleet: &FleetFile, machines: &Machines, authority: &Authority, out: &Path) -> Result<()> {
+fn write(
+    fleet: &FleetFile,
+    machines: &Machines,
+    authority: Option<&Authority>,
+    out: &Path,
+) -> Result<()> {
     let template = Config {
-        retention: fleet.retention,
         threads: fleet.threads,
         token_file: Some(shared(TOKEN)),
         tls: Some(Tls { certificate: shared(CERTIFICATE), key: shared(CERTIFICATE_KEY) }),
@@ -78,16 +103,18 @@ fn write(fleet: &FleetFile, machines: &Machines, authority: &Authority, out: &Pa
     };
     for (host, newcomers) in machines {
         let dir = out.join(MACHINES).join(host);
-        files::create_dir(&dir)?;
-        for name in [CHARTER, CONTACTS, CLUSTER_FILE, AUTHORITY, TOKEN] {
+        files::create_private_dir(&dir)?;
+        let own_authority = out.join(AUTHORITY).exists().then_some(AUTHORITY);
+        for name in [CHARTER, CONTACTS, CLUSTER_FILE, TOKEN].into_iter().chain(own_authority) {
             files::share(name, out, &dir)?;
         }
-        authority.certify(host, &dir)?;
+        authority.map_or(Ok(()), |authority| authority.certify(host, &dir))?;
         for newcomer in newcomers {
-            // A machine's own name may resolve, on that machine, to a loopback address.
+            // A machine's own name may resolve, on that machine, to a loopback address, and
+            // elsewhere to IPv4, IPv6 or both.
             let everywhere = |address: &str| {
                 let (_, port) = address.rsplit_once(':')?;
-                host.parse::<std::net::IpAddr>().is_err().then(|| format!("0.0.0.0:{port}"))
+                host.parse::<std::net::IpAddr>().is_err().then(|| format!("*:{port}"))
             };
             let peer_listen = everywhere(&newcomer.node.peer_address);
             let client_listen = everywhere(&newcomer.node.client_address);
@@ -116,19 +143,20 @@ mod tests {
         let own = SecretKey::from_seed([2; 32]).public_key();
         let (dir, charter) = found_from(&format!(
             "replicas = 3
+            allow_crowding = true
             committee = {{ threshold = 1, members = {{ alice = 'alice.pub' }} }}
             machine = [
                 {{ host = 'one.example', zone = 'a', nodes = 2 }},
-                {{ host = '::1', zone = 'b', base_port = 9000, keys = ['{own}'] }},
+                {{ host = '[2001:DB8::1]', zone = 'b', base_port = 9000, keys = ['{own}'] }},
             ]"
         ));
         let nodes = charter.unwrap().nodes;
         let addresses: Vec<_> = nodes.iter().map(|node| &node.client_address).collect();
-        assert_eq!(addresses, ["one.example:7401", "one.example:7403", "[::1]:9001"]);
+        assert_eq!(addresses, ["one.example:7401", "one.example:7403", "[2001:db8::1]:9001"]);
         assert_eq!(nodes[2].key, own);
         let exists = |path: &str| dir.path().join("out").join(path).exists();
         assert!(exists("machines/one.example/nodes/1/node.key") && exists("ca.key"));
-        assert!(!exists("machines/::1/nodes/2/node.key") && !exists("fleet"));
+        assert!(!exists("machines/2001:db8::1/nodes/2/node.key") && !exists("fleet"));
         assert!(!exists("machines/one.example/ca.key"));
     }
 
@@ -141,11 +169,67 @@ mod tests {
             ("{ host = 'a', zone = 'z', nodes = 5, base_port = 65530 }", "65535"),
             ("{ host = 'a', zone = 'z', nodes = 5, keys = ['alice.pub'] }", "need 5 keys"),
             ("{ host = 'a', zone = 'z' }, { host = 'a', zone = 'z', nodes = 4 }", "a:7400"),
+            ("{ host = 'a', zone = ' ', nodes = 5 }", "a zone needs a name"),
+            ("{ host = 'a', zone = 'z', nodes = 0 }", "at least one node"),
+            ("{ host = '0.0.0.0', zone = 'z', nodes = 5 }", "no other machine can call"),
+            ("{ host = 'a', zone = 'z' }, { host = 'localhost', zone = 'z' }", "loopback"),
+            ("{ host = 'a', zone = 'east' }, { host = 'b', zone = 'East' }", "look like one"),
+            (
+                "{ host = 'a', zone = 'z', nodes = 2 }, { host = 'b', zone = 'y', nodes = 2 }, \
+                 { host = 'A', zone = 'z', base_port = 9000 }",
+                "the machine a would take 3 of the 5 replicas",
+            ),
         ] {
-            let (dir, founded) = found_from(&format!("machine = [{machines}]"));
-            let error = format!("{:#}", founded.unwrap_err());
-            assert!(error.contains(complaint), "{error}");
-            assert!(!dir.path().join("out").exists());
+            assert_refused(&format!("machine = [{machines}]"), complaint);
+        }
+        for (setting, complaint) in [
+            ("retention = '6m'", "minutes or months"),
+            ("limits = { open_per_member = 0 }", "`open_per_member` is 0"),
+        ] {
+            assert_refused(&format!("{setting}\n{ONE_MACHINE}"), complaint);
+        }
+    }
+
+    const ONE_MACHINE: &str = "machine = [{ host = 'a', zone = 'z', nodes = 5 }]";
+
+    fn assert_refused(text: &str, complaint: &str) {
+        let (dir, founded) = found_from(text);
+        let error = format!("{:#}", founded.unwrap_err());
+        assert!(error.contains(complaint), "{error}");
+        assert!(!dir.path().join("out").exists());
+    }
+
+    #[test]
+    fn a_founding_says_what_it_understood_and_which_losses_it_survives() {
+        let machine = |(host, zone)| format!("{{ host = '{host}', zone = '{zone}' }}");
+        let machines = [("a", "east"), ("b", "east"), ("c", "west")].map(machine).join(", ");
+        let text = format!("replicas = 3\nretention = '90d'\nmachine = [{machines}]");
+        let described = layout::describe(&found_from(&text).1.unwrap());
+        for fact in [
+            "east (2 nodes on 2 machines), west (1 node on 1 machine)",
+            "retention         90 days",
+            "losing a machine  survived",
+            "losing a zone     NOT survived: east would take 2 of the 3 replicas of shard 0",
+        ] {
+            assert!(described.contains(fact), "{described}");
+        }
+    }
+
+    #[test]
+    fn certificates_are_made_only_under_an_authority_that_clients_trust() {
+        let [ours, theirs] = [(); 2].map(|()| found_from(ONE_MACHINE).0);
+        let (out, other) = (ours.path().join("out"), theirs.path().join("out"));
+        let read = |dir: &Path, name| std::fs::read_to_string(dir.join(name)).unwrap();
+        let key = rcgen::KeyPair::from_pem(&read(&out, "machines/a/server.key")).unwrap();
+        assert_eq!(key.algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+
+        files::write(&out.join(AUTHORITY), &(read(&other, AUTHORITY) + &read(&out, AUTHORITY)))
+            .unwrap();
+        assert!(authority(&out).is_ok());
+        for replaced in [AUTHORITY, AUTHORITY_KEY] {
+            files::write(&out.join(replaced), &read(&other, replaced)).unwrap();
+            let refusal = prepare(&ours.path().join("fleet.toml"), &out, true).unwrap_err();
+            assert!(refusal.to_string().contains("--no-certificates"), "{refusal:#}");
         }
     }
 }

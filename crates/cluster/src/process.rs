@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use std::fs::{File, TryLockError};
 use std::io::{Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -26,7 +27,8 @@ impl Process {
     pub fn start(&self, binary: &Path, gate: &Path) -> Result<()> {
         let path = self.dir.join(NODE_PID);
         let open = |path: &Path| {
-            let opened = File::options().read(true).append(true).create(true).open(path);
+            let opened =
+                File::options().read(true).append(true).create(true).mode(0o600).open(path);
             opened.with_context(|| path.display().to_string())
         };
         let mut pid_file = open(&path)?;
@@ -45,6 +47,11 @@ impl Process {
             .arg(self.dir.join(NODE_CONFIG))
             .arg("--wait-for")
             .arg(gate)
+            // A node outlives the operator's shell, and has no use for their credentials.
+            .env_remove("QUORATE_KEY")
+            .env_remove("QUORATE_PASSPHRASE_FILE")
+            .env_remove("PKCS11_PIN")
+            .env_remove("SSH_AUTH_SOCK")
             .stdin(pid_file.try_clone()?)
             .stdout(log.try_clone()?)
             .stderr(log)

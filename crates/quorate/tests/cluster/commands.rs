@@ -1,6 +1,6 @@
 //! `quorate cluster`, as scripts and operators use it.
 
-use crate::harness::{BINARY, Network, run};
+use crate::harness::{BINARY, Network, fleet_file, run};
 use quorate_client::{Client, ClusterFile, Options};
 use quorate_cluster::LocalCluster;
 use serde_json::Value;
@@ -52,16 +52,6 @@ fn the_example_alerts_name_only_metrics_that_exist() {
     for name in words.filter(|word| word.starts_with("quorate_")) {
         assert!(metrics.contains(&format!("# TYPE {name} ")), "{name} is not in:\n{metrics}");
     }
-}
-
-/// A fleet file whose one machine is this one, with its nodes on free ports.
-fn fleet_file(head: &str, nodes: usize) -> String {
-    let machine = |_| {
-        let mut pairs = std::iter::repeat_with(|| quorate_cluster::reserve_ports(2).unwrap());
-        let port = pairs.find(|pair| pair[0] + 1 == pair[1]).unwrap()[0];
-        format!("[[machine]]\nhost = '127.0.0.1'\nzone = 'a'\nbase_port = {port}\n")
-    };
-    format!("{head}\n{}", (0..nodes).map(machine).collect::<String>())
 }
 
 #[test]

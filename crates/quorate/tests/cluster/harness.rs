@@ -112,6 +112,18 @@ impl Network {
         response
     }
 
+    /// One sample of a node's `/metrics`, named with its labels.
+    pub fn metric(&self, id: NodeId, sample: &str) -> Option<f64> {
+        let page = self.get(id, "/metrics");
+        page.lines().find_map(|line| line.strip_prefix(sample)?.strip_prefix(' ')?.parse().ok())
+    }
+
+    /// Runs a client's command in the cluster's directory, and returns what it printed.
+    pub fn quorate(&self, line: &str) -> String {
+        let settings = ["QUORATE_HOME=home", "QUORATE_CLUSTER=cluster.toml", BINARY];
+        run("env", &Vec::from_iter(settings.into_iter().chain(line.split(' '))), self.dir.path())
+    }
+
     /// Looks for all that was acknowledged. The first answer of each running node must be current.
     pub fn check(&self, committees: &[Committee]) {
         for node in self.cluster.status().into_iter().filter(|node| node.up) {
@@ -225,6 +237,16 @@ pub fn until(what: &str, mut holds: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+/// A fleet file whose one machine is this one, with its nodes on free ports.
+pub fn fleet_file(head: &str, nodes: usize) -> String {
+    let machine = |_| {
+        let mut pairs = std::iter::repeat_with(|| quorate_cluster::reserve_ports(2).unwrap());
+        let port = pairs.find(|pair| pair[0] + 1 == pair[1]).unwrap()[0];
+        format!("[[machine]]\nhost = '127.0.0.1'\nzone = 'a'\nbase_port = {port}\n")
+    };
+    format!("{head}\n{}", (0..nodes).map(machine).collect::<String>())
 }
 
 /// Runs a program, and returns what it printed.

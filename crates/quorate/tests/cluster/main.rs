@@ -2,6 +2,9 @@
 
 mod commands;
 mod harness;
+mod readiness;
+mod removal;
+mod settings;
 
 use harness::{Network, run, until};
 use quorate_crypto::{Algorithm, SecretKey};

@@ -2,6 +2,7 @@
 
 mod health;
 mod rebuild;
+mod retention;
 mod trust;
 
 use crate::describe::numbered;
@@ -23,11 +24,7 @@ const PROBE_TIME: Duration = Duration::from_secs(2);
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Show what is down, unsure, short of replicas, moving or waiting, and for whom
-    Status {
-        /// Wait up to this long for every shard to serve; exit with code 6 if one does not
-        #[arg(long, value_name = "DURATION", value_parser = edits::duration)]
-        wait: Option<Duration>,
-    },
+    Status(health::Args),
     /// List the roster
     Nodes,
     /// Order nodes to join
@@ -55,6 +52,8 @@ pub enum Command {
         #[command(flatten)]
         how: How,
     },
+    /// Show how long ended decisions are kept, or order a change
+    Retention(retention::Args),
     /// Declare nodes and their disks gone for good, so that shards stop waiting for them
     WriteOff {
         /// Numbers or ranges, such as 3 5-9
@@ -107,7 +106,8 @@ fn numbers(text: &str) -> Result<Numbers, &'static str> {
 pub async fn run(session: &Session, command: Command) -> Result<()> {
     let client = session.client()?;
     match command {
-        Command::Status { wait } => health::run(session, wait).await,
+        Command::Status(args) => health::run(session, args).await,
+        Command::Retention(args) => retention::run(session, args).await,
         Command::Nodes => nodes(session, &client.network().await?),
         Command::Add { files, how } => {
             let lists: Vec<Vec<Node>> =
@@ -130,7 +130,11 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         }
         Command::WriteOff { nodes, how } => {
             let fleet = client.fleet().await?;
-            let nodes = in_roster(&fleet.network, nodes)?;
+            // A removed node can die while a shard still needs it.
+            let nodes = Vec::from_iter(BTreeSet::from_iter(nodes.into_iter().flatten()));
+            if let Some(node) = nodes.iter().find(|node| **node >= fleet.network.next_node) {
+                return Err(usage(format!("node {node} is not in the roster")));
+            }
             session.refuse_if_answering(&fleet, &nodes).await?;
             let warning = write_off_warning(&fleet.network, &nodes);
             let orders = vec![Order::WriteOff { nodes }];

@@ -1,0 +1,88 @@
+use super::*;
+use quorate_crypto::{Hash, SecretKey};
+use quorate_rules::fleet::Node;
+use quorate_rules::reply::NetworkView;
+
+const ALL: [NodeId; 5] = [0, 1, 2, 3, 4];
+
+/// One shard on nodes 0 to 2. Nodes 3 and 4 only witness.
+fn sound_fleet() -> FleetView {
+    let node = |id| Node {
+        id,
+        key: SecretKey::from_seed([id as u8; 32]).public_key(),
+        peer_address: String::new(),
+        client_address: String::new(),
+        zone: String::new(),
+    };
+    let report = |node| {
+        let leads = node == 0;
+        let replica = ReplicaReport {
+            sure: true,
+            leads,
+            serving: leads,
+            roster_version: 1,
+            ..<_>::default()
+        };
+        let replicas = Vec::from_iter((node < 3).then_some(replica));
+        NodeReport { node, witness_sure: true, replicas, ..<_>::default() }
+    };
+    let network = NetworkView {
+        network: Hash::ZERO,
+        limits: Default::default(),
+        retention_ms: None,
+        replicas: 3,
+        roster_version: 1,
+        next_node: 6,
+        nodes: ALL.map(node).into(),
+        written_off: Vec::new(),
+        shards: vec![ShardView { lineage: 0, lost: false, replicas: vec![0, 1, 2] }],
+    };
+    FleetView { network, reports: ALL.map(report).into(), down: Vec::new(), order_epoch: None }
+}
+
+fn health_after(change: impl FnOnce(&mut FleetView)) -> Health {
+    let mut fleet = sound_fleet();
+    change(&mut fleet);
+    Health::of(&fleet)
+}
+
+#[test]
+fn a_node_short_of_its_share_makes_the_fleet_neither_healthy_nor_ready() {
+    let sound = health_after(|_| ());
+    assert_eq!((sound.healthy, sound.check_ready(&ALL)), (true, Ok(())));
+    let check = |complaint: &str, change: fn(&mut FleetView)| {
+        let health = health_after(change);
+        assert!(health.serving && !health.healthy, "{complaint}");
+        assert_eq!(health.check_ready(&ALL), Err(complaint.into()));
+        assert_eq!(health.check_ready(&[0, 1]), Ok(()));
+    };
+    check("the witness of node 4 is catching up", |it| it.reports[4].witness_sure = false);
+    check("node 2 is catching up on shard 0", |it| it.reports[2].replicas.clear());
+    check("node 3 is catching up on shard 0", |it| it.reports[3].lacks = vec![0]);
+    check("node 2 awaits a repair", |it| it.reports[2].damaged = 1);
+}
+
+#[test]
+fn a_change_of_roster_is_over_only_when_no_shard_needs_the_old_one() {
+    assert_eq!(health_after(|_| ()).check_moved(1), Ok(()));
+    assert!(health_after(|_| ()).check_moved(2).is_err());
+    let old_witnesses = health_after(|it| it.reports[0].replicas[0].roster_version = 0);
+    let old_replica = health_after(|it| it.network.shards[0].replicas.push(5));
+    assert_eq!(old_replica.shards[0].leaving, [5]);
+    for health in [old_witnesses, old_replica] {
+        assert!(health.serving && !health.healthy && health.check_moved(1).is_err());
+    }
+}
+
+#[test]
+fn written_off_nodes_in_the_roster_count_against_the_next_failure() {
+    let writing_off = |nodes: &[NodeId]| {
+        health_after(|it| {
+            it.reports.retain(|report| !nodes.contains(&report.node));
+            (it.down, it.network.written_off) = (nodes.into(), nodes.into());
+        })
+    };
+    assert!(writing_off(&[4]).healthy);
+    let bare = writing_off(&[3, 4]);
+    assert!(bare.serving && bare.bare_majority && !bare.healthy);
+}

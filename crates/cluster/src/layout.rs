@@ -1,0 +1,107 @@
+//! Which losses a network can survive, by where its charter puts the replicas.
+
+use crate::Retention;
+use anyhow::{Result, bail, ensure};
+use quorate_rules::fleet::{Charter, Node};
+use std::collections::{BTreeMap, BTreeSet};
+
+type Domain = fn(&Node) -> &str;
+
+/// A machine or a zone that the network cannot do without.
+struct Weakness<'a> {
+    place: &'a str,
+    consequence: String,
+}
+
+/// Refuses zones that differ only as a slip of the hand does, since each would count as its own.
+pub fn check_zones<'a>(new: impl Iterator<Item = &'a Node>, present: &'a [Node]) -> Result<()> {
+    let plain = |zone: &str| zone.to_lowercase().replace(['-', '_'], "");
+    let mut spellings: BTreeMap<_, _> =
+        present.iter().map(|it| (plain(&it.zone), &it.zone)).collect();
+    for Node { zone, .. } in new {
+        let first = *spellings.entry(plain(zone)).or_insert(zone);
+        ensure!(first == zone, "the zones {first:?} and {zone:?} look like one; spell them alike");
+    }
+    Ok(())
+}
+
+/// Refuses a network that has several machines and replicas, and still stops with one machine.
+pub fn check_spread(charter: &Charter) -> Result<()> {
+    let could_spread = charter.replicas > 1 && places(charter, Node::machine).len() > 1;
+    match weakness(charter, Node::machine).filter(|_| could_spread) {
+        Some(Weakness { place, consequence }) => bail!(
+            "losing the machine {place} would {consequence}; spread the nodes over more machines, \
+             or set `allow_crowding = true`"
+        ),
+        None => Ok(()),
+    }
+}
+
+/// What was understood, for the founder to check while it can still be changed.
+pub fn describe(charter: &Charter) -> String {
+    let Charter { nodes, shards, replicas, limits, fleet, retention_ms, .. } = charter;
+    let zones = places(charter, zone).into_iter().map(|name| {
+        let nodes = || nodes.iter().filter(|node| node.zone == name);
+        let machines: BTreeSet<_> = nodes().map(Node::machine).collect();
+        format!(
+            "{name} ({} on {})",
+            count(nodes().count(), "node"),
+            count(machines.len(), "machine")
+        )
+    });
+    let members: Vec<_> = fleet.members.iter().map(|member| member.name.to_string()).collect();
+    let losing = |domain| match weakness(charter, domain) {
+        Some(Weakness { place, consequence }) => {
+            format!("NOT survived: {place} would {consequence}")
+        }
+        None => "survived".into(),
+    };
+    let limits = toml::to_string(limits).expect("limits serialise");
+    let facts = [
+        ("zones", Vec::from_iter(zones).join(", ")),
+        ("shards", format!("{shards}, with {} each", count(*replicas as usize, "replica"))),
+        ("retention", Retention(*retention_ms).to_string()),
+        ("fleet committee", format!("{} of {}", fleet.threshold, members.join(", "))),
+        ("limits", Vec::from_iter(limits.lines()).join(", ")),
+        ("losing nodes", format!("any {} survived", replicas / 2)),
+        ("losing a machine", losing(Node::machine)),
+        ("losing a zone", losing(zone)),
+    ];
+    facts.map(|(label, fact)| format!("  {label:<17} {fact}")).join("\n")
+}
+
+fn zone(node: &Node) -> &str {
+    &node.zone
+}
+
+fn count(number: usize, noun: &str) -> String {
+    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
+}
+
+fn places(charter: &Charter, domain: Domain) -> BTreeSet<&str> {
+    charter.nodes.iter().map(domain).collect()
+}
+
+fn weakness(charter: &Charter, domain: Domain) -> Option<Weakness<'_>> {
+    let (roster, nodes) = (charter.roster(), &charter.nodes);
+    let place_of: BTreeMap<_, _> = nodes.iter().map(|node| (node.id, domain(node))).collect();
+    let of_a_shard = (0..charter.shards).find_map(|shard| {
+        let (place, held) = half_or_more(roster.planned(shard).iter().map(|id| place_of[id]))?;
+        let consequence =
+            format!("take {held} of the {} replicas of shard {shard}", charter.replicas);
+        Some(Weakness { place, consequence })
+    });
+    of_a_shard.or_else(|| {
+        let (place, held) = half_or_more(nodes.iter().map(domain))?;
+        let consequence =
+            format!("take {held} of the {} nodes, and stop all rotations", nodes.len());
+        Some(Weakness { place, consequence })
+    })
+}
+
+/// The place, if there is one, without which these have no majority, and how many it holds.
+fn half_or_more<'a>(places: impl ExactSizeIterator<Item = &'a str>) -> Option<(&'a str, usize)> {
+    let (all, mut held) = (places.len(), BTreeMap::new());
+    places.for_each(|place| *held.entry(place).or_default() += 1);
+    held.into_iter().find(|(_, held)| 2 * held >= all)
+}

@@ -1,0 +1,87 @@
+//! A node says that it is ready only when the fleet can afford to lose another.
+
+use crate::harness::{Network, until};
+use quorate_rules::NodeId;
+use std::fs;
+use std::time::Duration;
+
+impl Network {
+    fn is_ready(&self, id: NodeId) -> bool {
+        self.get(id, "/readyz").starts_with("HTTP/1.1 200")
+    }
+
+    /// Waits until the node has opened its disk, before which it is unready for that reason alone.
+    fn assert_unready(&self, id: NodeId, reason: &str) {
+        until("the replica reports", || self.metric(id, "quorate_replicas").is_some());
+        assert!(!self.is_ready(id), "node {id} says that it is ready");
+        assert_eq!(self.metric(id, "quorate_ready"), Some(0.0));
+        let sample = format!("quorate_unready{{reason=\"{reason}\"}}");
+        until(&sample, || self.metric(id, &sample).is_some());
+    }
+}
+
+#[test]
+fn replacing_every_disk_in_turn_and_waiting_for_readyz_loses_nothing() {
+    let network = Network::up(3, 3);
+    network.cluster.grow(3).unwrap();
+    network.cluster.remove(&[0, 1, 2]).unwrap();
+    let mut committees = network.found_committees();
+    network.work(&mut committees);
+    for id in 3..6 {
+        let others = || (3..6).filter(|other| *other != id);
+        network.cluster.stop(id).unwrap();
+        fs::remove_dir_all(network.data_dir(id)).unwrap();
+        // With nobody to refill it, it stays as empty as it is in its first moments.
+        others().for_each(|other| network.cluster.pause(other).unwrap());
+        network.cluster.start(id).unwrap();
+        network.assert_unready(id, "not_in_roster");
+        others().for_each(|other| network.cluster.resume(other).unwrap());
+        until("it is ready", || network.is_ready(id));
+        assert_eq!(network.metric(id, "quorate_replicas"), Some(4.0));
+        assert_eq!(network.metric(id, "quorate_replicas_unsure"), Some(0.0));
+    }
+    network.check(&committees);
+    network.quorate("fleet status --healthy --wait 90s");
+}
+
+#[test]
+fn a_node_that_was_never_voted_in_is_not_ready_and_gets_in_nowhere() {
+    let network = Network::up(1, 1);
+    network.cluster.prepare(1).unwrap();
+    // From its next start, the founder has the new node among its contacts.
+    network.kill([0]);
+    network.cluster.start(0).unwrap();
+    network.cluster.start(1).unwrap();
+    network.assert_unready(1, "not_in_roster");
+    until("it is refused", || network.log(1).contains("is not in the roster"));
+    assert!(network.get(1, "/v1/committees").starts_with("HTTP/1.1 503"));
+}
+
+#[test]
+fn a_node_that_only_witnesses_is_ready_only_while_sure_and_in_touch() {
+    let network = Network::up(5, 1);
+    let holds_nothing = |id: &NodeId| network.metric(*id, "quorate_replicas") == Some(0.0);
+    let witness = (0..5).find(holds_nothing).expect("four shards leave one node over");
+    until("it is ready", || network.is_ready(witness));
+
+    network.kill((0..5).filter(|id| *id != witness));
+    until("it notices", || !network.is_ready(witness));
+    network.assert_unready(witness, "cut_off");
+
+    network.kill([witness]);
+    network.cluster.start(witness).unwrap();
+    network.assert_unready(witness, "witness_unsure");
+    network.heal();
+    until("it is ready again", || network.is_ready(witness));
+}
+
+#[test]
+fn a_node_that_wakes_from_a_pause_does_not_repeat_its_last_word() {
+    let network = Network::up(3, 3);
+    until("it is ready", || network.is_ready(0));
+    network.cluster.pause(0).unwrap();
+    network.kill([1, 2]);
+    std::thread::sleep(Duration::from_millis(2500));
+    network.cluster.resume(0).unwrap();
+    assert!(!network.is_ready(0));
+}

@@ -1,0 +1,98 @@
+//! A node that was voted out stays out, and says so.
+
+use crate::harness::{Network, PATIENCE, run, until};
+use quorate_cluster::Health;
+use quorate_rules::NodeId;
+use std::fs;
+
+const REMOVED: NodeId = 3;
+
+impl Network {
+    /// Leaves the node's files and its process alone, as `quorate fleet remove` does.
+    fn vote_out(&self, id: NodeId) {
+        let before =
+            self.with_client(async |client| client.fleet().await.unwrap().network.roster_version);
+        self.quorate(&format!("fleet remove {id} --key fleet/operator.key --yes"));
+        until("the shards have left it", || {
+            let fleet = self.with_client(async |client| client.via(0).fleet().await.unwrap());
+            let health = Health::of(&fleet);
+            health.healthy && health.roster_version > before
+        });
+    }
+
+    fn assert_told_and_silent(&self, id: NodeId) {
+        until("it says so", || self.log(id).contains("this node was removed from the fleet"));
+        until("it has started", || self.metric(id, "quorate_replicas").is_some());
+        for path in ["/v1/committees", "/v1/committees/c0", "/v1/fleet"] {
+            let response = self.get(id, path);
+            assert!(response.starts_with("HTTP/1.1 503"), "{response}");
+            assert!(response.contains("was removed from the fleet"), "{response}");
+        }
+        assert!(self.get(id, "/readyz").starts_with("HTTP/1.1 503"));
+        until("it is cut off", || self.metric(id, "quorate_peer_connections") == Some(0.0));
+    }
+}
+
+#[test]
+fn the_highest_number_stays_out_when_its_peers_restart() {
+    let network = Network::up(3, 3);
+    network.cluster.grow(1).unwrap();
+    let mut committees = network.found_committees();
+    network.kill([REMOVED]);
+    network.vote_out(REMOVED);
+    for id in 0..REMOVED {
+        network.cluster.stop(id).unwrap();
+        network.cluster.start(id).unwrap();
+        network.cluster.wait_until_serving(PATIENCE).unwrap();
+    }
+
+    // It was down throughout, so it can only hear of its removal from those who refuse it.
+    network.cluster.start(REMOVED).unwrap();
+    network.assert_told_and_silent(REMOVED);
+    assert_eq!(network.metric(REMOVED, "quorate_peer_connections_total"), Some(0.0));
+    assert!(network.get(REMOVED, "/v1/network").starts_with("HTTP/1.1 503"));
+    assert!(network.quorate("cluster up --dir .").starts_with("3 nodes serve"));
+    network.work(&mut committees);
+
+    network.cluster.remove(&[REMOVED]).unwrap();
+    network.check(&committees);
+}
+
+#[test]
+fn a_founder_stays_out_when_its_peers_lose_their_disks_or_get_old_ones() {
+    let network = Network::up(4, 3);
+    network.found_committees();
+    network.kill([0]);
+    run("cp", &["-R", "nodes/0/data", "backup"], network.dir.path());
+    network.heal();
+    network.kill([REMOVED]);
+    network.vote_out(REMOVED);
+    for id in [0, 1] {
+        let path = network.dir.path().join(format!("nodes/{id}/node.peers.json"));
+        let removed_key = network.cluster.charter().nodes[REMOVED as usize].key.to_string();
+        until("it has taken note", || {
+            fs::read_to_string(&path).is_ok_and(|noted| !noted.contains(&removed_key))
+        });
+    }
+
+    // Every replica that runs now believes in the charter's roster.
+    network.kill(0..3);
+    [0, 1].into_iter().for_each(|id| fs::remove_dir_all(network.data_dir(id)).unwrap());
+    fs::rename(network.dir.path().join("backup"), network.data_dir(0)).unwrap();
+    [0, 1, REMOVED].into_iter().for_each(|id| network.cluster.start(id).unwrap());
+    network.assert_told_and_silent(REMOVED);
+    assert_eq!(network.metric(REMOVED, "quorate_peer_connections_total"), Some(0.0));
+}
+
+#[test]
+fn a_running_node_hands_over_its_shards_and_then_serves_nothing() {
+    let network = Network::up(4, 3);
+    let mut committees = network.found_committees();
+    network.work_during(&mut committees, || {
+        network.quorate(&format!("fleet remove {REMOVED} --key fleet/operator.key --yes"));
+    });
+    network.assert_told_and_silent(REMOVED);
+    network.quorate("fleet status --healthy --wait 90s");
+    network.kill([REMOVED, 0]);
+    network.check(&committees);
+}

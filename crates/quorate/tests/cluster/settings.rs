@@ -1,0 +1,86 @@
+//! What an operator sets: the network's retention, and who may read the files.
+
+use crate::harness::{BINARY, Network, fleet_file, run};
+use quorate_cluster::LocalCluster;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+#[test]
+fn the_committee_changes_the_one_retention_at_once_or_by_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = ["cluster", "up", "--dir", ".", "--nodes", "1", "--shards", "2", "--retention", "90d"];
+    run(BINARY, &up, dir.path());
+    let network = Network::of(LocalCluster::open(BINARY.as_ref(), dir.path()).unwrap(), dir);
+    assert!(network.quorate("fleet status").contains("retention  90 days"));
+
+    let review = network.quorate("fleet retention 30days --out order.json --yes");
+    assert_eq!(network.quorate("fleet retention"), "retention: 90 days\n", "{review}");
+    network.quorate("sign order.json --key fleet/operator.key --yes");
+    network.quorate("submit order.json");
+    network.cluster.grow(1).unwrap();
+    assert!(network.get(1, "/v1/network").contains(r#""retention_ms":2592000000"#));
+
+    network.quorate("fleet retention forever --key fleet/operator.key --yes");
+    network.quorate("fleet status --healthy --wait 90s");
+    assert_eq!(network.quorate("fleet retention"), "retention: for ever\n");
+}
+
+#[test]
+fn a_retention_of_one_node_is_ignored_and_the_operator_is_told_what_to_do() {
+    let network = Network::up(1, 1);
+    let mut committees = network.found_committees();
+    network.work(&mut committees);
+    network.cluster.down().unwrap();
+    let config = network.cluster.node(0).unwrap().config;
+    fs::write(&config, format!("retention = '1ms'\n{}", fs::read_to_string(&config).unwrap()))
+        .unwrap();
+    network.heal();
+    assert!(network.log(0).contains("quorate fleet retention"), "{}", network.log(0));
+    assert_eq!(network.quorate("fleet retention"), "retention: for ever\n");
+    network.check(&committees);
+}
+
+/// Whatever a group or a stranger has any permission on, at or under `path`.
+fn exposed(path: &Path) -> Vec<PathBuf> {
+    let is_exposed = fs::metadata(path).is_ok_and(|it| it.permissions().mode() & 0o077 != 0);
+    let within =
+        fs::read_dir(path).into_iter().flatten().flat_map(|it| exposed(&it.unwrap().path()));
+    is_exposed.then(|| path.into()).into_iter().chain(within).collect()
+}
+
+#[test]
+fn secrets_and_data_are_private_even_after_a_careless_copy() {
+    let dir = tempfile::tempdir().unwrap();
+    let at = |name: &str| dir.path().join(name);
+    fs::write(at("fleet.toml"), fleet_file("replicas = 1\nshards = 2", 1)).unwrap();
+    fs::write(at("more.toml"), fleet_file("", 1)).unwrap();
+    let sh =
+        |script: &str| run("sh", &["-ec", &format!("umask 022; {script}"), BINARY], dir.path());
+    sh("$0 cluster found fleet.toml --out out; cp -R out/machines/127.0.0.1 copy");
+    let machine = LocalCluster::open(BINARY.as_ref(), &at("copy")).unwrap();
+    let _network = Network::of(machine, tempfile::tempdir().unwrap());
+    let assert_private = |names: &[&str]| {
+        let exposed: Vec<_> = names.iter().flat_map(|name| exposed(&at(name))).collect();
+        assert!(exposed.is_empty() && names.iter().all(|name| at(name).exists()), "{exposed:?}");
+    };
+    let on_machine =
+        ["copy/nodes/0/data", "copy/nodes/0/node.key", "copy/server.key", "copy/client.token"];
+
+    sh("$0 cluster up --dir copy");
+    assert_private(&on_machine);
+    sh("$0 cluster down --dir copy; chmod -R go+rX copy out; $0 cluster up --dir copy");
+    assert_private(&on_machine);
+
+    let file = fs::read_to_string(at("out/cluster.toml")).unwrap();
+    let token = format!("token = {:?}", fs::read_to_string(at("out/client.token")).unwrap().trim());
+    let file = file.replace("token_file = \"client.token\"", &token);
+    fs::write(at("out/cluster.toml"), file).unwrap();
+    sh("$0 cluster prepare --dir out more.toml");
+    assert_private(&[
+        "out/cluster.toml",
+        "out/machines/127.0.0.1/cluster.toml",
+        "out/ca.key",
+        "out/client.token",
+    ]);
+}
