@@ -1,9 +1,28 @@
 // Reads from the node that served this page.
 
+/** A node answers within about 2 s, plus any `wait_ms`. One that takes this long is not answering. */
+const PATIENCE_MS = 6000;
+
+/** A read that gave no reply. */
+export class Failure extends Error {
+  /**
+   * @param {string} message
+   * @param {string} code The API's code, or "no_answer".
+   */
+  constructor(message, code) {
+    super(message);
+    this.code = code;
+  }
+}
+
+/** @type {(error: unknown, ...codes: string[]) => boolean} */
+export const failedWith = (error, ...codes) =>
+  error instanceof Failure && codes.includes(error.code);
+
 /**
  * @template T
  * @param {string} path Under /v1.
- * @param {Record<string, string | number | null>} parameters Null ones are left out.
+ * @param {Query} parameters Null ones are left out.
  * @param {AbortSignal} signal
  * @returns {Promise<T>}
  */
@@ -11,23 +30,41 @@ export async function get(path, parameters, signal) {
   // The origin leaves out any password in the page's address, which `fetch` would reject.
   const url = new URL(`/v1/${path}`, location.origin);
   for (const [name, value] of Object.entries(parameters)) {
-    if (value !== null) url.searchParams.set(name, String(value));
+    if (value !== null && value !== undefined) url.searchParams.set(name, String(value));
   }
-  const response = await fetch(url, { signal });
+  const timeout = AbortSignal.timeout(PATIENCE_MS + Number(parameters.wait_ms ?? 0));
+  /** @type {Response | undefined} */
+  let response;
   /** @type {unknown} */
-  const body = await response.json();
-  if (!response.ok) throw new Error(/** @type {{message: string}} */ (body).message);
-  return /** @type {T} */ (body);
+  let body;
+  try {
+    response = await fetch(url, { signal: AbortSignal.any([signal, timeout]), cache: "no-store" });
+    body = await response.json();
+  } catch {
+    const status = response?.ok === false ? ` (HTTP ${response.status})` : "";
+    throw new Failure(`this node does not answer${status}`, "no_answer");
+  }
+  if (response.ok) return /** @type {T} */ (body);
+  const { message, code } = /** @type {{message: string, code: string}} */ (body);
+  throw new Failure(message, code);
 }
 
 /** @type {(link: Link) => Epoch} */
 export const epochOf = (link) =>
   "genesis" in link ? link.genesis.epoch : link.rotation.proposal.body.next;
 
+/** @type {(items: Items) => Item[]} */
+export const itemsOf = ({ proposals, decisions }) => [...proposals, ...decisions];
+
+/** @type {(item: Item) => Outcome} */
+export const outcomeOf = (item) => ("proposal" in item ? item.outcome : item.tally.outcome);
+
 /** One committee's routes. */
 export class Committee {
-  /** @type {Map<number, Promise<Epoch>>} */
-  #epochs = new Map();
+  /** @type {Map<string, Promise<unknown>>} */
+  #unchanging = new Map();
+  /** @type {Cursor | null} */
+  #cursor = null;
 
   /**
    * @param {string} name
@@ -41,11 +78,29 @@ export class Committee {
   /**
    * @template T
    * @param {string} path
-   * @param {Record<string, string | number | null>} parameters
+   * @param {Query} parameters
    * @returns {Promise<T>}
    */
   get(path, parameters = {}) {
     return get(`committees/${encodeURIComponent(this.name)}${path}`, parameters, this.signal);
+  }
+
+  /** @returns {Promise<LiveEpoch>} */
+  live() {
+    return this.get("");
+  }
+
+  /**
+   * Reads something that never changes, once.
+   * @template T
+   * @param {string} label
+   * @param {() => Promise<T>} read
+   */
+  once(label, read) {
+    const value = /** @type {Promise<T>} */ (this.#unchanging.get(label) ?? read());
+    this.#unchanging.set(label, value);
+    value.catch(() => this.#unchanging.delete(label));
+    return value;
   }
 
   /**
@@ -53,27 +108,45 @@ export class Committee {
    * @param {number} first
    * @param {number} last
    */
-  async links(first, last) {
-    /** @type {Link[]} */
-    const links = [];
-    for (let from = first; from <= last; from = first + links.length) {
-      /** @type {{links: Link[]}} */
-      const page = await this.get("/chain", { from, limit: last - from + 1 });
-      links.push(...page.links);
-    }
-    return links;
+  links(first, last) {
+    return this.once(`links ${first} ${last}`, async () => {
+      /** @type {Link[]} */
+      const links = [];
+      for (let from = first; from <= last; from = first + links.length) {
+        /** @type {{links: Link[]}} */
+        const page = await this.get("/chain", { from, limit: last - from + 1 });
+        links.push(...page.links);
+      }
+      return links;
+    });
+  }
+
+  /** @param {number} number */
+  async epoch(number) {
+    return epochOf(/** @type {Link} */ ((await this.links(number, number))[0]));
   }
 
   /**
-   * Epochs never change, so each is fetched once.
-   * @param {number} number
+   * What a decision's opener signed.
+   * @param {string} id
    */
-  epoch(number) {
-    const fetched = async () =>
-      epochOf(/** @type {Link} */ ((await this.links(number, number))[0]));
-    const epoch = this.#epochs.get(number) ?? fetched();
-    this.#epochs.set(number, epoch);
-    epoch.catch(() => this.#epochs.delete(number));
-    return epoch;
+  request(id) {
+    return this.once(`request ${id}`, async () => {
+      /** @type {{open: {body: Open}}} */
+      const certificate = await this.get(`/decisions/${id}/certificate`);
+      return certificate.open.body;
+    });
+  }
+
+  /**
+   * Returns at the committee's next event, or when the time is up.
+   * @param {number} waitMs
+   */
+  async nextEvent(waitMs) {
+    const after = this.#cursor;
+    this.#cursor = null;
+    /** @type {Events} */
+    const page = await this.get("/events", { ...after, wait_ms: waitMs });
+    this.#cursor = page.cursor;
   }
 }

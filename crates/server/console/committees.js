@@ -1,15 +1,54 @@
 // The list of committees. The node searches and pages, so the size of the network does not matter.
 
+import { addressWith, committeeAddress, searchAddress } from "./addresses.js";
 import { get } from "./api.js";
-import { badge, button, div, el, empty, fill, muted, notice, table } from "./dom.js";
-import { votingWeight } from "./epochs.js";
-import { number } from "./format.js";
+import {
+  attempt,
+  badge,
+  card,
+  code,
+  div,
+  el,
+  empty,
+  link,
+  muted,
+  notice,
+  pager,
+  step,
+  table,
+  title,
+} from "./dom.js";
+import { number, numbered } from "./format.js";
+import { inbox } from "./inbox.js";
+import { publicKey } from "./keys.js";
+import { seatOf, votingWeight } from "./members.js";
 
 const PAGE = 25;
 const NAMES_SHOWN = 5;
+const REFRESH_MS = 5000;
+/** A search by key asks every shard. */
+const KEY_REFRESH_MS = 30_000;
 /** The characters of a name, in the order in which names sort. */
 const ALPHABET = "-.0123456789@_abcdefghijklmnopqrstuvwxyz";
 const LONGEST_NAME = 63;
+const START_OF_NAME = /^([a-z0-9][a-z0-9._@-]{0,62})?$/i;
+const NOT_SEARCHED =
+  "Nothing was searched for: this is neither the start of a name nor one public key. Give an " +
+  "Ed25519 or P-256 key as ed25519:HEX or p256:HEX, as an OpenSSH line, or in PEM or base64.";
+
+/** @typedef {{key: string | null, prefix: string}} Search */
+
+/**
+ * Null if the text cannot be searched for. It may be a private key, so it goes nowhere.
+ * @param {string} typed
+ * @returns {Search | null}
+ */
+function searchFor(typed) {
+  const text = typed.trim();
+  const key = publicKey(text);
+  if (key) return { key, prefix: "" };
+  return START_OF_NAME.test(text) ? { key: null, prefix: text.toLowerCase() } : null;
+}
 
 /**
  * The last possible name before `prefix`, since a list starts after a name.
@@ -22,69 +61,106 @@ function nameBefore(prefix) {
   return previous ? (stem + previous).padEnd(LONGEST_NAME, "z") : stem || null;
 }
 
-/** @param {Epoch} epoch */
-function row({ committee, number: epoch, config }) {
+/**
+ * @param {Epoch} epoch
+ * @param {string | null} key
+ */
+function row({ committee, number: epoch, config }, key) {
   const names = config.members.slice(0, NAMES_SHOWN).map((member) => member.name);
   const more = config.members.length - names.length;
+  const seat = key ? seatOf(config, key) : undefined;
   return [
-    [
-      el("a", { href: `#/committees/${committee}` }, committee),
-      config.frozen && badge("warn", "frozen"),
-    ],
+    [link(committeeAddress(committee), committee), config.frozen && [" ", badge("warn", "frozen")]],
     number(epoch),
     `${config.threshold} of ${votingWeight(config)}`,
     `${config.rotation_threshold} of ${votingWeight(config)}`,
-    muted(names.join(", "), more > 0 && ` and ${more} more`),
+    seat
+      ? `${seat.name}, weight ${seat.weight}${seat.may_open ? "" : ", may not open"}`
+      : muted(names.join(", "), more > 0 && ` and ${more} more`),
   ];
 }
 
-/** @param {Visit} visit */
-export function committeesPage({ query, signal }) {
-  const results = div("card");
-  const search = el("input", {
+/**
+ * @param {Search} search
+ * @param {string[]} trail The last name of each earlier page.
+ * @param {AbortSignal} signal
+ */
+async function results({ key, prefix }, trail, signal) {
+  /** @type {Committees} */
+  const page = await get(
+    "committees",
+    { key, after: trail.at(-1) ?? nameBefore(prefix), limit: PAGE },
+    signal,
+  );
+  const found = page.epochs.filter((epoch) => epoch.committee.startsWith(prefix));
+  const rows = found.map((epoch) => row(epoch, key));
+  const next = found.length === page.epochs.length ? page.next : null;
+  const isWhole = page.unreachable.length === 0;
+  let nothing = "There are no committees.";
+  if (prefix) nothing = `No committee's name starts with "${prefix}".`;
+  if (key) nothing = "No live epoch holds this key.";
+  if (trail.length > 0) nothing = "There are no more.";
+  /** @type {(names: string[]) => string} */
+  const pageAfter = (names) => addressWith("after", names.join(",") || null);
+  return [
+    !isWhole &&
+      notice(
+        "warn",
+        rows.length > 0 ? "This list may be incomplete" : "Not known",
+        `: this node cannot read ${numbered("shard", page.unreachable)} now.`,
+      ),
+    rows.length > 0 &&
+      table(["Committee", "Epoch", "To sign", "To rotate", key ? "Seat" : "Members"], rows),
+    rows.length === 0 && isWhole && empty(nothing),
+    (trail.length > 0 || next !== null) &&
+      pager(
+        `Page ${trail.length + 1}`,
+        step("Previous", trail.length > 0 && pageAfter(trail.slice(0, -1))),
+        step("Next", next && pageAfter([...trail, next])),
+      ),
+  ];
+}
+
+/**
+ * @param {Visit} visit
+ * @returns {Page}
+ */
+export function committeesPage({ query, signal, reread }) {
+  const typed = query.get("q") ?? "";
+  let search = searchFor(typed);
+  let trail = query.get("after")?.split(",") ?? [];
+  const field = el("input", {
     type: "search",
-    value: query.get("q") ?? "",
+    defaultValue: typed,
     placeholder: "The start of a name, or a member's public key",
     ariaLabel: "Search committees",
     spellcheck: false,
-    oninput() {
-      history.replaceState(null, "", `#/?${new URLSearchParams({ q: search.value }).toString()}`);
-      turnTo([]);
-    },
   });
+  addEventListener(
+    "input",
+    ({ target }) => {
+      [search, trail] = [searchFor(/** @type {HTMLInputElement} */ (target).value), []];
+      history.replaceState(null, "", searchAddress(search?.key ?? search?.prefix ?? ""));
+      reread();
+    },
+    { signal },
+  );
 
-  /** @param {string[]} trail The last name of each earlier page. */
-  function turnTo(trail) {
-    const text = search.value.trim().toLowerCase();
-    const [key, prefix] = text.includes(":") ? [text, ""] : [null, text];
-    fill(results, async () => {
-      const nothing = empty(text ? "No committee matches." : "There are no committees.");
-      if (!/^([a-z0-9][a-z0-9._@-]{0,62})?$/.test(prefix)) return nothing;
-      /** @type {Committees} */
-      const page = await get(
-        "committees",
-        { key, after: trail.at(-1) ?? nameBefore(prefix), limit: PAGE },
-        signal,
-      );
-      const found = page.epochs.filter((epoch) => epoch.committee.startsWith(prefix));
-      const next = found.length === page.epochs.length ? page.next : null;
-      const back = button("Previous", () => {
-        turnTo(trail.slice(0, -1));
-      });
-      const on = button("Next", () => {
-        turnTo([...trail, next ?? ""]);
-      });
-      [back.disabled, on.disabled] = [trail.length === 0, next === null];
-      const headings = ["Committee", "Epoch", "To sign", "To rotate", "Members"];
-      return [
-        page.unreachable.length > 0 &&
-          notice("warn", `Committees of shards ${page.unreachable.join(", ")} may be missing.`),
-        found.length > 0 ? table(headings, found.map(row)) : nothing,
-        div("pager", muted(`Page ${trail.length + 1}`), back, on),
-      ];
-    });
+  /** @param {Search} search */
+  async function cards({ key, prefix }) {
+    const [listed, awaiting] = await Promise.all([
+      attempt(() => results({ key, prefix }, trail, signal)),
+      key && attempt(() => inbox(key, signal)),
+    ]);
+    if (!key) return div("card", listed);
+    return [card("Seats", code(key), listed), card("It can still vote on", null, awaiting)];
   }
-
-  turnTo([]);
-  return [div("title", el("h1", {}, "Committees"), search), results];
+  return {
+    name: "Committees",
+    refreshMs: () => (search?.key ? KEY_REFRESH_MS : REFRESH_MS),
+    read: async () => [
+      title("Committees", field.cloneNode()),
+      search ? await cards(search) : notice("warn", NOT_SEARCHED),
+    ],
+  };
 }

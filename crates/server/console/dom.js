@@ -9,7 +9,7 @@
  */
 export function el(tag, properties, ...content) {
   const element = Object.assign(document.createElement(tag), properties);
-  element.append(...nodes(content));
+  for (const node of nodes(content)) element.append(node);
   return element;
 }
 
@@ -17,10 +17,20 @@ export function el(tag, properties, ...content) {
  * @param {Content} content
  * @returns {(Node | string)[]}
  */
-export function nodes(content) {
+function nodes(content) {
   if (Array.isArray(content)) return content.flatMap(nodes);
   if (content === false || content === null || content === undefined) return [];
   return [content instanceof Node ? content : String(content)];
+}
+
+/**
+ * Names an element, so that `patch` knows it again when others come and go around it.
+ * @param {string} key
+ * @param {HTMLElement} element
+ */
+export function keyed(key, element) {
+  element.dataset.key = key;
+  return element;
 }
 
 /** @type {(className: string, ...content: Content[]) => HTMLElement} */
@@ -28,6 +38,9 @@ export const div = (className, ...content) => el("div", { className }, content);
 
 /** @type {(...content: Content[]) => HTMLElement} */
 export const muted = (...content) => el("span", { className: "muted" }, content);
+
+/** @type {(href: string, ...content: Content[]) => HTMLElement} */
+export const link = (href, ...content) => el("a", { href }, content);
 
 /** @type {(tone: Tone, ...content: Content[]) => HTMLElement} */
 export const badge = (tone, ...content) => el("span", { className: `badge ${tone}` }, content);
@@ -39,71 +52,78 @@ export const notice = (tone, ...content) =>
 /** @type {(text: string) => HTMLElement} */
 export const empty = (text) => el("p", { className: "empty" }, text);
 
-/** @type {(label: string, onclick: () => void) => HTMLButtonElement} */
-export const button = (label, onclick) => el("button", { type: "button", onclick }, label);
+/** @type {(heading: Content, ...beside: Content[]) => HTMLElement} */
+export const title = (heading, ...beside) =>
+  div("title", el("h1", { tabIndex: -1 }, heading), beside);
 
-/** @type {(title: string, tools: Content, ...content: Content[]) => HTMLElement} */
-export const card = (title, tools, ...content) =>
-  el("section", { className: "card" }, div("card-head", el("h2", {}, title), tools), content);
+/** @type {(heading: string, tools: Content, ...content: Content[]) => HTMLElement} */
+export const card = (heading, tools, ...content) =>
+  el("section", { className: "card" }, div("card-head", el("h2", {}, heading), tools), content);
 
 /** @type {(label: string, value: Content, note: Content) => HTMLElement} */
 export const tile = (label, value, note) =>
   div("tile", muted(label), el("strong", {}, value), muted(note));
 
+/** @type {(...content: Content[]) => HTMLElement} */
+export const code = (...content) => el("code", {}, content);
+
 /**
- * The start of a hash, id or key. Hovering shows all of it.
+ * The start of a hash or id. Hovering shows all of it.
  * @type {(text: string) => HTMLElement}
  */
-export const short = (text) => el("code", { title: text }, text.slice(0, text.indexOf(":") + 13));
+export const short = (text) => el("code", { title: text }, text.slice(0, 12));
 
 /** @type {(label: string, value: number, needed: number) => HTMLElement} */
 export const meter = (label, value, needed) =>
   div("meter", el("progress", { max: needed, value, ariaLabel: label }), `${value}/${needed}`);
 
-/** @type {(headings: string[], rows: Content[][]) => HTMLElement} */
-export function table(headings, rows) {
-  /** @type {(tag: "th" | "td", cells: Content[]) => HTMLElement} */
-  const row = (tag, cells) =>
-    el(
-      "tr",
-      {},
-      cells.map((cell) => el(tag, {}, cell)),
-    );
-  const body = el(
-    "tbody",
+/**
+ * A link to another part of a list. With nowhere to go it stays, so that it keeps the focus.
+ * @type {(label: string, href: string | false | null) => HTMLElement}
+ */
+export const step = (label, href) =>
+  el("a", { className: "button", ...(href ? { href } : { tabIndex: -1, ariaDisabled: "true" }) }, [
+    label,
+  ]);
+
+/** @type {(position: Content, ...steps: Content[]) => HTMLElement} */
+export const pager = (position, ...steps) => div("pager", muted(position), steps);
+
+/** @type {(rows: [string, Content][]) => HTMLElement} */
+export const fields = (rows) =>
+  el(
+    "dl",
     {},
-    rows.map((cells) => row("td", cells)),
+    rows.map(([label, value]) => value !== false && [el("dt", {}, label), el("dd", {}, value)]),
   );
-  return div("scroll", el("table", {}, el("thead", {}, row("th", headings)), body));
-}
 
 /**
- * Fills `slot` with what `load` gives, or with why it failed. Only the latest call takes effect.
- * @param {HTMLElement} slot
- * @param {() => Promise<Content>} load
+ * On a narrow screen each row becomes a block, in which a cell carries its own heading.
+ * @param {string[]} headings
+ * @param {Content[][]} rows The first cell names its row.
  */
-export function fill(slot, load) {
-  const turn = Symbol();
-  latest.set(slot, turn);
-  slot.ariaBusy = "true";
-  /** @param {unknown} error */
-  const failure = (error) => {
-    const message = error instanceof Error ? error.message : String(error);
-    return notice(
-      "bad",
-      message,
-      button("Retry", () => fill(slot, load)),
-    );
+export function table(headings, rows) {
+  /** @type {(content: Content, column: number) => HTMLElement} */
+  const cell = (content, column) => {
+    const element = el("td", {}, content);
+    element.dataset.heading = headings[column];
+    return element;
   };
-  void load()
-    .catch(failure)
-    .then((content) => {
-      if (latest.get(slot) !== turn) return;
-      slot.replaceChildren(...nodes(content));
-      slot.ariaBusy = null;
-    });
-  return slot;
+  const head = headings.map((heading) => el("th", {}, heading));
+  const body = rows.map((cells) => {
+    const row = el("tr", {}, cells.map(cell));
+    return keyed(row.firstChild?.textContent ?? "", row);
+  });
+  return el("table", {}, el("thead", {}, el("tr", {}, head)), el("tbody", {}, body));
 }
 
-/** @type {WeakMap<HTMLElement, symbol>} */
-const latest = new WeakMap();
+/** @type {(error: unknown) => string} */
+export const reason = (error) => (error instanceof Error ? error.message : String(error));
+
+/**
+ * What `load` gives, or why that is not known. The rest of the page can still be shown.
+ * @param {() => Promise<Content>} load
+ * @returns {Promise<Content>}
+ */
+export const attempt = (load) =>
+  load().catch((/** @type {unknown} */ error) => notice("warn", `Not known: ${reason(error)}`));

@@ -1,150 +1,197 @@
-// What one epoch changed, and the chain of them as a timeline.
+// One epoch in full, and the chain of them as a timeline.
 
-import { epochOf } from "./api.js";
-import { badge, button, card, div, el, fill, muted } from "./dom.js";
-import { count, duration, number } from "./format.js";
+import { addressWith, committeeAddress } from "./addresses.js";
+import { epochOf, get } from "./api.js";
+import { changes } from "./changes.js";
+import {
+  badge,
+  card,
+  div,
+  el,
+  keyed,
+  link,
+  muted,
+  notice,
+  pager,
+  step,
+  table,
+  tile,
+} from "./dom.js";
+import { count, duration, number, time } from "./format.js";
+import { titleWithin } from "./items.js";
+import {
+  memberTable,
+  membersSince,
+  nameCell,
+  parties,
+  roll,
+  votingWeight,
+  who,
+  wholeKey,
+} from "./members.js";
+
+/** @typedef {import("./api.js").Committee} Committee */
 
 const PAGE = 8;
-const NAMES_SHOWN = 12;
-
-/** @type {(config: Config) => number} */
-export const votingWeight = (config) => config.members.reduce((sum, { weight }) => sum + weight, 0);
 
 /**
- * The name that the first of `configs` to hold `key` gives it.
- * @param {string} key
- * @param {Config[]} configs
+ * How many keys, the heaviest first, can be lost with the committee still able to rotate.
+ * @param {Config} config
  */
-export function nameOf(key, ...configs) {
-  return configs.flatMap((config) => config.members).find((it) => it.key === key)?.name ?? key;
+function spareKeys(config) {
+  let weight = votingWeight(config);
+  const heaviest = config.members.map((member) => member.weight).sort((a, b) => b - a);
+  return heaviest.findIndex((lost) => (weight -= lost) < config.rotation_threshold);
 }
 
 /**
- * Members are matched by key, and failing that by name, which is a replaced key.
- * @param {Config} before
- * @param {Config} after
+ * @param {Committee} committee
+ * @param {Config} config
  */
-export function changes(before, after) {
-  const byKey = new Map(before.members.map((member) => [member.key, member]));
-  const keys = new Set(after.members.map((member) => member.key));
-  const left = new Map(
-    before.members.filter(({ key }) => !keys.has(key)).map((it) => [it.name, it]),
-  );
-  /** @type {HTMLElement[]} */
-  const found = [];
-  /** @type {(what: string, from: string | number, to: string | number) => void} */
-  const compare = (what, from, to) => {
-    if (from !== to) found.push(badge("info", `${what} ${from} → ${to}`));
+export async function ruleTiles(committee, config) {
+  /** @type {Network} */
+  const { limits } = await committee.once("network", () => get("network", {}, committee.signal));
+  const life = duration(Math.min(config.max_life_ms, limits.max_life_ms));
+  const total = votingWeight(config);
+  return [
+    tile(
+      "To sign",
+      `${config.threshold} of ${total}`,
+      config.frozen
+        ? "Frozen: opens no decisions"
+        : `Decisions live up to ${life}${limits.max_life_ms < config.max_life_ms ? ", the network's limit" : ""}`,
+    ),
+    tile(
+      "To rotate",
+      `${config.rotation_threshold} of ${total}`,
+      `Survives ${count(spareKeys(config), "lost key")}`,
+    ),
+  ];
+}
+
+/**
+ * Who made an epoch, and what it changed.
+ * @param {Link} made
+ * @param {Link | undefined} parent
+ */
+function makingOf(made, parent) {
+  const { config } = epochOf(made);
+  if ("genesis" in made || !parent) {
+    const keys = new Set("genesis" in made ? made.genesis.founders.map(({ key }) => key) : []);
+    const signers = config.members.filter(({ key }) => keys.has(key));
+    // The fleet committee's first epoch comes from the network's charter.
+    return { story: signers.length === 0 && muted("Set when the network was founded"), signers };
+  }
+  const { proposal, approvals } = made.rotation;
+  const before = epochOf(parent).config;
+  const everyone = parties(before, config);
+  const author = /** @type {Party} */ (everyone.find(({ key }) => key === proposal.body.proposer));
+  const keys = new Set(approvals.map(({ key }) => key));
+  // A link holds no time of activation, only the latest at which its proposal could be accepted.
+  const when = `, no later than ${time(proposal.body.terms.submit_by_ms)}`;
+  return {
+    story: [changes(before, config), muted("Proposed by ", who(author), when)],
+    signers: everyone.filter(({ key }) => keys.has(key)),
   };
-  for (const { name, key, weight, may_open } of after.members) {
-    const old = byKey.get(key) ?? left.get(name);
-    if (!old) {
-      found.push(
-        badge(
-          "good",
-          `+ ${name}`,
-          weight !== 1 && `, weight ${weight}`,
-          !may_open && ", may not open",
-        ),
-      );
-      continue;
-    }
-    if (old.key !== key && left.delete(name)) found.push(badge("warn", `${name}: new key`));
-    compare("renamed", old.name, name);
-    compare(`${name}: weight`, old.weight, weight);
-    if (old.may_open !== may_open)
-      found.push(badge("info", `${name}: may${may_open ? "" : " not"} open`));
-  }
-  found.push(...[...left.keys()].map((name) => badge("bad", `− ${name}`)));
-  compare("to sign", before.threshold, after.threshold);
-  compare("to rotate", before.rotation_threshold, after.rotation_threshold);
-  if (before.max_life_ms !== after.max_life_ms) {
-    found.push(
-      badge(
-        "info",
-        `longest life ${duration(before.max_life_ms)} → ${duration(after.max_life_ms)}`,
-      ),
-    );
-  }
-  if (before.frozen !== after.frozen)
-    found.push(badge("warn", after.frozen ? "frozen" : "unfrozen"));
-  return div("badges", found.length > 0 ? found : badge("plain", "same members and rules"));
-}
-
-/** @param {string[]} names */
-function list(names) {
-  const more = names.length - NAMES_SHOWN;
-  return names.slice(0, NAMES_SHOWN).join(", ") + (more > 0 ? ` and ${more} more` : "");
 }
 
 /**
- * @param {Link} link
+ * @param {Link} made
  * @param {Link | undefined} parent
  * @param {number} live
  */
-function entry(link, parent, live) {
-  const { number: epoch, config } = epochOf(link);
-  /** @type {Content} */
-  let story = muted(`Founded by ${list(config.members.map(({ name }) => name))}`);
-  if ("rotation" in link && parent) {
-    const before = epochOf(parent).config;
-    const proposer = nameOf(link.rotation.proposal.body.proposer, before);
-    const signers = link.rotation.approvals.map(({ key }) => nameOf(key, before, config));
-    story = [changes(before, config), muted(`Proposed by ${proposer}; signed by ${list(signers)}`)];
-  }
-  const rule = `${config.threshold} of ${votingWeight(config)}, ${count(config.members.length, "member")}`;
-  const head = [
-    el("strong", {}, `Epoch ${number(epoch)}`),
+function entry(made, parent, live) {
+  const { committee, number: epoch, config } = epochOf(made);
+  const address = committeeAddress(committee, "epochs", epoch);
+  const { story, signers } = makingOf(made, parent);
+  const head = div(
+    "row",
+    link(address, el("strong", {}, `Epoch ${number(epoch)}`)),
     epoch === live && badge("good", "live"),
-  ];
-  return el(
-    "li",
-    { className: epoch === live ? "live" : "" },
-    div("row", head, muted(rule)),
-    story,
+    muted(
+      `${config.threshold} of ${votingWeight(config)}, ${count(config.members.length, "member")}`,
+    ),
+  );
+  const signed = roll(epoch === 1 ? "Founded by" : "Signed by", "plain", signers, address);
+  return keyed(
+    `${epoch}`,
+    el("li", { className: `entry ${epoch === live ? "live" : ""}` }, head, story, signed),
   );
 }
 
 /**
  * Newest first. It never goes past `live`, so it agrees with the rest of its page.
- * @param {import("./api.js").Committee} committee
+ * @param {Committee} committee
  * @param {number} live
+ * @param {number} wanted The newest epoch to show.
  */
-export function timeline(committee, live) {
-  const body = div("");
-  /** @param {number} wanted The newest epoch to show. */
-  function turnTo(wanted) {
-    const newest = Math.max(1, Math.min(wanted, live));
-    const oldest = Math.max(1, newest - PAGE + 1);
-    fill(body, async () => {
-      const links = await committee.links(Math.max(1, oldest - 1), newest);
-      const entries = links
-        .map((link, at) => entry(link, links[at - 1], live))
-        .slice(oldest > 1 ? 1 : 0);
-      const newer = button("Newer", () => {
-        turnTo(newest + PAGE);
-      });
-      const older = button("Older", () => {
-        turnTo(oldest - 1);
-      });
-      [newer.disabled, older.disabled] = [newest === live, oldest === 1];
-      const range = muted(`${number(oldest)} to ${number(newest)} of ${number(live)}`);
-      return [
-        el("ol", { className: "timeline" }, entries.reverse()),
-        live > PAGE && div("pager", range, newer, older),
-      ];
-    });
-  }
-  const jump = el("input", {
+export async function timeline(committee, live, wanted) {
+  const newest = Math.min(wanted, live);
+  const oldest = Math.max(1, newest - PAGE + 1);
+  const links = await committee.links(Math.max(1, oldest - 1), newest);
+  const entries = links.map((it, at) => entry(it, links[at - 1], live)).slice(oldest > 1 ? 1 : 0);
+  return [
+    el("ol", { className: "timeline" }, entries.reverse()),
+    (oldest > 1 || newest < live) &&
+      pager(
+        `${number(oldest)} to ${number(newest)} of ${number(live)}`,
+        step(
+          "Newer",
+          newest < live && addressWith("epoch", newest + PAGE < live ? newest + PAGE : null),
+        ),
+        step("Older", oldest > 1 && addressWith("epoch", oldest - 1)),
+      ),
+  ];
+}
+
+/**
+ * A field that leads to any epoch of a long chain.
+ * @param {LiveEpoch} live
+ */
+export function epochField(live) {
+  const field = el("input", {
     type: "number",
     min: "1",
-    max: String(live),
+    max: String(live.epoch),
     placeholder: "Go to epoch",
     ariaLabel: "Go to epoch",
     onchange() {
-      turnTo(Math.trunc(jump.valueAsNumber) || live);
+      if (field.value && field.reportValidity())
+        location.hash = committeeAddress(live.committee, "epochs", field.valueAsNumber);
     },
   });
-  turnTo(live);
-  return card("Epoch chain", live > PAGE && jump, body);
+  return live.epoch > PAGE && field;
+}
+
+/**
+ * @param {Committee} committee
+ * @param {number} wanted
+ * @returns {Page}
+ */
+export function epochPage(committee, wanted) {
+  const { name } = committee;
+  async function read() {
+    const live = await committee.live();
+    const what = `epoch ${number(wanted)}`;
+    if (wanted > live.epoch)
+      return [titleWithin(name, what), notice("warn", `The chain ends at epoch ${live.epoch}.`)];
+    const [made, parent] = (await committee.links(Math.max(1, wanted - 1), wanted)).toReversed();
+    const epoch = epochOf(/** @type {Link} */ (made));
+    const { story, signers } = makingOf(/** @type {Link} */ (made), parent);
+    const rows = signers.map((signer) => [nameCell(signer), wholeKey(signer.key)]);
+    const isLive = wanted === live.epoch;
+    return [
+      titleWithin(name, what, isLive ? badge("good", "live") : badge("plain", "past")),
+      div("tiles", await ruleTiles(committee, epoch.config)),
+      story !== false && card("How it was made", null, div("item stack", story)),
+      card("Members", null, memberTable(membersSince(epoch, live))),
+      rows.length > 0 && card("Signed by", null, table(["Name", "Key"], rows)),
+      pager(
+        `Epoch ${number(wanted)} of ${number(live.epoch)}`,
+        step("Newer", !isLive && committeeAddress(name, "epochs", wanted + 1)),
+        step("Older", wanted > 1 && committeeAddress(name, "epochs", wanted - 1)),
+      ),
+    ];
+  }
+  return { name: `${name}: epoch ${wanted}`, committee, read };
 }

@@ -1,8 +1,23 @@
 // The health of every node and shard, troubled ones first.
 
+import { committeeAddress } from "./addresses.js";
 import { get } from "./api.js";
-import { badge, card, div, el, fill, muted, short, table, tile } from "./dom.js";
-import { count, number } from "./format.js";
+import {
+  badge,
+  card,
+  code,
+  div,
+  el,
+  keyed,
+  link,
+  muted,
+  notice,
+  short,
+  table,
+  tile,
+  title,
+} from "./dom.js";
+import { count, duration, number, numbered } from "./format.js";
 
 const REFRESH_MS = 5000;
 const ROWS = 100;
@@ -22,111 +37,145 @@ const worstFirst = (a, b) => WORST_FIRST.indexOf(a.tone) - WORST_FIRST.indexOf(b
 function nodeHealth(report, writtenOff) {
   if (writtenOff) return { tone: "plain", state: "written off" };
   if (!report) return { tone: "bad", state: "no report" };
-  if (report.disk_low) return { tone: "warn", state: "disk low" };
-  const sure = report.witness_sure && report.replicas.every((replica) => replica.sure);
-  return sure ? { tone: "good", state: "up" } : { tone: "warn", state: "catching up" };
+  const { damaged, lacks, disk_low, witness_sure, replicas } = report;
+  const troubles = [
+    damaged > 0 && `${count(damaged, "damaged record")} to repair`,
+    lacks.length > 0 && `lacks ${numbered("shard", lacks)}`,
+    disk_low && "disk low",
+    !(witness_sure && replicas.every(({ sure }) => sure)) && "catching up",
+  ].filter(Boolean);
+  return troubles.length > 0
+    ? { tone: "warn", state: troubles.join("; ") }
+    : { tone: "good", state: "up" };
 }
 
 /**
- * @param {ReplicaReport[]} reports
- * @param {number} wanted Replicas.
- * @returns {Health}
+ * `serves` is null where the reports do not say: replicas that are silent here may hear each other.
+ * @param {ShardView} shard
+ * @param {(ReplicaReport & {node: number})[]} reports
+ * @param {{wanted: number, reporting: Set<number>}} fleet `wanted` is a number of replicas.
+ * @returns {Health & {serves: boolean | null}}
  */
-function shardHealth(reports, wanted) {
-  const leader = reports.find((report) => report.leads && report.serving);
-  const sure = reports.filter((report) => report.sure).length;
-  if (!leader) {
-    const awaited = [...new Set(reports.flatMap((report) => report.waiting_for))].join(", ");
-    if (reports.some((report) => report.leads))
-      return { tone: "bad", state: "waits for witnesses" };
-    return { tone: "bad", state: awaited ? `waits for nodes ${awaited}` : "no leader" };
+function shardHealth({ lost, replicas }, reports, { wanted, reporting }) {
+  if (lost) return { tone: "bad", state: "lost: needs a rebuild", serves: false };
+  const heard = replicas.filter((node) => reporting.has(node)).length;
+  if (2 * heard <= replicas.length) {
+    const state = `not known: ${heard} of ${replicas.length} replicas report`;
+    return { tone: "bad", state, serves: null };
   }
-  if (sure < wanted) return { tone: "warn", state: `${sure} of ${wanted} replicas sure` };
-  return leader.moving ? { tone: "info", state: "moving" } : { tone: "good", state: "serving" };
+  const leader = reports.find((report) => report.leads && report.serving);
+  if (!leader) {
+    const awaited = [...new Set(reports.flatMap((report) => report.waiting_for))];
+    if (reports.some((report) => report.leads))
+      return { tone: "bad", state: "waits for witnesses", serves: false };
+    const state =
+      awaited.length > 0 ? `waits for ${numbered("node", awaited)}` : "no leader reports";
+    return { tone: "bad", state, serves: heard === replicas.length ? false : null };
+  }
+  const sure = reports.filter(({ node, sure }) => sure && replicas.includes(node)).length;
+  if (sure < wanted)
+    return { tone: "warn", state: `${sure} of ${wanted} replicas sure`, serves: true };
+  if (leader.waiting_for.length > 0) {
+    const state = `its leader does not hear ${numbered("node", leader.waiting_for)}`;
+    return { tone: "warn", state, serves: true };
+  }
+  return leader.moving
+    ? { tone: "info", state: "moving", serves: true }
+    : { tone: "good", state: "serving", serves: true };
 }
 
 /** @param {FleetView} fleet */
-function overview({ network, reports }) {
+function nodesCard({ network, reports }) {
   const byNode = new Map(reports.map((report) => [report.node, report]));
-  const writtenOff = new Set(network.written_off);
   const nodes = network.nodes.map((node) => {
     const report = byNode.get(node.id);
-    return { ...node, report, ...nodeHealth(report, writtenOff.has(node.id)) };
+    return { ...node, report, ...nodeHealth(report, network.written_off.includes(node.id)) };
   });
-  const byShard = Map.groupBy(
-    reports.flatMap((report) => report.replicas),
-    ({ shard }) => shard,
+  const rows = nodes
+    .sort(worstFirst)
+    .slice(0, ROWS)
+    .map(({ id, tone, state, zone, client_address, report }) => [
+      `Node ${id}`,
+      badge(tone, state),
+      zone,
+      code(client_address),
+      report?.replicas.length ?? "?",
+      report?.replicas.filter((replica) => replica.leads).length ?? "?",
+    ]);
+  return card(
+    "Nodes",
+    nodes.length > ROWS && muted(`The first ${ROWS}, troubled ones first`),
+    table(["Node", "State", "Zone", "Address", "Replicas", "Leads"], rows),
   );
-  const shards = network.shards.map(({ replicas }, id) => ({
-    id,
-    replicas,
-    ...shardHealth(byShard.get(id) ?? [], network.replicas),
-  }));
-  const troubled = shards.filter(({ tone }) => tone !== "good").sort(worstFirst);
-  const serving = shards.filter(({ tone }) => tone !== "bad").length;
+}
+
+/** @param {(Health & {id: number})[]} shards */
+function shardsCard(shards) {
   const cells = shards.map(({ id, tone, state }) =>
     el("span", { className: tone, title: `Shard ${id}: ${state}` }, id),
   );
-  const shardRows = troubled
-    .slice(0, ROWS)
-    .map(({ id, tone, state, replicas }) => [id, badge(tone, state), replicas.join(", ")]);
-  const nodeRows = nodes
-    .toSorted(worstFirst)
-    .slice(0, ROWS)
-    .map(({ id, tone, state, zone, client_address, report }) => [
-      id,
-      badge(tone, state),
-      zone,
-      el("code", {}, client_address),
-      report?.replicas.length,
-      report?.replicas.filter((replica) => replica.leads).length,
-    ]);
-  const zones = new Set(nodes.map(({ zone }) => zone)).size;
+  // The shards of one cell fail alike, so they share a line.
+  const troubled = shards.filter(({ tone }) => tone !== "good").sort(worstFirst);
+  const lines = [...Map.groupBy(troubled, ({ state }) => state)].map(([state, alike]) => {
+    const ids = alike.map(({ id }) => id);
+    return div("item row", badge(alike[0]?.tone ?? "plain", state), numbered("shard", ids));
+  });
+  return card("Shards", null, lines, div("cells", cells));
+}
+
+/** @param {FleetView} fleet */
+function overview(fleet) {
+  const { network, reports } = fleet;
+  const reporting = new Set(reports.map(({ node }) => node));
+  const byShard = Map.groupBy(
+    reports.flatMap(({ node, replicas }) => replicas.map((replica) => ({ ...replica, node }))),
+    ({ shard }) => shard,
+  );
+  const shards = network.shards.map((shard, id) => ({
+    id,
+    ...shardHealth(shard, byShard.get(id) ?? [], { wanted: network.replicas, reporting }),
+  }));
+  const serving = shards.filter(({ serves }) => serves).length;
+  const unknown = shards.filter(({ serves }) => serves === null).length;
+  const heard = network.nodes.filter(({ id }) => reporting.has(id)).length;
+  const zones = new Set(network.nodes.map(({ zone }) => zone)).size;
+  const retention = network.retention_ms ? `for ${duration(network.retention_ms)}` : "for ever";
   return [
+    2 * heard <= network.nodes.length &&
+      notice("bad", "This node hears no majority of the fleet. It may be the one that is cut off."),
     div(
       "tiles",
       tile(
         "Nodes reporting",
-        `${number(nodes.filter(({ report }) => report).length)} of ${number(nodes.length)}`,
-        count(zones, "zone"),
+        `${number(heard)} of ${number(network.nodes.length)}`,
+        `${count(zones, "zone")}; ${number(network.written_off.length)} written off`,
       ),
       tile(
         "Shards serving",
-        `${number(serving)} of ${number(shards.length)}`,
-        `${count(network.replicas, "replica")} each`,
+        unknown > 0 ? "Not known" : `${number(serving)} of ${number(shards.length)}`,
+        unknown > 0
+          ? `${number(serving)} of ${number(shards.length)} are known to`
+          : `${count(network.replicas, "replica")} each`,
       ),
       tile(
         "Roster version",
         number(network.roster_version),
-        el("a", { href: "#/committees/fleet" }, "The fleet committee"),
+        link(committeeAddress("fleet"), "The fleet committee"),
       ),
-      tile("Written off", number(writtenOff.size), ["Network ", short(network.network)]),
+      tile("Network", short(network.network), `Keeps history ${retention}`),
     ),
-    card(
-      "Shards",
-      null,
-      div("cells", cells),
-      troubled.length > 0 && div("tall", table(["Shard", "State", "Replicas"], shardRows)),
-    ),
-    card(
-      "Nodes",
-      nodes.length > ROWS && muted(`The first ${ROWS}, troubled ones first`),
-      table(["Node", "State", "Zone", "Address", "Replicas", "Leads"], nodeRows),
-    ),
+    keyed("nodes", nodesCard(fleet)),
+    keyed("shards", shardsCard(shards)),
   ];
 }
 
-/** @param {Visit} visit */
-export function fleetPage({ signal }) {
-  const body = div("column steady");
-  const refresh = () => fill(body, async () => overview(await get("fleet", {}, signal)));
-  // Each refresh asks every node, so a hidden tab does not.
-  const timer = setInterval(() => document.hidden || body.ariaBusy || refresh(), REFRESH_MS);
-  signal.addEventListener("abort", () => {
-    clearInterval(timer);
-  });
-  return [
-    div("title", el("h1", {}, "Fleet"), muted(`Refreshes every ${REFRESH_MS / 1000} s`)),
-    refresh(),
-  ];
-}
+/**
+ * @param {Visit} visit
+ * @returns {Page}
+ */
+export const fleetPage = ({ signal }) => ({
+  name: "Fleet",
+  perishes: true,
+  refreshMs: () => REFRESH_MS,
+  read: async () => [title("Fleet"), overview(await get("fleet", {}, signal))],
+});

@@ -1,4 +1,4 @@
-// Numbers, times and payloads as text.
+// Numbers and times as text. Nothing is rounded, so two values that differ never read the same.
 
 /** @type {[string, number][]} */
 const UNITS = [
@@ -6,8 +6,9 @@ const UNITS = [
   ["h", 3_600_000],
   ["min", 60_000],
   ["s", 1000],
+  ["ms", 1],
 ];
-const PAYLOAD_CHARS = 4096;
+const TIME = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "long" });
 
 /** @type {(value: number) => string} */
 export const number = (value) => value.toLocaleString("en");
@@ -15,40 +16,24 @@ export const number = (value) => value.toLocaleString("en");
 /** @type {(value: number, noun: string) => string} */
 export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "" : "s"}`;
 
+/** @type {(noun: string, values: number[]) => string} */
+export const numbered = (noun, values) =>
+  `${noun}${values.length === 1 ? "" : "s"} ${values.join(", ")}`;
+
 /** @param {number} ms */
 export function duration(ms) {
-  const [unit, size] = UNITS.find(([, size]) => ms >= size) ?? ["ms", 1];
-  return `${number(Math.round((10 * ms) / size) / 10)} ${unit}`;
-}
-
-/** @param {number} ms Since 1970. */
-export function relative(ms) {
-  const ahead = ms - Date.now();
-  const [unit, size] = UNITS.find(([, size]) => Math.abs(ahead) >= 2 * size) ?? ["s", 1000];
-  const span = `${number(Math.round(Math.abs(ahead) / size))} ${unit}`;
-  return ahead > 0 ? `in ${span}` : `${span} ago`;
+  // An epoch founded by 0.1.0 may hold a number that JavaScript has already rounded.
+  if (!Number.isSafeInteger(ms)) return "over 285,000 years";
+  const parts = [];
+  for (const [unit, size] of UNITS) {
+    if (ms >= size) parts.push(`${number(Math.floor(ms / size))} ${unit}`);
+    ms %= size;
+  }
+  return parts.join(" ") || "0 s";
 }
 
 /**
- * Text if it is UTF-8, with escapes for characters that could hide or reorder others; else hex.
- * @param {string} hex
+ * A date, not "5 minutes ago", which would rest on the reader's clock.
+ * @param {number} ms Since 1970.
  */
-export function payload(hex) {
-  const bytes = Uint8Array.from(hex.match(/../g) ?? [], (pair) => parseInt(pair, 16));
-  let [text, form] = [hex, "hex"];
-  try {
-    text = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true })
-      .decode(bytes)
-      .replace(/\\|(?![\n\t ])[\p{C}\p{Z}\p{Default_Ignorable_Code_Point}]/gu, (hidden) =>
-        hidden === "\\" ? "\\\\" : `\\u{${(hidden.codePointAt(0) ?? 0).toString(16)}}`,
-      );
-    form = "text";
-  } catch {
-    // It is not UTF-8, so it stays hex.
-  }
-  const cut = text.length > PAYLOAD_CHARS ? "the start, " : "";
-  return {
-    text: text.slice(0, PAYLOAD_CHARS),
-    note: `${count(bytes.length, "byte")}; ${cut}as ${form}`,
-  };
-}
+export const time = (ms) => (isNaN(new Date(ms).getTime()) ? "the far future" : TIME.format(ms));

@@ -1,6 +1,9 @@
 // The parts of the HTTP API's replies that the console reads. /openapi.json describes them in full.
 
-type Outcome = "open" | "approved" | "rejected" | "withdrawn" | "expired" | "executed" | "stale";
+type Outcome =
+  "open" | "approved" | "rejected" | "withdrawn" | "expired" | "executed" | "stale" | "interrupted";
+
+type Choice = "approve" | "reject" | "withdraw";
 
 interface Member {
   name: string;
@@ -28,7 +31,6 @@ interface LiveEpoch extends Config {
   epoch: number;
   hash: string;
   genesis: string;
-  generation: number;
 }
 
 interface Committees {
@@ -38,16 +40,20 @@ interface Committees {
 }
 
 interface SignedProposal {
-  body: { next: Epoch; proposer: string; terms: { deadline_ms: number } };
+  body: { next: Epoch; proposer: string; terms: { submit_by_ms: number; deadline_ms: number } };
 }
 
 type Link =
-  | { genesis: { epoch: Epoch } }
+  | { genesis: { epoch: Epoch; founders: { key: string }[] } }
   | { rotation: { proposal: SignedProposal; approvals: { key: string }[] } };
 
 interface Cast {
-  voter: string;
-  choice: "approve" | "reject" | "withdraw";
+  key: string;
+  choice: Choice;
+}
+
+interface Open {
+  payload: string;
 }
 
 interface DecisionView {
@@ -80,6 +86,25 @@ interface Items {
   decisions: DecisionView[];
   proposals: ProposalView[];
   next: string | null;
+  gaps: Gap[];
+}
+
+type Item = DecisionView | ProposalView;
+
+interface Gap {
+  from_ms: number;
+  until_ms: number;
+  cause: "retention" | "loss" | "restart";
+}
+
+interface Ending {
+  subject: "decision" | "proposal";
+  id: string;
+  outcome: Outcome;
+}
+
+interface Events {
+  events: { cursor: Cursor; change: "epoch_activated" | { item: Ending } }[];
   cursor: Cursor;
 }
 
@@ -102,28 +127,72 @@ interface NodeReport {
   node: number;
   disk_low: boolean;
   witness_sure: boolean;
+  lacks: number[];
+  damaged: number;
   replicas: ReplicaReport[];
 }
 
+interface ShardView {
+  lost: boolean;
+  replicas: number[];
+}
+
+interface Network {
+  network: string;
+  limits: { max_life_ms: number };
+  retention_ms?: number | null;
+  replicas: number;
+  roster_version: number;
+  nodes: FleetNode[];
+  written_off: number[];
+  shards: ShardView[];
+}
+
 interface FleetView {
-  network: {
-    network: string;
-    replicas: number;
-    roster_version: number;
-    nodes: FleetNode[];
-    written_off: number[];
-    shards: { replicas: number[] }[];
-  };
+  network: Network;
   reports: NodeReport[];
 }
+
+// The console's own types.
+
+type Query = Record<string, string | number | null | undefined>;
 
 type Tone = "good" | "warn" | "bad" | "info" | "plain";
 
 /** What an element may hold. Strings always become text. */
 type Content = Node | string | number | false | null | undefined | Content[];
 
-/** One showing of a page. The signal fires when the reader leaves it. */
+/** A key under the name that some epoch gave it. */
+interface Signer {
+  name: string;
+  key: string;
+  /** What tells it from another key of that name, or what has become of it. */
+  note?: string;
+  /** It has no seat in the live epoch. */
+  retired?: boolean;
+}
+
+/** A key of a rotation, with its seats in the old epoch and the next. */
+interface Party extends Signer {
+  old?: Member;
+  next?: Member;
+}
+
+/** What a page is given. The signal fires when the reader leaves it. */
 interface Visit {
   query: URLSearchParams;
   signal: AbortSignal;
+  /** Reads the page again now. */
+  reread: () => void;
+}
+
+interface Page {
+  name: string;
+  /** Reads all that the page shows. It is called again and again while the reader stays. */
+  read: () => Promise<Content>;
+  refreshMs?: () => number;
+  /** Its events make the page be read again at once. */
+  committee?: import("./api.js").Committee;
+  /** What it showed is withdrawn, not just marked as old, once it cannot be read. */
+  perishes?: boolean;
 }

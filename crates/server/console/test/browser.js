@@ -1,11 +1,20 @@
-// Drives the console in Chromium, against the node at $NODE after seed.sh.
+// Drives the console in Chromium. With SCREENSHOTS set to a directory, it saves what it sees there.
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { chromium } from "playwright-core";
+import { as, cluster, read, run, start, stop, whileHung } from "./cluster.js";
 
+after(stop);
+const origin = await start();
 const browser = await chromium.launch({ executablePath: "/usr/bin/chromium" });
-const page = await browser.newPage();
+const DESK = { width: 1280, height: 800 };
+const PHONE = { width: 390, height: 800 };
+// The certificate is from the cluster's own authority, which the browser does not know.
+const stranger = { baseURL: origin, ignoreHTTPSErrors: true, viewport: DESK, timezoneId: "UTC" };
+const httpCredentials = { username: "anyone", password: await read("net/client.token") };
+const page = await browser.newPage({ ...stranger, httpCredentials });
+const main = page.locator("main");
 /** @type {string[]} */
 const complaints = [];
 page.on("pageerror", (error) => complaints.push(error.message));
@@ -18,51 +27,150 @@ after(async () => {
   assert.deepEqual(complaints, []);
 });
 
-const settled = () => page.waitForSelector("main:not([aria-busy]):not(:has([aria-busy]))");
+const settled = () => page.waitForSelector("main:not([aria-busy]):has(h1)", { timeout: 60_000 });
 
 /** @param {string} route */
 async function visit(route) {
   await page.goto("about:blank");
-  await page.goto(`http://${String(process.env.NODE)}/#/${route}`);
+  await page.goto(`/#/${route}`);
   await settled();
+}
+
+/** @param {import("playwright-core").Locator} link */
+async function follow(link) {
+  const changed = page.evaluate(
+    () =>
+      new Promise((resolve) => {
+        addEventListener("hashchange", () => {
+          resolve(null);
+        });
+      }),
+  );
+  await link.click();
+  await changed;
+  await settled();
+}
+
+/** @param {string} name */
+async function screenshot(name) {
+  const directory = process.env.SCREENSHOTS;
+  if (directory) await page.screenshot({ path: `${directory}/${name}.png`, fullPage: true });
 }
 
 /** @param {string} title */
 const card = (title) => page.locator(".card", { has: page.getByRole("heading", { name: title }) });
 
-async function listed() {
+/** @param {string} name */
+const linkTo = (name) => page.getByRole("link", { name, exact: true });
+
+/** @param {string} text */
+const item = (text) => page.locator(".item", { hasText: text });
+
+/** @type {(locator: import("playwright-core").Locator) => Promise<string>} */
+const textOf = async (locator) => (await locator.innerText()).replace(/\s+/g, " ");
+
+/** @param {string} file */
+const keyIn = async (file) =>
+  /(ed25519|p256):[0-9a-f]+/.exec(await run("quorate", "key", "show", file, "--json"))?.[0] ?? "";
+
+/** @param {string} text */
+async function search(text) {
+  await page.getByRole("searchbox").fill(text);
   await settled();
-  return page.locator("tbody a").allInnerTexts();
+  return listed();
 }
+
+const listed = () => page.locator(".card").first().locator("tbody a").allInnerTexts();
+
+/**
+ * Shows a page with the node's replies altered, for states that a cluster cannot be held in.
+ * @template T
+ * @param {string} route
+ * @param {RegExp} path
+ * @param {(reply: T) => void} alter
+ */
+async function visitAltered(route, path, alter) {
+  await page.route(path, async (request) => {
+    /** @type {unknown} */
+    const json = await (await request.fetch()).json();
+    alter(/** @type {T} */ (json));
+    await request.fulfill({ json });
+  });
+  await visit(route);
+  const text = await textOf(main);
+  await page.unrouteAll({ behavior: "wait" });
+  return text;
+}
+
+void test("without the token, nothing is served", async () => {
+  const context = await browser.newContext(stranger);
+  for (const path of ["/", "/console/main.js", "/v1/committees"])
+    assert.equal((await context.request.get(path)).status(), 401);
+  await context.close();
+});
 
 void test("committees are paged, and found by prefix", async () => {
   await visit("");
-  assert.deepEqual((await listed()).slice(0, 3), ["fleet", "treasury", "vault-10"]);
-  await page.getByRole("button", { name: "Next" }).click();
+  assert.deepEqual((await listed()).slice(0, 4), ["board", "escrow", "fleet", "treasury"]);
+  await screenshot("list");
+  await follow(linkTo("Next"));
   assert.equal((await listed()).at(-1), "vault-39");
-  for (const [text, found] of Object.entries({
-    "vault-2": 10,
-    "VAULT-20 ": 1,
-    t: 1,
-    "vault-": 25,
-    a: 0,
-    "<b>": 0,
-  })) {
-    await page.getByRole("searchbox").fill(text);
-    assert.equal((await listed()).length, found, text);
+  const found = { "vault-2": 10, "VAULT-20 ": 1, t: 1, "vault-": 25, a: 0 };
+  for (const [text, count] of Object.entries(found))
+    assert.equal((await search(text)).length, count, text);
+});
+
+void test("a key is found in every form that the command line takes", async () => {
+  await visit("");
+  const pem = await run("ssh-keygen", "-e", "-m", "PKCS8", "-f", "heidi.key.pub");
+  const grace = await keyIn("grace.key.pub");
+  const spki = Buffer.from(grace.replace("ed25519:", "302a300506032b6570032100"), "hex");
+  for (const text of [
+    await read("grace.key.pub"),
+    await read("heidi.key.pub"),
+    pem,
+    pem.replace(/-----.*-----|\n/g, ""),
+    spki.toString("base64"),
+    ` ${grace.toUpperCase()} `,
+  ]) {
+    await search("");
+    assert.deepEqual(await search(text), ["escrow"], text);
   }
 });
 
-void test("a member's key leads to the committees that hold it", async () => {
-  await visit("committees/treasury");
-  await card("Members").getByRole("row", { name: "dana" }).getByRole("link").click();
-  await page.getByRole("searchbox").waitFor();
-  assert.deepEqual(await listed(), ["treasury"]);
+void test("what cannot be searched for is not reported absent, and goes nowhere", async () => {
+  await visit("");
+  /** @type {string[]} */
+  const sent = [];
+  page.on("request", (request) => sent.push(request.url()));
+  for (const text of ["<b>", "ssh-rsa AAAAB3NzaC1yc2E", "ab".repeat(32), await read("grace.key")]) {
+    await search(text);
+    assert.match(await textOf(main), /^Committees Nothing was searched for/);
+    assert.equal(page.url(), `${origin}/#/`);
+  }
+  assert.deepEqual(
+    sent.filter((url) => /key=|after=/.test(url)),
+    [],
+  );
 });
 
-void test("the timeline shows each change, newest first", async () => {
+void test("a key leads to its seats, and a retired one to what it can still vote on", async () => {
   await visit("committees/treasury");
-  assert.deepEqual(await page.locator(".timeline .badges .badge").allInnerTexts(), [
+  await follow(card("Members").getByRole("row", { name: "dana" }).getByRole("link"));
+  assert.match(await textOf(card("Seats")), /treasury.*dana, weight 1/);
+  await search(await keyIn("carol.pub"));
+  assert.match(await textOf(card("Seats")), /No live epoch holds this key/);
+  await screenshot("key");
+  await follow(
+    card("It can still vote on").getByRole("row", { name: "epoch 3" }).getByRole("link"),
+  );
+  assert.match(await textOf(main), /Move 120 BTC/);
+});
+
+void test("the timeline shows each change, and which key signed it", async () => {
+  await visit("committees/treasury");
+  await screenshot("committee");
+  assert.deepEqual(await page.locator(".timeline .change .badge").allInnerTexts(), [
     "+ erin",
     "− carol",
     "bob: new key",
@@ -70,47 +178,216 @@ void test("the timeline shows each change, newest first", async () => {
     "to sign 2 → 3",
     "to rotate 2 → 3",
   ]);
+  const [old, present] = [await keyIn("bob.pub"), await keyIn("bob2.pub")];
+  const rekey = await textOf(page.locator(".timeline li", { hasText: "bob: new key" }));
+  assert.ok(rekey.includes(`from ${old} to ${present}`), rekey);
+  const signers = rekey.slice(rekey.indexOf("Signed by"));
+  assert.deepEqual(signers.match(/bob \w+( \(.*?\))?/g), [`bob ${present.slice(8, 16)} (new key)`]);
+  await visit("committees/fleet");
+  assert.doesNotMatch(await textOf(main), /Founded by/);
 });
 
-void test("proposals are shown against the epoch that they name", async () => {
+void test("a proposal shows whole keys, exact values, and who has yet to sign", async () => {
   await visit("committees/treasury");
+  const adding = await textOf(item("+ frank"));
+  assert.ok(adding.includes(`+ frank ${await keyIn("frank.pub")}`), adding);
+  assert.match(adding, /longest life 7 d → 6 d 23 h/);
   assert.match(
-    await card("Pending proposals").innerText(),
-    /against epoch 4[^]*\+ frank[^]*1 consent missing/,
+    adding,
+    /Approved alice \w+ erin \w+ Yet to approve bob \w+ dana \w+ Yet to consent frank/,
   );
-  assert.match(
-    await card("Ended").innerText(),
-    /stale[^]*carol, against epoch 3[^]*carol: weight 1 → 3/,
-  );
+  assert.match(await textOf(item("dana: new key")), /Rejected bob .* dana \w+ \(old key\)/);
+  assert.match(await textOf(item("stale")), /By carol \w+, against epoch 3.*carol: weight 1 → 3/);
+  await follow(item("dana: new key").getByRole("link", { name: "Proposal" }));
+  await screenshot("proposal");
+  const votes = await textOf(card("Votes"));
+  assert.ok(votes.includes(`dana old key 1 → – yet to approve ${await keyIn("dana.pub")}`), votes);
+  assert.ok(votes.includes(`dana new key – → 1 yet to consent ${await keyIn("carol.pub")}`), votes);
 });
 
-void test("a decision keeps its captured epoch, and payloads stay text", async () => {
+void test("a decision keeps its captured epoch, and retired keys are marked", async () => {
   await visit("committees/treasury");
-  const open = card("Open decisions");
-  for (const summary of await open.locator("summary").all()) await summary.click();
-  await open.locator("pre").nth(3).waitFor();
-  const old = await open.locator("details", { hasText: "captured epoch 3" }).innerText();
-  assert.match(old, /carol \(removed since\)/);
-  assert.doesNotMatch(old, /erin/);
-  const payloads = await open.locator("pre").allInnerTexts();
-  assert.ok(
-    payloads.includes("<img src=x onerror=alert(1)>\\u{202e}gnp.exe\\u{1b}[2J"),
-    payloads.join(),
-  );
-  assert.ok(payloads.includes("00ff10"));
-  assert.equal(await page.locator("main img").count(), 0);
+  const stolen = await textOf(item("Pay Mallory"));
+  assert.match(stolen, /captured epoch 2.*Opened by bob \w+ \(key replaced since\)/);
+  assert.match(stolen, /opened by a retired key approved by a retired key/);
+  await follow(item("Pay Mallory").getByRole("link", { name: "Decision" }));
+  await screenshot("decision");
+  const votes = await textOf(card("Votes"));
+  assert.ok(votes.includes(`bob key replaced since 1 ✓ approved ${await keyIn("bob.pub")}`), votes);
+  assert.match(votes, /carol removed since 1 may still vote/);
+  assert.doesNotMatch(votes, /erin/);
 });
 
-void test("a hostile name in the address stays text", async () => {
+void test("a decision that outlives a freeze says so", async () => {
+  const id = await as("alice", "decision", "open", "vault-11", "before the freeze");
+  await as("alice", "rotation", "propose", "vault-11", "--freeze", "--approve");
+  await visit(`committees/vault-11/decisions/${id}`);
+  assert.match(await textOf(main), /the committee has been frozen since/);
+});
+
+void test("a payload is whole, with nothing invisible and ordinary text as it is", async () => {
+  const ordinary = 'โอนเงินที่นี่ भुगतान करें é 漢字 😀 {"a": "b\\"c"}\nsecond line';
+  const long = `${"x".repeat(5000)} to Mallory`;
+  for (const [text, shown] of Object.entries({
+    [ordinary]: ordinary,
+    [long]: long,
+    "<img src=x onerror=alert(1)>\u202egnp.exe\x1b[2J":
+      "<img src=x onerror=alert(1)>\\u{202e}gnp.exe\\u{1b}[2J",
+    "a\u3164b\u2800c\ufe0fd\u{e0041}e\u00a0\t":
+      "a\\u{3164}b\\u{2800}c\\u{fe0f}d\\u{e0041}e\\u{a0}\\u{9}",
+    "\u0301a\\u{9} \n\n\n\nb\n": "\\u{301}a\\u{5c}u{9}\\u{20}\n\n\\u{a}\\u{a}b\\u{a}",
+  })) {
+    const id = await as("alice", "decision", "open", "vault-12", text);
+    await visit(`committees/vault-12/decisions/${id}`);
+    assert.equal(await page.locator("pre").textContent(), shown);
+    assert.ok(await page.locator("pre").evaluate((pre) => pre.scrollHeight <= pre.clientHeight));
+    assert.equal(await page.locator("main img").count(), 0);
+    await follow(linkTo("As hex"));
+    assert.equal(await page.locator("pre").textContent(), Buffer.from(text).toString("hex"));
+  }
+});
+
+void test("an address may be in any case, and a hostile one stays text", async () => {
+  await visit("committees/Treasury");
+  assert.match(await textOf(main), /^treasury Live epoch 4/);
   await visit(`committees/${encodeURIComponent("<img src=x>")}`);
-  assert.match(await page.locator("main").innerText(), /"<img src=x>" is not a name/);
+  assert.match(await textOf(main), /"<img src=x>" is not a name/);
   assert.equal(await page.locator("main img").count(), 0);
+  await visit("committees/%");
+  assert.match(await textOf(main), /No such page/);
 });
 
-void test("the fleet page counts nodes and shards", async () => {
-  await visit("fleet");
-  assert.match(
-    await page.locator(".tiles").innerText(),
-    /Nodes reporting\s+5 of 5[^]*Shards serving\s+(\d+) of \1/,
+void test("every member and signer of a large epoch can be seen", async () => {
+  await visit("committees/board");
+  await follow(linkTo("and 8 more"));
+  assert.equal(await card("Members").locator(".key").count(), 20);
+  assert.equal(await card("Signed by").locator(".key").count(), 20);
+});
+
+void test("the latest to end comes first, however long ago it opened", async () => {
+  const open = (/** @type {string[]} */ ...args) =>
+    as("alice", "decision", "open", "vault-13", ...args);
+  const oldest = await open("the oldest");
+  // More than the console asks for at once.
+  for (let batch = 0; batch < 42; batch++)
+    await Promise.all([0, 1, 2, 3, 4].map((at) => open(`filler ${batch}.${at}`, "--approve")));
+  await open("the newest", "--approve");
+  await as("alice", "decision", "approve", "vault-13", oldest);
+  await visit("committees/vault-13");
+  const ended = await card("Ended").locator("samp").allInnerTexts();
+  assert.deepEqual(ended.slice(0, 2), ["the oldest", "the newest"]);
+
+  await follow(linkTo("Whole history"));
+  const history = await page.locator("samp").allInnerTexts();
+  while (await linkTo("Older").count()) {
+    await follow(linkTo("Older"));
+    history.push(...(await page.locator("samp").allInnerTexts()));
+  }
+  assert.deepEqual([history[0], history.at(-1)], ["the newest", "the oldest"]);
+  assert.deepEqual([history.length, new Set(history).size], [212, 212]);
+});
+
+void test("a page follows events and votes, and keeps the reader's place", async () => {
+  await visit("committees/treasury");
+  const held = item("Pay Mallory").getByRole("link");
+  await held.focus();
+  await held.evaluate((link) => {
+    link.scrollIntoView();
+  });
+  const before = await held.boundingBox();
+  const id = await as("bot", "decision", "open", "treasury", "Fresh");
+  await item("Fresh").waitFor();
+  await as("dana", "decision", "approve", "treasury", id);
+  await item("Fresh").getByText("dana").waitFor();
+  assert.ok(await held.evaluate((link) => link === document.activeElement));
+  assert.equal(Math.round(Number((await held.boundingBox())?.y) - Number(before?.y)) + 0, 0);
+});
+
+void test("Back and Reload return to the same page and place", async () => {
+  const focused = () => page.evaluate(() => document.activeElement?.textContent);
+  await page.setViewportSize({ ...DESK, height: 300 });
+  await visit("");
+  await follow(linkTo("Next"));
+  assert.equal(await focused(), "Next");
+  await linkTo("vault-39").scrollIntoViewIfNeeded();
+  const scrolled = await page.evaluate(() => scrollY);
+  assert.ok(scrolled > 0);
+  await follow(linkTo("vault-39"));
+  for (const move of [() => page.goBack(), () => page.reload()]) {
+    await move();
+    await page.getByText("Page 2").waitFor();
+    assert.deepEqual([await focused(), await page.evaluate(() => scrollY)], ["vault-39", scrolled]);
+  }
+  await page.setViewportSize(DESK);
+});
+
+void test("at a phone's width nothing is cut off, and the members come first", async () => {
+  await page.setViewportSize(PHONE);
+  await visit("committees/treasury");
+  assert.ok(Number((await card("Members").boundingBox())?.y) < PHONE.height / 2);
+  const proposal = await item("+ frank").getByRole("link").first().getAttribute("href");
+  const routes = [
+    "",
+    "fleet",
+    "committees/treasury",
+    "committees/board",
+    String(proposal).slice(2),
+  ];
+  for (const [at, route] of routes.entries()) {
+    await visit(route);
+    await screenshot(`phone-${at}`);
+    const cut = await page.evaluate(() =>
+      [...document.querySelectorAll("body *")]
+        .filter((element) => element.getBoundingClientRect().right > innerWidth)
+        .map((element) => element.textContent),
+    );
+    assert.deepEqual(cut, [], route);
+  }
+  await page.setViewportSize(DESK);
+});
+
+void test("a history says what it may lack", async () => {
+  const text = await visitAltered(
+    "committees/vault-20",
+    /v1.*history/,
+    (/** @type {Items} */ page) => {
+      page.gaps = [{ from_ms: 0, until_ms: Date.UTC(2020, 0, 2), cause: "retention" }];
+    },
   );
+  assert.match(text, /None that is still kept.*until 2 Jan 2020.* may be missing.*retention/);
+});
+
+void test("the fleet page counts nodes and shards, and shows what a node lacks", async () => {
+  await visit("fleet");
+  assert.match(await textOf(main), /Nodes reporting 5 of 5.*Shards serving (\d+) of \1/);
+  const text = await visitAltered("fleet", /v1\/fleet/, (/** @type {FleetView} */ fleet) => {
+    const report = fleet.reports.find(({ node }) => node === 3);
+    Object.assign(report ?? {}, { lacks: [2, 7], damaged: 1 });
+  });
+  assert.match(text, /Leads Node 3 1 damaged record to repair; lacks shards 2, 7/);
+});
+
+void test("when its own node hangs, the console says so, and then recovers", async () => {
+  await visit("committees/treasury");
+  await whileHung(() => page.getByRole("alert").getByText("Out of date").waitFor());
+  await page.getByRole("alert").waitFor({ state: "hidden" });
+  await visit("fleet");
+  await whileHung(async () => {
+    await page.getByText("Not known: this node does not answer").waitFor();
+    assert.doesNotMatch(await textOf(main), /5 of 5/);
+  });
+  await page.getByText("5 of 5").waitFor();
+});
+
+void test("with most nodes down, nothing is reported absent", async () => {
+  await cluster("stop", "2", "3", "4");
+  for (const route of ["", "?q=treas", `?q=${await keyIn("alice.pub")}`, "committees/treasury"]) {
+    await visit(route);
+    const text = await textOf(main);
+    assert.match(text, /Not known/, route);
+    assert.doesNotMatch(text, /no committee|No live epoch|Nothing awaits|None/i, route);
+  }
+  await visit("fleet");
+  await screenshot("fleet-down");
+  assert.match(await textOf(main), /Shards serving Not known.*Leads Node 2 no report/);
 });

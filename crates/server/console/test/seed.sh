@@ -3,6 +3,8 @@
 set -euo pipefail
 
 for who in alice bob carol dana erin frank bob2 bot; do quorate key generate $who.key; done
+ssh-keygen -q -t ed25519 -N "" -C "grace at her desk" -f grace.key
+ssh-keygen -q -t ecdsa -N "" -f heidi.key
 
 # Acts with the keys of everyone in the first argument.
 as() {
@@ -23,6 +25,7 @@ added=$(propose alice --add dana=dana.pub --threshold 3)
 approve "alice bob" rotation "$added"
 as dana rotation consent treasury "$added"
 
+approve bob decision "$(as bob decision open treasury 'Pay Mallory 9,000' | id)"
 rekeyed=$(propose alice --rekey bob=bob2.pub)
 approve "alice carol dana" rotation "$rekeyed"
 as bob2 rotation consent treasury "$rekeyed"
@@ -36,4 +39,12 @@ as erin rotation consent treasury "$replaced"
 approve erin decision "$(open 'Renew the insurance policy')"
 open $'<img src=x onerror=alert(1)>\u202egnp.exe\e[2J'
 open --hex 00ff10
-approve "alice erin" rotation "$(propose dana --add frank=frank.pub --threshold 4 --max-life 48h)"
+approve "alice erin" rotation "$(propose dana --add frank=frank.pub --threshold 4 --max-life 167h)"
+as bob2 rotation reject treasury "$(propose erin --rekey dana=carol.pub)"
+
+as "grace heidi" committee found escrow grace=grace.key.pub heidi=heidi.key.pub --threshold 2
+
+board=$(seq -f 'director-with-a-rather-long-name-that-takes-all-the-room-%g' 10 29)
+for who in $board; do quorate key generate "$who.key"; done
+# shellcheck disable=SC2046,SC2086
+as "$board" committee found board $(printf '%s.pub ' $board) --threshold 11

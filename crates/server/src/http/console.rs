@@ -19,23 +19,35 @@ macro_rules! asset {
 }
 
 /// Path, content type and content.
-const FILES: [(&str, &str, &str); 12] = [
+const FILES: &[(&str, &str, &str)] = &[
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     asset!("icon.svg", "image/svg+xml"),
     asset!("style.css", "text/css; charset=utf-8"),
+    asset!("addresses.js", SCRIPT),
     asset!("api.js", SCRIPT),
+    asset!("changes.js", SCRIPT),
     asset!("committee.js", SCRIPT),
     asset!("committees.js", SCRIPT),
+    asset!("decision.js", SCRIPT),
     asset!("dom.js", SCRIPT),
     asset!("epochs.js", SCRIPT),
     asset!("fleet.js", SCRIPT),
     asset!("format.js", SCRIPT),
+    asset!("history.js", SCRIPT),
+    asset!("inbox.js", SCRIPT),
     asset!("items.js", SCRIPT),
+    asset!("keys.js", SCRIPT),
     asset!("main.js", SCRIPT),
+    asset!("members.js", SCRIPT),
+    asset!("past.js", SCRIPT),
+    asset!("patch.js", SCRIPT),
+    asset!("payload.js", SCRIPT),
+    asset!("place.js", SCRIPT),
+    asset!("proposal.js", SCRIPT),
 ];
 
 pub(super) fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    FILES.into_iter().fold(Router::new(), |router, (path, kind, content)| {
+    FILES.iter().fold(Router::new(), |router, &(path, kind, content)| {
         let headers = [
             (CONTENT_TYPE, kind),
             (CONTENT_SECURITY_POLICY, POLICY),

@@ -1,0 +1,66 @@
+// What one epoch changes. Every key that comes or goes is given whole: a name proves nothing.
+
+import { badge, div, muted } from "./dom.js";
+import { duration } from "./format.js";
+import { seatOf, wholeKey } from "./members.js";
+
+/** @type {(tone: Tone, what: string, ...keys: Content[]) => HTMLElement} */
+const change = (tone, what, ...keys) => div("change", badge(tone, what), keys);
+
+/** @type {(what: string, from: string | number, to: string | number) => Content} */
+const compare = (what, from, to) => from !== to && change("info", `${what} ${from} → ${to}`);
+
+/**
+ * @param {Member} member
+ * @param {Member | undefined} old Its seat before: that of the same key, or of the key it replaces.
+ */
+function memberChanges({ name, key, weight, may_open }, old) {
+  if (!old) {
+    const terms = (weight === 1 ? "" : `, weight ${weight}`) + (may_open ? "" : ", may not open");
+    return change("good", `+ ${name}${terms}`, wholeKey(key));
+  }
+  return [
+    old.key !== key &&
+      change(
+        "warn",
+        `${name}: new key`,
+        div("swap", muted("from"), wholeKey(old.key), muted("to"), wholeKey(key)),
+      ),
+    old.name !== name && change("info", `renamed ${old.name} → ${name}`, wholeKey(key)),
+    compare(`${name}: weight`, old.weight, weight),
+    old.may_open !== may_open && change("info", `${name}: may${may_open ? "" : " not"} open`),
+  ];
+}
+
+/** @type {(from: number, to: number) => Content} */
+const lifeChange = (from, to) =>
+  Number.isSafeInteger(from) || Number.isSafeInteger(to)
+    ? compare("longest life", duration(from), duration(to))
+    : change("plain", "longest life: too long to compare");
+
+/**
+ * Members are matched by key, and failing that by name, which is a replaced key.
+ * @param {Config} before
+ * @param {Config} after
+ */
+export function changes(before, after) {
+  const leaving = new Map(
+    before.members.filter(({ key }) => !seatOf(after, key)).map((it) => [it.name, it]),
+  );
+  const members = after.members.map((member) => {
+    const old = seatOf(before, member.key) ?? leaving.get(member.name);
+    if (old && old.key !== member.key) leaving.delete(old.name);
+    return memberChanges(member, old);
+  });
+  const found = div(
+    "changes",
+    members,
+    [...leaving.values()].map(({ name, key }) => change("bad", `− ${name}`, wholeKey(key))),
+    compare("to sign", before.threshold, after.threshold),
+    compare("to rotate", before.rotation_threshold, after.rotation_threshold),
+    lifeChange(before.max_life_ms, after.max_life_ms),
+    before.frozen !== after.frozen && change("warn", after.frozen ? "frozen" : "unfrozen"),
+  );
+  if (!found.hasChildNodes()) found.append(change("plain", "same members and rules"));
+  return found;
+}

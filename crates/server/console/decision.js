@@ -1,0 +1,180 @@
+// A decision, shown against the epoch that it captured, which may not be the live one.
+
+import { addressWith, committeeAddress } from "./addresses.js";
+import {
+  attempt,
+  badge,
+  card,
+  code,
+  div,
+  el,
+  fields,
+  keyed,
+  link,
+  meter,
+  muted,
+  notice,
+  short,
+  table,
+} from "./dom.js";
+import { count, number, time } from "./format.js";
+import { interruption, outcomeBadge, titleWithin, voteCell, whoChose } from "./items.js";
+import { membersSince, nameCell, roll, who, wholeKey } from "./members.js";
+import { isReordered, textOf, visible } from "./payload.js";
+
+/** @typedef {import("./api.js").Committee} Committee */
+
+const PREVIEW_CHARS = 120;
+
+/**
+ * @param {Committee} committee
+ * @param {DecisionView} view
+ * @param {LiveEpoch} live
+ */
+async function signersOf(committee, { tally, opener }, live) {
+  const members = membersSince(await committee.epoch(tally.epoch), live);
+  // Names are distinct within an epoch, and this one is of the captured epoch.
+  const author = /** @type {Signer} */ (members.find(({ name }) => name === opener));
+  return { author, voters: members.filter(({ weight }) => weight > 0) };
+}
+
+/**
+ * What an open decision's signer could not tell from its votes alone.
+ * @param {DecisionView} view
+ * @param {{author: Signer, voters: Signer[]}} signers
+ * @param {LiveEpoch} live
+ */
+function warnings({ tally, votes }, { author, voters }, live) {
+  if (tally.outcome !== "open" || tally.epoch >= live.epoch) return [];
+  const retired = voters.filter((voter) => voter.retired);
+  return [
+    author.retired && "opened by a retired key",
+    whoChose(retired, votes, "approve").length > 0 && "approved by a retired key",
+    whoChose(retired, votes, null).length > 0 && "a retired key can still vote",
+    live.frozen && "the committee has been frozen since",
+  ].filter((warning) => typeof warning === "string");
+}
+
+/** @param {string} hex */
+function preview(hex) {
+  const text = textOf(hex);
+  const chars = Array.from(text ?? hex);
+  const remarks = [
+    text === null && "as hex",
+    hex === "" && "no payload",
+    chars.length > PREVIEW_CHARS && `the start of ${count(hex.length / 2, "byte")}`,
+  ].filter(Boolean);
+  const shown = el("samp", {}, visible(chars.slice(0, PREVIEW_CHARS).join("")));
+  return div("preview", shown, remarks.length > 0 && muted(` (${remarks.join(", ")})`));
+}
+
+/**
+ * @param {Committee} committee
+ * @param {DecisionView} view
+ * @param {LiveEpoch} live
+ */
+export async function decisionRow(committee, view, live) {
+  const { id, tally, votes, opened_ms, deadline_ms } = view;
+  const address = committeeAddress(committee.name, "decisions", id);
+  const [signers, payload] = await Promise.all([
+    signersOf(committee, view, live),
+    attempt(async () => preview((await committee.request(id)).payload)),
+  ]);
+  const isOpen = tally.outcome === "open";
+  const row = div(
+    "item stack",
+    div(
+      "row",
+      link(address, "Decision ", short(id)),
+      outcomeBadge(tally.outcome, "open"),
+      badge("plain", `${tally.epoch < live.epoch ? "captured " : ""}epoch ${number(tally.epoch)}`),
+      meter("Approvals", tally.approvals, tally.threshold),
+    ),
+    payload,
+    muted(
+      ["Opened by ", who(signers.author), `, ${time(opened_ms)}`],
+      isOpen && `; expires ${time(deadline_ms)}`,
+    ),
+    div(
+      "badges",
+      warnings(view, signers, live).map((warning) => badge("warn", warning)),
+    ),
+    isOpen && roll("Approved", "good", whoChose(signers.voters, votes, "approve"), address),
+    roll("Rejected", "bad", whoChose(signers.voters, votes, "reject"), address),
+  );
+  return keyed(id, row);
+}
+
+/**
+ * @param {string} hex
+ * @param {boolean} asHex
+ */
+function wholePayload(hex, asHex) {
+  const text = textOf(hex);
+  const shown = asHex ? null : text;
+  return div(
+    "item stack",
+    el("pre", {}, shown === null ? hex : visible(shown)),
+    shown !== null &&
+      isReordered(shown) &&
+      notice("info", "This has right-to-left text, which can move the numbers beside it."),
+    div(
+      "row",
+      muted(`${count(hex.length / 2, "byte")}, as ${shown === null ? "hex" : "text"}`),
+      text !== null && link(addressWith("as", asHex ? null : "hex"), asHex ? "As text" : "As hex"),
+    ),
+  );
+}
+
+/**
+ * @param {Committee} committee
+ * @param {string} id
+ * @param {Visit} visit
+ * @returns {Page}
+ */
+export function decisionPage(committee, id, { query }) {
+  const { name } = committee;
+  async function read() {
+    /** @type {DecisionView} */
+    const view = await committee.get(`/decisions/${id}`);
+    const live = await committee.live();
+    const { tally, votes } = view;
+    const signers = await signersOf(committee, view, live);
+    const isOpen = tally.outcome === "open";
+    const cautions = warnings(view, signers, live);
+    const rows = signers.voters.map((voter) => [
+      nameCell(voter),
+      voter.weight,
+      voteCell(voter, votes, muted(isOpen ? "may still vote" : "no vote")),
+      wholeKey(voter.key),
+    ]);
+    const payload = await attempt(async () =>
+      wholePayload((await committee.request(id)).payload, query.get("as") === "hex"),
+    );
+    const epoch = link(committeeAddress(name, "epochs", tally.epoch), `Epoch ${tally.epoch}`);
+    return [
+      titleWithin(name, "decision", outcomeBadge(tally.outcome, "open")),
+      interruption(tally.outcome),
+      cautions.length > 0 && notice("warn", `Take care: ${cautions.join("; ")}.`),
+      card("Payload", null, payload),
+      card(
+        "Request",
+        link(`/v1/committees/${name}/decisions/${id}/certificate`, "Certificate"),
+        fields([
+          ["Id", code(id)],
+          ["Opened by", [nameCell(signers.author), " ", wholeKey(signers.author.key)]],
+          ["Opened", time(view.opened_ms)],
+          [isOpen ? "Expires" : "Deadline", time(view.deadline_ms)],
+          ["Judged by", [epoch, tally.epoch < live.epoch && `; epoch ${live.epoch} is live`]],
+          ["To vote", isOpen && code(`quorate decision approve ${name} ${id}`)],
+        ]),
+      ),
+      card(
+        "Votes",
+        meter("Approvals", tally.approvals, tally.threshold),
+        table(["Name", "Weight", "Vote", "Key"], rows),
+      ),
+    ];
+  }
+  return { name: `${name}: decision ${id.slice(0, 12)}`, committee, read };
+}

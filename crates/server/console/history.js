@@ -1,0 +1,82 @@
+// What a committee has decided and proposed, and which part of that may be missing.
+
+import { addressWith } from "./addresses.js";
+import { decisionRow } from "./decision.js";
+import { div, el, empty, notice, pager, step } from "./dom.js";
+import { time } from "./format.js";
+import { titleWithin } from "./items.js";
+import { latestItems } from "./past.js";
+import { proposalRow } from "./proposal.js";
+
+/** @typedef {import("./api.js").Committee} Committee */
+
+const PAGE = 20;
+const REFRESH_MS = 15_000;
+
+/** @type {Record<Gap["cause"], string>} */
+const CAUSES = {
+  retention: "they are past the network's retention",
+  loss: "their shard lost data",
+  restart: "most of their shard restarted, which loses items only if its disks were rolled back",
+};
+
+/** @type {(committee: Committee, items: Item[], live: LiveEpoch) => Promise<HTMLElement[]>} */
+export const itemRows = (committee, items, live) =>
+  Promise.all(
+    items.map((item) =>
+      "proposal" in item ? proposalRow(committee, item) : decisionRow(committee, item, live),
+    ),
+  );
+
+/** @param {Gap} gap */
+function gapNotice({ from_ms, until_ms, cause }) {
+  const span = `${from_ms > 0 ? `from ${time(from_ms)} ` : ""}until ${time(until_ms)}`;
+  const tone = cause === "loss" ? "warn" : "plain";
+  return notice(tone, `Items opened ${span} may be missing: ${CAUSES[cause]}.`);
+}
+
+/** @type {(gaps: Gap[]) => HTMLElement} */
+const nothingFound = (gaps) => empty(gaps.length > 0 ? "None that is still kept." : "None.");
+
+/**
+ * @param {import("./past.js").Endings} endings
+ * @param {LiveEpoch} live
+ */
+export async function endedRows(endings, live) {
+  const { latest, earlier, more, gaps } = await endings.read();
+  const isEmpty = latest.length + earlier.length === 0;
+  return [
+    await itemRows(endings.committee, latest, live),
+    earlier.length > 0 && el("h3", {}, "The order in which these ended is no longer known"),
+    await itemRows(endings.committee, earlier, live),
+    isEmpty && (more ? empty("None among the newest items.") : nothingFound(gaps)),
+    gaps.map(gapNotice),
+  ];
+}
+
+/**
+ * @param {Committee} committee
+ * @param {Visit} visit
+ * @returns {Page}
+ */
+export function historyPage(committee, { query }) {
+  const before = /^[0-9a-f]{80}$/i.exec(query.get("before") ?? "")?.[0] ?? null;
+  async function read() {
+    const { items, more, gaps } = await latestItems(committee, before, PAGE);
+    const live = await committee.live();
+    return [
+      titleWithin(committee.name, "history"),
+      div(
+        "card",
+        gaps.map(gapNotice),
+        items.length > 0 ? await itemRows(committee, items, live) : nothingFound(gaps),
+        pager(
+          "By the time to submit each, latest first",
+          step("Newest", before !== null && addressWith("before", null)),
+          step("Older", more && addressWith("before", items.at(-1)?.id ?? null)),
+        ),
+      ),
+    ];
+  }
+  return { name: `${committee.name}: history`, read, refreshMs: () => REFRESH_MS };
+}

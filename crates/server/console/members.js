@@ -1,0 +1,106 @@
+// Members, told apart by key. A name is only a label, and the next epoch may give it to another key.
+
+import { searchAddress } from "./addresses.js";
+import { badge, code, div, el, link, muted, table } from "./dom.js";
+import { number } from "./format.js";
+
+const NAMES_SHOWN = 12;
+
+/** @type {(config: Config) => number} */
+export const votingWeight = (config) => config.members.reduce((sum, { weight }) => sum + weight, 0);
+
+/** @type {(config: Config, key: string) => Member | undefined} */
+export const seatOf = (config, key) => config.members.find((member) => member.key === key);
+
+/** @type {(config: Config, name: string) => boolean} */
+const hasName = (config, name) => config.members.some((member) => member.name === name);
+
+/**
+ * A whole key, which leads to everywhere that it has a seat.
+ * @type {(key: string) => HTMLElement}
+ */
+export const wholeKey = (key) => el("a", { className: "key", href: searchAddress(key) }, code(key));
+
+/**
+ * A name with the start of its key.
+ * @type {(signer: Signer) => HTMLElement}
+ */
+export const who = ({ name, key, note }) =>
+  el(
+    "span",
+    { className: "who", title: key },
+    `${name} `,
+    code(key.slice(key.indexOf(":") + 1).slice(0, 8)),
+    note !== undefined && ` (${note})`,
+  );
+
+/**
+ * The members of epoch `epoch`, each with what has become of its key since.
+ * @param {Epoch} epoch
+ * @param {LiveEpoch} live
+ * @returns {(Member & Signer)[]}
+ */
+export function membersSince({ number, config }, live) {
+  // An item may have been read just after a rotation that `live` does not show yet.
+  if (number >= live.epoch) return config.members;
+  return config.members.map((member) => {
+    const now = seatOf(live, member.key);
+    if (now) return now.name === member.name ? member : { ...member, note: `now ${now.name}` };
+    const note = hasName(live, member.name) ? "key replaced since" : "removed since";
+    return { ...member, note, retired: true };
+  });
+}
+
+/**
+ * Every key on either side of a rotation, with its seat on each.
+ * @param {Config} before
+ * @param {Config} after
+ * @returns {Party[]}
+ */
+export function parties(before, after) {
+  const present = before.members.map((old) => {
+    const next = seatOf(after, old.key);
+    const isReplaced = !next && hasName(after, old.name);
+    return { name: old.name, key: old.key, old, next, note: isReplaced ? "old key" : undefined };
+  });
+  const added = after.members
+    .filter(({ key }) => !seatOf(before, key))
+    .map((next) => ({ name: next.name, key: next.key, next, note: "new key" }));
+  return [...present, ...added];
+}
+
+/**
+ * A labelled row of signers. A long one leads to the page at `all`, which has the rest.
+ * @param {string} label
+ * @param {Tone} tone
+ * @param {Signer[]} signers
+ * @param {string} all
+ */
+export function roll(label, tone, signers, all) {
+  const more = signers.length - NAMES_SHOWN;
+  return (
+    signers.length > 0 &&
+    div(
+      "badges",
+      muted(label),
+      signers.slice(0, NAMES_SHOWN).map((it) => badge(it.retired ? "warn" : tone, who(it))),
+      more > 0 && link(all, `and ${number(more)} more`),
+    )
+  );
+}
+
+/**
+ * A name for a table that also gives the whole key.
+ * @type {(signer: Signer) => Content}
+ */
+export const nameCell = ({ name, note, retired }) => [
+  name,
+  note !== undefined && [" ", badge(retired ? "warn" : "plain", note)],
+];
+
+/** @param {(Member & Signer)[]} members */
+export const memberTable = (members) =>
+  table(
+    ["Name", "Weight", "Opens", "Key"],
+    members.map((it) => [nameCell(it), it.weight, it.may_open ? "yes" : "no", wholeKey(it.key)]),
+  );
