@@ -2,16 +2,16 @@
 
 use crate::faults::{FaultKind, Injector, Scripted};
 use crate::lane::{Cues, Plan};
-use crate::layout::{Layout, digest};
+use crate::layout::Layout;
 use crate::measures::Count;
 use crate::report::{Raw, Report, Setting, VERSION};
 use crate::session::{Clock, Results, Session};
 use crate::target::Target;
-use crate::{SECOND, Workload, micros, seconds};
+use crate::{Micros, SECOND, Workload, micros, seconds};
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, value_parser};
-use quorate_check::record::Header;
 use quorate_cluster::LocalOptions;
+use quorate_observer::{Network, Upset};
 use serde::Deserialize;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::io::Write;
@@ -26,6 +26,8 @@ const READ_BACK: f64 = 50_000.0;
 const READ_BACK_UNDER_FAULTS: f64 = 1_000_000.0;
 /// A thread can play more, but this leaves it room for a hot committee.
 const DECISIONS_PER_THREAD: f64 = 15_000.0;
+/// The most by which a node's clock may differ from the bench's, unless a fault sets it wrong.
+const CLOCK_ERROR: Micros = 2 * SECOND;
 const ROTATION_HINTS: usize = 1024;
 
 /// Play a workload against a cluster and check every answer; exits 1 if a promise is broken
@@ -47,7 +49,7 @@ pub struct Args {
     /// Shards of the fresh cluster
     #[arg(long, value_name = "S", conflicts_with = "cluster")]
     shards: Option<u32>,
-    /// How long the cluster keeps finished decisions; older ones are not read back
+    /// How long the fresh cluster keeps finished decisions; for a running one, the least that it will be set to
     #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(1..))]
     retention: Option<u32>,
     /// Multiply the rates of decisions and reads
@@ -74,7 +76,7 @@ pub struct Args {
     /// Inject these faults at these seconds, as in 20:kill-leader,30:heal
     #[arg(long, value_delimiter = ',', value_name = "SECONDS:STEP,...")]
     fault_at: Vec<Scripted>,
-    /// Shards will lose most of their disks and be rebuilt, so allow interrupted decisions
+    /// Shards will lose most of their disks, so allow acknowledged votes and decisions to be lost
     #[arg(long)]
     expect_rebuilds: bool,
     /// Drop an open that a node turns away as busy, as a client in an overload would
@@ -186,23 +188,33 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
     let read_back = if injector.is_some() { READ_BACK_UNDER_FAULTS } else { READ_BACK };
     let expected = workload.mean_rate() * workload.duration_s / f64::from(part.1);
     let lanes = deal(&layout, setting.shards, part, args.threads(workload, part.1)?);
-    let header = Header {
-        network: digest(&network.network),
-        prefix: args.prefix.clone(),
-        origin_unix_us: clock.origin_unix_us,
-        rebuilds_expected: args.expect_rebuilds,
+    let observed = Network {
+        trust: target.file.trust(),
+        shards: setting.shards,
+        limits: network.limits,
+        verifier: Default::default(),
     };
+    let header = observed.header(clock.origin_unix_us, CLOCK_ERROR);
+    // Whoever else has a hand on the cluster may restart it at any time.
+    if !target.is_scratch() || injector.is_some() {
+        cues.upsets.make(None, Upset::Restart, false);
+    }
+    if args.expect_rebuilds {
+        cues.upsets.make(None, Upset::Loss, false);
+    }
     let plan = Plan {
         layout,
-        trust: target.file.trust(),
-        verifier: Default::default(),
-        shards: setting.shards,
+        network: observed,
         part,
         origin_unix_us: clock.origin_unix_us,
         patience: u64::from(args.patience) * SECOND,
         shed: args.shed,
         read_back_share: (read_back / expected).min(1.0),
-        retention: args.retention.map(|kept| u64::from(kept) * SECOND),
+        retention_ms: network
+            .retention_ms
+            .into_iter()
+            .chain(args.retention.map(|kept| u64::from(kept) * 1000))
+            .min(),
         rotations,
         cues,
     };

@@ -56,7 +56,7 @@ impl TryFrom<Vec<Vec<u32>>> for Bands {
     }
 }
 
-/// A threshold as a function of a committee's size.
+/// A threshold as a function of a committee's voting weight.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
 #[serde(try_from = "String")]
 pub enum Rule {
@@ -65,13 +65,13 @@ pub enum Rule {
 }
 
 impl Rule {
-    pub fn threshold(self, members: usize) -> u32 {
-        let members = members as u64;
+    pub fn threshold(self, weight: u32) -> u32 {
+        let weight = u64::from(weight);
         let wanted = match self {
-            Self::Fraction(a, b) => (members * u64::from(a)).div_ceil(b.into()),
+            Self::Fraction(a, b) => (weight * u64::from(a)).div_ceil(b.into()),
             Self::Count(count) => count.into(),
         };
-        wanted.clamp(1, members) as u32
+        wanted.clamp(1, weight) as u32
     }
 }
 

@@ -2,23 +2,22 @@
 
 use crate::Workload;
 use crate::draw::{Rule, Zipf};
+use crate::keys::OperatorKey;
 use anyhow::{Context, Result};
-use quorate_check::record::Operator;
-use quorate_crypto::{Hash, loadgen::ThrowawayKey};
+use quorate_crypto::{Algorithm, Hash};
+use quorate_observer::digest;
 use quorate_rules::{Config, Endorsement, Epoch, Link, Member, Name};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{sync::Arc, thread};
 
+/// Stands for one name and key.
+pub type Operator = u32;
+
 pub struct Layout {
     pub workload: Workload,
     pub prefix: String,
-    keys: Vec<ThrowawayKey>,
+    keys: Vec<OperatorKey>,
     operators: Zipf,
-}
-
-/// A 64-bit fingerprint.
-pub fn digest(hash: &Hash) -> u64 {
-    u64::from_be_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
 }
 
 impl Workload {
@@ -64,7 +63,7 @@ impl Layout {
         format!("{}{committee}", self.prefix).parse().expect("the longest name was checked")
     }
 
-    pub fn key(&self, operator: Operator) -> &ThrowawayKey {
+    pub fn key(&self, operator: Operator) -> &OperatorKey {
         &self.keys[operator as usize]
     }
 
@@ -84,21 +83,34 @@ impl Layout {
         }
     }
 
-    pub fn config(&self, members: &[Operator], rule: Rule) -> Config {
-        let member = |&operator: &Operator| {
-            let name = format!("op{operator}").parse().expect("a valid name");
-            Member::voter(name, self.key(operator).public_key())
+    /// Every epoch deals weights and roles anew. The first seat can always vote and open.
+    pub fn config(&self, committee: u32, epoch: u64, members: &[Operator], rule: Rule) -> Config {
+        let workload = &self.workload;
+        let mut rng = workload.rng(&format!("roles/{committee}/{epoch}"));
+        let member = |(seat, &operator): (usize, &Operator)| {
+            let only_opens = seat > 0 && rng.random_bool(workload.opener_only_share);
+            Member {
+                name: format!("op{operator}").parse().expect("a valid name"),
+                key: self.key(operator).public_key(),
+                weight: if only_opens { 0 } else { workload.weight.draw(&mut rng) as u16 },
+                may_open: seat == 0 || only_opens || !rng.random_bool(workload.voter_only_share),
+            }
         };
-        Config::new(members.iter().map(member).collect(), rule.threshold(members.len()))
+        let mut config = Config::new(members.iter().enumerate().map(member).collect(), 0);
+        let total = config.total_weight();
+        config.threshold = rule.threshold(total);
+        let raised = workload.rotation_threshold.map_or(0, |rule| rule.threshold(total));
+        config.rotation_threshold = config.least_rotation_threshold().max(raised);
+        config
     }
 
     pub fn genesis(&self, network: Hash, committee: u32) -> Link {
         let (mut members, size) = (Vec::new(), self.workload.size_of(committee));
         self.fill(&mut members, size, &[], &mut self.workload.rng(&format!("seats/{committee}")));
-        let config = self.config(&members, self.workload.threshold);
+        let config = self.config(committee, 1, &members, self.workload.threshold);
         let epoch = Epoch::first(network, self.name(committee), config).expect("a valid committee");
         let message = epoch.founding_message();
-        let endorse = |key: &ThrowawayKey| Endorsement {
+        let endorse = |key: &OperatorKey| Endorsement {
             key: key.public_key(),
             signature: key.sign(&message),
         };
@@ -107,8 +119,12 @@ impl Layout {
     }
 }
 
-fn derive_keys(workload: &Workload, threads: usize) -> Vec<ThrowawayKey> {
-    let key = |operator: &u32| ThrowawayKey::from_seed(workload.hash(&format!("key/{operator}")).0);
+fn derive_keys(workload: &Workload, threads: usize) -> Vec<OperatorKey> {
+    let key = |operator: &u32| {
+        let seed = workload.hash(&format!("key/{operator}"));
+        let is_p256 = (digest(&seed) as f64) < workload.p256_share * u64::MAX as f64;
+        OperatorKey::new(if is_p256 { Algorithm::P256 } else { Algorithm::Ed25519 }, seed.0)
+    };
     let operators: Vec<_> = (0..workload.operators).collect();
     thread::scope(|scope| {
         let shares = operators.chunks(operators.len().div_ceil(threads));

@@ -8,10 +8,12 @@
 //! The loop is open. A request has a time at which it is due, and its wait runs from then, so a slow
 //! generator shows as a slow service, never as a fast one.
 
+mod announcements;
 mod command;
 mod draw;
 mod driver;
 mod faults;
+mod keys;
 mod lane;
 mod layout;
 mod measures;

@@ -2,7 +2,7 @@
 
 use crate::{MILLISECOND, Micros, SECOND, Workload, micros};
 use hdrhistogram::Histogram;
-use quorate_check::record::Outcome;
+use quorate_rules::reply::Outcome;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -79,7 +79,12 @@ pub struct Ends {
     pub rejected: u64,
     pub stale: u64,
     pub expired: u64,
-    /// Never opened, or interrupted by a rebuild.
+    #[serde(default)]
+    pub withdrawn: u64,
+    /// By that outcome, or by the refusal of that name.
+    #[serde(default)]
+    pub interrupted: u64,
+    /// Never opened.
     pub refused: u64,
 }
 
@@ -91,9 +96,9 @@ impl Ends {
             Some(Outcome::Rejected) => &mut self.rejected,
             Some(Outcome::Stale) => &mut self.stale,
             Some(Outcome::Expired) => &mut self.expired,
-            Some(Outcome::Open | Outcome::Interrupted | Outcome::Withdrawn) | None => {
-                &mut self.refused
-            }
+            Some(Outcome::Withdrawn) => &mut self.withdrawn,
+            Some(Outcome::Interrupted) => &mut self.interrupted,
+            Some(Outcome::Open) | None => &mut self.refused,
         } += 1;
     }
 
@@ -102,6 +107,8 @@ impl Ends {
         self.rejected += other.rejected;
         self.stale += other.stale;
         self.expired += other.expired;
+        self.withdrawn += other.withdrawn;
+        self.interrupted += other.interrupted;
         self.refused += other.refused;
     }
 }
@@ -130,6 +137,9 @@ pub enum Count {
     Probes,
     Events,
     WatchesLost,
+    Pages,
+    /// Times that a lane saw a shard in a new generation.
+    Generations,
     ReadBack,
     Proofs,
 }

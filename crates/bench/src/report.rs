@@ -99,8 +99,8 @@ pub struct Report<'a> {
 struct Decisions {
     approved: u64,
     rejected: u64,
-    expired: u64,
-    refused: u64,
+    #[serde(flatten)]
+    undecided: Undecided,
 }
 
 #[derive(Serialize)]
@@ -108,8 +108,22 @@ struct Proposals {
     executed: u64,
     rejected: u64,
     stale: u64,
+    #[serde(flatten)]
+    undecided: Undecided,
+}
+
+#[derive(Clone, Copy, Serialize)]
+struct Undecided {
     expired: u64,
+    #[serde(skip_serializing_if = "is_zero")]
+    withdrawn: u64,
+    #[serde(skip_serializing_if = "is_zero")]
+    interrupted: u64,
     refused: u64,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 /// How many rounds ended in one way.
@@ -139,8 +153,14 @@ struct Timeline {
 }
 
 impl From<Ends> for Proposals {
-    fn from(Ends { passed, rejected, stale, expired, refused }: Ends) -> Self {
-        Self { executed: passed, rejected, stale, expired, refused }
+    fn from(ends @ Ends { passed, rejected, stale, .. }: Ends) -> Self {
+        Self { executed: passed, rejected, stale, undecided: ends.into() }
+    }
+}
+
+impl From<Ends> for Undecided {
+    fn from(Ends { expired, withdrawn, interrupted, refused, .. }: Ends) -> Self {
+        Self { expired, withdrawn, interrupted, refused }
     }
 }
 
@@ -158,7 +178,7 @@ impl<'a> From<&'a Raw> for Report<'a> {
             proposals.merge(round);
             *rounds.entry(*round).or_default() += 1;
         }
-        let Ends { passed: approved, rejected, expired, refused, .. } = measures.decisions;
+        let Ends { passed: approved, rejected, .. } = measures.decisions;
         let stormed = measures.storm_waits.iter().any(|waits| waits.count() > 0);
         let each_second = || measures.seconds.iter();
         Self {
@@ -175,7 +195,7 @@ impl<'a> From<&'a Raw> for Report<'a> {
             max_ms: quantile(&measures.waits, 1.0),
             measured: Kind::ALL.into_iter().zip(measures.waits.iter().map(Waits::count)).collect(),
             storm_p99_ms: stormed.then(|| quantile(&measures.storm_waits, 0.99)),
-            decisions: Decisions { approved, rejected, expired, refused },
+            decisions: Decisions { approved, rejected, undecided: measures.decisions.into() },
             proposals: proposals.into(),
             rounds: rounds
                 .into_iter()
@@ -213,9 +233,16 @@ fn tidy(value: f64) -> f64 {
 
 impl fmt::Display for Proposals {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { executed, rejected, stale, expired, refused } = self;
-        write!(f, "{executed} executed, {rejected} rejected, {stale} stale, ")?;
-        write!(f, "{expired} expired, {refused} refused")
+        let Self { executed, rejected, stale, undecided } = self;
+        write!(f, "{executed} executed, {rejected} rejected, {stale} stale, {undecided}")
+    }
+}
+
+impl fmt::Display for Undecided {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { expired, withdrawn, interrupted, refused } = self;
+        write!(f, "{expired} expired, {withdrawn} withdrawn, ")?;
+        write!(f, "{interrupted} interrupted, {refused} refused")
     }
 }
 
@@ -235,9 +262,9 @@ impl fmt::Display for Report<'_> {
         let Generator { threads, cores, lag_p99_ms, lag_max_ms, .. } = self.generator;
         write!(f, "generator   {cores} cores in {threads} lanes; ")?;
         writeln!(f, "late by {lag_p99_ms:.1} ms at p99, {lag_max_ms:.1} ms at most")?;
-        let Decisions { approved, rejected, expired, refused } = self.decisions;
+        let Decisions { approved, rejected, undecided } = self.decisions;
         write!(f, "decisions   {approved} approved, {rejected} rejected, ")?;
-        writeln!(f, "{expired} expired, {refused} refused\nproposals   {}", self.proposals)?;
+        writeln!(f, "{undecided}\nproposals   {}", self.proposals)?;
         for Rounds { rounds, each } in &self.rounds {
             writeln!(f, "{rounds:>11} rounds with {each}")?;
         }

@@ -32,6 +32,15 @@ pub struct Workload {
     pub(crate) operator_zipf: f64,
     #[serde(default = "two_thirds")]
     pub(crate) threshold: Rule,
+    pub(crate) rotation_threshold: Option<Rule>,
+    #[serde(default = "band::<1, 1>")]
+    pub(crate) weight: Bands,
+    #[serde(default)]
+    pub(crate) opener_only_share: f64,
+    #[serde(default)]
+    pub(crate) voter_only_share: f64,
+    #[serde(default)]
+    pub(crate) p256_share: f64,
     pub(crate) phases: Vec<Phase>,
     #[serde(default)]
     pub(crate) zipf: f64,
@@ -58,13 +67,19 @@ pub struct Workload {
     #[serde(default)]
     pub(crate) bad_signature_share: f64,
     #[serde(default)]
+    pub(crate) withdraw_share: f64,
+    #[serde(default)]
     pub(crate) reads_per_s: f64,
+    #[serde(default)]
+    pub(crate) list_share: f64,
     #[serde(default)]
     pub(crate) rotations_per_min: f64,
     #[serde(default)]
     pub(crate) rotation_zipf: f64,
     #[serde(default)]
     pub(crate) rotation_fail_share: f64,
+    #[serde(default)]
+    pub(crate) freeze_share: f64,
     #[serde(default = "one")]
     pub(crate) rotation_swap: u32,
     #[serde(default = "one")]
@@ -169,6 +184,8 @@ impl Workload {
         within("size", self.size.least(), 1, MAX_MEMBERS as u32)?;
         within("size", self.size.most(), 1, MAX_MEMBERS as u32)?;
         within("operators", self.operators, 2 * self.size.most() + 1, MAX_OPERATORS)?;
+        within("weight", self.weight.least(), 1, u16::MAX.into())?;
+        within("weight", self.weight.most(), 1, u16::MAX.into())?;
         within("payload_bytes", self.payload_bytes.most(), 0, MAX_PAYLOAD_BYTES as u32)?;
         within("pace", self.pace.least(), 1, u32::MAX)?;
         let paced = |millis: u32| u64::from(millis) * u64::from(self.pace.most());
@@ -190,6 +207,12 @@ impl Workload {
             within(key, exponent, 0.0, MAX_EXPONENT)?;
         }
         for (key, share) in [
+            ("opener_only_share", self.opener_only_share),
+            ("voter_only_share", self.voter_only_share),
+            ("p256_share", self.p256_share),
+            ("withdraw_share", self.withdraw_share),
+            ("list_share", self.list_share),
+            ("freeze_share", self.freeze_share),
             ("absent_share", self.absent_share),
             ("reject_share", self.reject_share),
             ("late_share", self.late_share),
@@ -249,6 +272,7 @@ mod tests {
             ("ttl_ms = 1.5", "expected u32"),
             ("size = [[9, 5, 1]]", "lo at most hi"),
             ("size = [[5, 9, 1, 1]]", "a band is"),
+            ("weight = [[0, 3, 1]]", "weight must be from 1 to 65535"),
             ("size = []", "a weight above 0"),
             ("size = [[5, 32, 1]]", "operators must be from 65"),
             ("threshold = \"1/0\"", "a rule is"),

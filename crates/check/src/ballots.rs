@@ -1,88 +1,155 @@
 //! The votes that may count on one decision or proposal, and what the service said of each.
 
-use crate::record::{Micros, Operator, Vote};
+use crate::record::{Cast, Choice, Key, Micros};
+use crate::sends::Sends;
 use crate::violation::{Checked, breach, require};
 use std::ops::RangeInclusive;
 
-/// Holds only well-signed votes of those with a say, sent before the end was known.
+/// Holds only well-signed votes of those with a say.
 #[derive(Default)]
 pub(crate) struct Ballots(Vec<Ballot>);
 
 struct Ballot {
-    voter: Operator,
-    approves: bool,
-    /// The service said that it came after the end.
-    refused: bool,
+    voter: Key,
+    choice: Choice,
+    weight: u32,
+    sends: Sends,
+    bar: Option<Bar>,
     /// When the service first said that it counts.
     counted_at: Micros,
+}
+
+/// Why a ballot can never count, whichever copy of it arrives.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Bar {
+    SentAfterTheEnd,
+    Refused,
 }
 
 const NEVER: Micros = Micros::MAX;
 
 impl Ballots {
-    pub fn send(&mut self, Vote { voter, approves, .. }: Vote) {
-        if self.0.iter().all(|ballot| ballot.voter != voter) {
-            self.0.push(Ballot { voter, approves, refused: false, counted_at: NEVER });
+    pub fn send(&mut self, (voter, choice): Cast, weight: u32, has_ended: bool) {
+        match self.find((voter, choice)) {
+            Some(ballot) => ballot.sends.add(),
+            None => {
+                let bar = has_ended.then_some(Bar::SentAfterTheEnd);
+                let mut sends = Sends::default();
+                sends.add();
+                self.0.push(Ballot { voter, choice, weight, sends, bar, counted_at: NEVER });
+            }
         }
     }
 
-    fn find(&mut self, vote: Vote) -> Option<&mut Ballot> {
-        self.0.iter_mut().find(|each| (each.voter, each.approves) == (vote.voter, vote.approves))
+    fn find(&mut self, cast: Cast) -> Option<&mut Ballot> {
+        self.0.iter_mut().rfind(|each| (each.voter, each.choice) == cast)
     }
 
-    pub fn count(&mut self, vote: Vote, at: Micros) -> Checked {
-        let voter = vote.voter;
-        require!(!vote.forged, Justification, "a badly signed vote of {voter} counts");
-        let ballot = self.find(vote).ok_or_else(|| {
-            breach!(Finality, "a vote of {voter} counts, though none was sent before the end")
-        })?;
-        require!(!ballot.refused, Retry, "the refused vote of {voter} counts");
+    pub fn count(&mut self, (voter, choice): Cast, at: Micros) -> Checked {
+        if let Some(other) = opposite(choice).and_then(|other| self.find((voter, other))) {
+            require!(other.counted_at == NEVER, Finality, "{voter:x} counts both ways");
+        }
+        let ballot = self.find((voter, choice));
+        let ballot =
+            ballot.ok_or_else(|| breach!(Justification, "{voter:x} never signed {choice:?}"))?;
+        let is_late = ballot.bar == Some(Bar::SentAfterTheEnd);
+        require!(!is_late, Finality, "a vote of {voter:x} counts that was sent after the end");
+        require!(ballot.is_possible(), R, "the refused vote of {voter:x} counts");
         ballot.counted_at = ballot.counted_at.min(at);
         Ok(())
     }
 
-    pub fn refuse(&mut self, vote: Vote) -> Checked {
-        if let Some(ballot) = self.find(vote).filter(|_| !vote.forged) {
-            let voter = vote.voter;
-            require!(ballot.counted_at == NEVER, Retry, "the counted vote of {voter} is refused");
-            ballot.refused = true;
-        }
+    /// It is refused for a reason that cannot pass.
+    pub fn bar(&mut self, cast: Cast) -> Checked {
+        self.refuse(cast, |ballot| _ = ballot.bar.get_or_insert(Bar::Refused))
+    }
+
+    pub fn refuse_send(&mut self, cast: Cast, sent: Micros) -> Checked {
+        self.refuse(cast, |ballot| ballot.sends.refuse(sent))
+    }
+
+    pub fn refuse_all_sends(&mut self, cast: Cast, at: Micros) -> Checked {
+        self.refuse(cast, |ballot| ballot.sends.refuse_all(at))
+    }
+
+    fn refuse(&mut self, (voter, choice): Cast, change: impl FnOnce(&mut Ballot)) -> Checked {
+        let Some(ballot) = self.find((voter, choice)) else { return Ok(()) };
+        change(ballot);
+        let holds = ballot.counted_at == NEVER || ballot.is_possible();
+        require!(holds, R, "the counted vote of {voter:x} is refused");
         Ok(())
     }
 
     /// An answer lists `votes` as all that count. It must hold those acknowledged by `since`.
-    pub fn show(&mut self, votes: &[Vote], since: Micros, at: Micros) -> Checked {
-        for ballot in self.0.iter().filter(|ballot| ballot.counted_by(since)) {
-            let voter = ballot.voter;
-            let listed = votes.iter().any(|vote| vote.voter == voter);
-            require!(listed, Durability, "the acknowledged vote of {voter} is missing");
+    pub fn show(&mut self, votes: &[Cast], since: Micros, at: Micros) -> Checked {
+        for Ballot { voter, choice, .. } in self.0.iter().filter(|it| it.counted_by(since)) {
+            let listed = votes.contains(&(*voter, *choice));
+            require!(listed, Durability, "the acknowledged vote of {voter:x} is missing");
         }
-        votes.iter().try_for_each(|&vote| self.count(vote, at))
+        for (place, cast) in votes.iter().enumerate() {
+            require!(!votes[..place].contains(cast), Justification, "{:x} counts twice", cast.0);
+            self.count(*cast, at)?;
+        }
+        Ok(())
     }
 
-    /// How many votes of one kind a count made after `since` can hold. It includes `own`, the vote
-    /// that it acknowledges.
-    pub fn bounds(&self, approves: bool, since: Micros, own: Option<Vote>) -> RangeInclusive<u32> {
+    /// The weight of one choice that a count made after `since` can hold. It includes `own`, the
+    /// vote that it acknowledges.
+    pub fn bounds(&self, choice: Choice, since: Micros, own: Option<Cast>) -> RangeInclusive<u32> {
         let (mut least, mut most) = (0, 0);
-        for ballot in self.0.iter().filter(|ballot| ballot.approves == approves) {
-            let is_own = own.is_some_and(|own| own.voter == ballot.voter);
-            least += u32::from(is_own || ballot.counted_by(since));
-            most += u32::from(!ballot.refused);
+        for ballot in self.0.iter().filter(|ballot| ballot.choice == choice) {
+            let is_own = own == Some((ballot.voter, choice));
+            least += ballot.weight * u32::from(is_own || ballot.counted_by(since));
+            most += ballot.weight * u32::from(ballot.is_possible());
         }
         least..=most
     }
 
-    /// Who among `voters` may have voted this way.
-    pub fn possible(&self, approves: bool, voters: &[Operator]) -> u32 {
-        let fits = |ballot: &&Ballot| {
-            ballot.approves == approves && !ballot.refused && voters.contains(&ballot.voter)
-        };
-        self.0.iter().filter(fits).count() as u32
+    /// The most weight that may have made this choice.
+    pub fn most(&self, choice: Choice) -> u32 {
+        *self.bounds(choice, 0, None).end()
+    }
+
+    pub fn may_count(&self, cast: Cast) -> bool {
+        self.0.iter().any(|each| (each.voter, each.choice) == cast && each.is_possible())
+    }
+
+    pub fn may_have_voted(&self, voter: Key) -> bool {
+        self.may_count((voter, Choice::Approve)) || self.may_count((voter, Choice::Reject))
+    }
+
+    pub fn has_one_signed_both_ways(&self) -> bool {
+        let mut rejections = self.0.iter().filter(|ballot| ballot.choice == Choice::Reject);
+        rejections.any(|ballot| {
+            self.0.iter().any(|it| (it.voter, it.choice) == (ballot.voter, Choice::Approve))
+        })
+    }
+
+    /// The shard may have lost which votes counted, and the end that barred the rest.
+    pub fn shake(&mut self) {
+        for ballot in &mut self.0 {
+            ballot.counted_at = NEVER;
+            if ballot.bar.take().is_some() {
+                ballot.sends.add();
+            }
+        }
     }
 }
 
 impl Ballot {
     fn counted_by(&self, time: Micros) -> bool {
         self.counted_at != NEVER && self.counted_at <= time
+    }
+
+    fn is_possible(&self) -> bool {
+        self.sends.any_stands() && self.bar.is_none()
+    }
+}
+
+pub(crate) fn opposite(choice: Choice) -> Option<Choice> {
+    match choice {
+        Choice::Approve => Some(Choice::Reject),
+        Choice::Reject => Some(Choice::Approve),
+        Choice::Withdraw => None,
     }
 }

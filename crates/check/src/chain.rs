@@ -13,9 +13,19 @@ pub(crate) struct Chain {
     pub reported: Vec<(u64, Micros)>,
     /// For each number, when the last read that showed it as live was sent.
     pub read_live: BTreeMap<u64, Micros>,
+    is_void: bool,
 }
 
 impl Chain {
+    /// The fleet has lost its witnesses. From now on nothing is known, and nothing is learnt.
+    pub fn void(&mut self) -> impl Iterator<Item = Arc<Epoch>> + use<> {
+        std::mem::replace(self, Self { is_void: true, ..Self::default() }).epochs.into_values()
+    }
+
+    pub fn is_void(&self) -> bool {
+        self.is_void
+    }
+
     /// The highest epoch that any answer had revealed by `time`.
     pub fn reported_by(&self, time: Micros) -> u64 {
         let known = self.reported.partition_point(|&(_, at)| at <= time);
@@ -23,7 +33,7 @@ impl Chain {
     }
 
     pub fn report(&mut self, number: u64, at: Micros) {
-        if self.reported.last().is_none_or(|&(highest, _)| number > highest) {
+        if !self.is_void && self.reported.last().is_none_or(|&(highest, _)| number > highest) {
             self.reported.push((number, at));
         }
     }
@@ -48,6 +58,9 @@ impl Chain {
     /// Adds an epoch, which must fit whatever is known at its place and on both sides.
     pub fn link(&mut self, epoch: &Arc<Epoch>) -> Checked {
         let number = epoch.number;
+        if self.is_void {
+            return Ok(());
+        }
         if let Some(known) = self.find(number, epoch.hash)? {
             require!(known == *epoch, P2, "epoch {number} is {epoch:?}, and also {known:?}");
         }

@@ -1,42 +1,69 @@
 //! One decision: which epoch it captured, and whether that epoch alone judges it.
 
 use crate::chain::Chain;
-use crate::item::{Item, Span};
-use crate::record::{Answer, Ask, Epoch, Micros, Operator, Outcome, Refusal, Tally, Vote};
+use crate::item::{Item, check_withdrawal};
+use crate::moment::Moment;
+use crate::record::{Answer, Ask, Cast, Choice, Epoch, Micros, Outcome, Refusal, Tally, Vote};
 use crate::violation::{Checked, breach, require};
 use std::sync::Arc;
 
 pub(crate) struct Decision {
     pub item: Item,
-    opener: Operator,
     pub captured: Option<Arc<Epoch>>,
+    total_weight: u32,
+    /// Votes sent before any answer showed the captured epoch, which says what they weigh.
+    early: Vec<(Vote, Micros)>,
     final_tally: Option<Tally>,
+    /// What the votes sent by then could have made of it, when it was first seen interrupted.
+    possible_when_interrupted: Option<[bool; 2]>,
 }
 
 impl Decision {
-    pub fn new(item: Item, opener: Operator) -> Self {
-        Self { item, opener, captured: None, final_tally: None }
+    pub fn new(item: Item) -> Self {
+        Self {
+            item,
+            captured: None,
+            total_weight: 0,
+            early: Vec::new(),
+            final_tally: None,
+            possible_when_interrupted: None,
+        }
     }
 
-    pub fn handle_voting(&mut self, vote: Vote) {
-        let member = self.captured.as_ref().is_some_and(|it| it.members.contains(&vote.voter));
-        if member && !vote.forged && self.item.end.is_none() {
-            self.item.ballots.send(vote);
+    pub fn shake(&mut self, moment: &Moment) {
+        self.item.shake(moment);
+        self.final_tally = None;
+    }
+
+    pub fn handle_voting(&mut self, vote: Vote, at: Micros) {
+        let Some(captured) = &self.captured else { return self.early.push((vote, at)) };
+        let (voter, choice) = vote.cast;
+        let weight = captured.weight_of(voter);
+        let has_a_say =
+            if choice == Choice::Withdraw { voter == self.item.terms.author } else { weight > 0 };
+        if has_a_say && vote.epoch.is_none_or(|hash| hash == captured.hash) {
+            self.item.ballots.send(vote.cast, weight, self.item.held.end.is_some());
         }
     }
 
     /// An answer names `epoch` as the one captured.
-    pub fn capture(&mut self, epoch: Arc<Epoch>, chain: &Chain) -> Checked {
+    pub fn capture(&mut self, epoch: Arc<Epoch>, chain: &Chain, moment: &Moment) -> Checked {
         let number = epoch.number;
         if let Some(first) = &self.captured {
-            require!(first.number == number, Retry, "it captured epoch {} before", first.number);
+            require!(first.hash == epoch.hash, F, "it captured epoch {} before", first.number);
             return Ok(());
         }
-        // Any try may be the one that took effect, so only the first bounds the capture.
+        // Any send may be the one that took effect, so only the first bounds the capture.
         let floor = chain.reported_by(self.item.first_sent);
         require!(number >= floor, P5, "it captured epoch {number} after {floor} was reported");
-        require!(epoch.members.contains(&self.opener), P5, "its opener is not in epoch {number}");
+        require!(epoch.lets_open(self.item.terms.author), P5, "epoch {number} bars its opener");
+        require!(!epoch.frozen, P5, "it captured epoch {number}, which is frozen");
+        self.item.check_life(epoch.max_life, moment)?;
+        self.total_weight = epoch.weight_where(|_| true);
         self.captured = Some(epoch);
+        std::mem::take(&mut self.early)
+            .into_iter()
+            .for_each(|(vote, at)| self.handle_voting(vote, at));
         Ok(())
     }
 
@@ -44,47 +71,91 @@ impl Decision {
         &mut self,
         ask: Ask,
         answer: &Answer,
-        span: Span,
-        chain: &mut Chain,
+        moment: &Moment,
+        chain: &Chain,
     ) -> Checked {
         match (ask, answer) {
             (Ask::Vote(_, vote), &Answer::Voted(tally)) => {
-                self.admit(vote, chain)?;
-                self.item.ballots.count(vote, span.at)?;
-                self.show(tally, span, Some(vote))
+                let is_for_it = vote.epoch.is_none_or(|it| self.captured_hash() == Some(it));
+                require!(is_for_it, P4, "a vote counts that is signed for another epoch");
+                self.admit(vote.cast, chain)?;
+                self.item.ballots.count(vote.cast, moment.at)?;
+                if vote.cast.1 == Choice::Withdraw {
+                    check_withdrawal(&[vote.cast], tally.outcome)?;
+                }
+                self.show(tally, moment, Some(vote.cast))
             }
-            (Ask::Submit(_), &Answer::Opened { tally, .. }) => self.show(tally, span, None),
+            (Ask::Submit(_), &Answer::Opened { tally, .. }) => self.show(tally, moment, None),
             (Ask::Item(_), Answer::Decision { tally, votes, .. }) => {
-                votes.iter().try_for_each(|&vote| self.admit(vote, chain))?;
-                self.item.ballots.show(votes, horizon(*tally, span), span.at)?;
-                let approvals = votes.iter().filter(|vote| vote.approves).count() as u32;
-                let listed = (approvals, votes.len() as u32 - approvals);
-                let adds_up = listed == (tally.approvals, tally.rejections);
-                require!(adds_up, Justification, "its tally is not the sum of its votes");
-                self.show(*tally, span, None)
-            }
-            (Ask::Vote(_, vote), &Answer::Refused(Refusal::DecisionEnded(tally))) => {
-                require!(tally.outcome != Outcome::Open, Protocol, "it has not ended");
-                self.item.ballots.refuse(vote)?;
-                self.show(tally, span, None)
-            }
-            (Ask::Vote(_, vote), Answer::Refused(Refusal::BadSignature)) if vote.forged => Ok(()),
-            (Ask::Vote(_, vote), &Answer::Refused(Refusal::NotAVoter { epoch })) => {
+                votes.iter().try_for_each(|&cast| self.admit(cast, chain))?;
+                self.item.ballots.show(votes, horizon(*tally, moment), moment.at)?;
                 let captured = self.captured()?;
-                let member = captured.members.contains(&vote.voter);
-                require!(!member, P4, "a member of epoch {} is refused", captured.number);
+                let listed = [Choice::Approve, Choice::Reject]
+                    .map(|choice| captured.weight_where(|key| votes.contains(&(key, choice))));
+                let adds_up = listed == [tally.approvals, tally.rejections];
+                require!(adds_up, Justification, "its tally is not the sum of its votes");
+                self.show(*tally, moment, None)?;
+                check_withdrawal(votes, tally.outcome)
+            }
+            (Ask::Vote(_, vote), &Answer::Refused(refusal)) => {
+                self.handle_refused_vote(ask, vote, refusal, moment)
+            }
+            (
+                Ask::Submit(_),
+                Answer::Refused(Refusal::NotAnOpener { .. } | Refusal::Frozen { .. }),
+            ) => self.item.refuse(false, moment.sent),
+            (_, &Answer::Refused(refusal)) => self.item.handle_refusal(ask, refusal, moment),
+            _ => Err(breach!(Protocol, "the answer does not fit the request")),
+        }
+    }
+
+    fn handle_refused_vote(
+        &mut self,
+        ask: Ask,
+        vote: Vote,
+        refusal: Refusal,
+        moment: &Moment,
+    ) -> Checked {
+        let (voter, choice) = vote.cast;
+        if refusal == Refusal::NoSuchItem {
+            self.discard_early(vote, moment.sent);
+        }
+        match (refusal, &self.captured) {
+            (Refusal::DecisionEnded(tally), _) => {
+                require!(tally.outcome != Outcome::Open, Protocol, "it has not ended");
+                self.item.ballots.bar(vote.cast)?;
+                self.show(tally, moment, None)
+            }
+            (Refusal::NotAVoter { epoch } | Refusal::WrongEpoch { epoch }, Some(captured)) => {
                 require!(epoch == captured.number, P4, "it captured epoch {}", captured.number);
+                let is_right = match refusal {
+                    Refusal::WrongEpoch { .. } => vote.epoch.is_some_and(|it| it != captured.hash),
+                    _ if choice == Choice::Withdraw => captured.member(voter).is_none(),
+                    _ => captured.weight_of(voter) == 0,
+                };
+                require!(is_right, P4, "a sound vote of a member of epoch {epoch} is refused");
                 Ok(())
             }
-            (Ask::Submit(_), &Answer::Refused(Refusal::NotAnOpener { epoch })) => {
-                self.item.refuse(false, span.sent)?;
-                let known = chain.epochs.get(&epoch);
-                let member = known.is_some_and(|known| known.members.contains(&self.opener));
-                require!(!member, P2, "its opener is a member of epoch {epoch}");
-                chain.show_live(epoch, span.sent, span.at)
+            // It is not known yet which votes it can have.
+            (
+                Refusal::NotAVoter { .. } | Refusal::WrongEpoch { .. } | Refusal::AlreadyVoted(_),
+                None,
+            ) => {
+                require!(self.item.may_exist(), R, "it was refused, yet it exists");
+                Ok(())
             }
-            (_, &Answer::Refused(refusal)) => self.item.handle_refusal(refusal, span.sent),
-            _ => Err(breach!(Protocol, "the answer does not fit the request")),
+            _ => self.item.handle_refusal(ask, refusal, moment),
+        }
+    }
+
+    pub fn tell_refused(&mut self, ask: Ask, moment: &Moment) -> Checked {
+        self.early.retain(|(early, _)| !matches!(ask, Ask::Vote(_, vote) if vote == *early));
+        self.item.tell_refused(ask, moment)
+    }
+
+    fn discard_early(&mut self, vote: Vote, sent: Micros) {
+        if let Some(place) = self.early.iter().rposition(|&(each, at)| each == vote && at <= sent) {
+            self.early.remove(place);
         }
     }
 
@@ -92,61 +163,99 @@ impl Decision {
         self.captured.as_deref().ok_or_else(|| breach!(Protocol, "its open was never answered"))
     }
 
-    /// A vote counts, so it must come from the captured epoch.
-    fn admit(&self, Vote { voter, .. }: Vote, chain: &Chain) -> Checked {
-        let Epoch { number, members, .. } = self.captured()?;
-        if members.contains(&voter) {
-            return Ok(());
-        }
-        let removed = chain.epochs.range(..number).any(|(_, old)| old.members.contains(&voter));
-        require!(!removed, P5, "{voter} counts, who was removed by epoch {number}");
-        Err(breach!(P4, "{voter} counts, who is not in epoch {number}"))
+    fn captured_hash(&self) -> Option<u64> {
+        self.captured.as_ref().map(|epoch| epoch.hash)
     }
 
-    fn show(&mut self, tally: Tally, span: Span, own: Option<Vote>) -> Checked {
-        let Epoch { number, members, threshold, .. } = self.captured()?;
+    /// A vote counts, so it must come from the captured epoch.
+    fn admit(&self, (voter, choice): Cast, chain: &Chain) -> Checked {
+        let captured = self.captured()?;
+        if choice == Choice::Withdraw {
+            require!(voter == self.item.terms.author, Justification, "a stranger withdrew it");
+            return Ok(());
+        }
+        if captured.weight_of(voter) > 0 {
+            return Ok(());
+        }
+        let number = captured.number;
+        let removed = chain.epochs.range(..number).any(|(_, old)| old.weight_of(voter) > 0);
+        require!(!removed, P5, "{voter:x} counts, whose vote was removed by epoch {number}");
+        Err(breach!(P4, "{voter:x} counts, who has no vote in epoch {number}"))
+    }
+
+    /// Whether the votes sent so far could have approved it, and whether they could have rejected it.
+    pub fn may_be_decided(&self) -> [bool; 2] {
+        let Some(captured) = &self.captured else { return [false; 2] };
+        let reach = self.total_weight.saturating_sub(self.item.ballots.most(Choice::Reject));
+        [self.item.ballots.most(Choice::Approve) >= captured.threshold, reach < captured.threshold]
+    }
+
+    fn show(&mut self, tally: Tally, moment: &Moment, own: Option<Cast>) -> Checked {
+        let Epoch { number, threshold, .. } = self.captured()?;
         require!(
             (tally.epoch, tally.threshold) == (*number, *threshold),
             P4,
             "it captured epoch {number}, with threshold {threshold}"
         );
-        let reach = (members.len() as u32).saturating_sub(tally.rejections);
+        let reach = self.total_weight.saturating_sub(tally.rejections);
         let follows = match tally.outcome {
             Outcome::Approved => tally.approvals >= *threshold,
             Outcome::Rejected => reach < *threshold,
-            Outcome::Executed | Outcome::Stale => false,
             _ => tally.approvals < *threshold && reach >= *threshold,
         };
-        require!(follows, P4, "the outcome does not follow among {} members", members.len());
+        require!(follows, P4, "the outcome does not follow from a weight of {}", self.total_weight);
 
-        self.item.show(tally.outcome, span)?;
+        self.show_outcome(tally.outcome, moment)?;
         if tally.outcome != Outcome::Open {
             let first = *self.final_tally.get_or_insert(tally);
             require!(tally == first, Finality, "it had ended with {first:?}");
         }
-        self.check_counts(tally, horizon(tally, span), own)?;
+        self.check_counts(tally, horizon(tally, moment), own)?;
         // A vote acknowledged after the end was seen must be in the final count too.
         match self.final_tally {
-            Some(last) if last != tally => self.check_counts(last, span.at, None),
+            Some(last) if last != tally => self.check_counts(last, moment.at, None),
             _ => Ok(()),
         }
     }
 
-    fn check_counts(&self, tally: Tally, since: Micros, own: Option<Vote>) -> Checked {
-        for (approves, shown) in [(true, tally.approvals), (false, tally.rejections)] {
-            let (least, most) = self.item.ballots.bounds(approves, since, own).into_inner();
-            require!(shown >= least, Durability, "it counts {shown} of {least} acknowledged votes");
-            require!(
-                shown <= most,
-                Justification,
-                "it counts {shown} votes; only {most} can count"
-            );
+    pub fn show_outcome(&mut self, outcome: Outcome, moment: &Moment) -> Checked {
+        let (is_news, is_first) = (self.item.held.end.is_none(), self.item.outcome.is_none());
+        self.item.show(outcome, moment)?;
+        match outcome {
+            Outcome::Approved | Outcome::Rejected if is_news => {
+                let side = usize::from(outcome == Outcome::Rejected);
+                require!(self.may_be_decided()[side], Justification, "too few voted for this end");
+                // A disk may come back with an end that nobody saw, but nothing is judged anew.
+                let is_new =
+                    is_first && self.possible_when_interrupted.is_some_and(|could| !could[side]);
+                require!(!is_new, F, "it was interrupted, and has been judged since");
+            }
+            Outcome::Interrupted if is_news => {
+                self.item.check_interruption(false, moment)?;
+                self.possible_when_interrupted =
+                    self.possible_when_interrupted.or(Some(self.may_be_decided()));
+            }
+            Outcome::Executed | Outcome::Stale => {
+                return Err(breach!(Protocol, "only a proposal is {outcome:?}"));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn check_counts(&self, tally: Tally, since: Micros, own: Option<Cast>) -> Checked {
+        for (choice, shown) in
+            [(Choice::Approve, tally.approvals), (Choice::Reject, tally.rejections)]
+        {
+            let (least, most) = self.item.ballots.bounds(choice, since, own).into_inner();
+            require!(shown >= least, Durability, "it counts {shown} of {least} acknowledged");
+            require!(shown <= most, Justification, "it counts {shown}; only {most} can count");
         }
         Ok(())
     }
 }
 
 /// A tally holds the votes acknowledged by this time. A final one holds every vote that ever counts.
-fn horizon(tally: Tally, span: Span) -> Micros {
-    if tally.outcome == Outcome::Open { span.sent } else { span.at }
+fn horizon(tally: Tally, moment: &Moment) -> Micros {
+    if tally.outcome == Outcome::Open { moment.sent } else { moment.at }
 }

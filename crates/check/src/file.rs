@@ -4,7 +4,8 @@
 //! little-endian, and a postcard `Frame`. A header comes first and an end mark last.
 
 use crate::record::{Header, Record};
-use crate::{Checker, Findings};
+use crate::{Checker, Findings, v1};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
@@ -13,15 +14,15 @@ use std::thread;
 use xxhash_rust::xxh3::xxh3_64;
 
 const MAGIC: [u8; 8] = *b"QHISTORY";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const MAX_FRAME_BYTES: usize = 64 << 20;
 /// Lanes that are checked at once, and the chunks that may wait for each.
 const THREADS: u16 = 8;
 const QUEUED_CHUNKS: usize = 8;
 
 #[derive(Serialize, Deserialize)]
-enum Frame<'a> {
-    Header(Header),
+enum Frame<'a, H = Header> {
+    Header(H),
     Records { lane: u16, bytes: &'a [u8] },
     End,
 }
@@ -30,7 +31,7 @@ enum Frame<'a> {
 pub enum Error {
     #[error("this is not a history written by `quorate bench --history`")]
     NotAHistory,
-    #[error("the history has version {0}, and this program reads version {VERSION}")]
+    #[error("the history has version {0}, and this program reads versions 1 to {VERSION}")]
     Version(u32),
     #[error("the history is damaged")]
     Damaged,
@@ -88,9 +89,19 @@ pub fn replay(mut from: impl Read) -> Result<Replayed, Error> {
         return Err(Error::NotAHistory);
     }
     let version = u32::from_le_bytes(read_array(&mut from).map_err(|_| Error::NotAHistory)?);
-    if version != VERSION {
-        return Err(Error::Version(version));
+    match version {
+        1 => replay_frames(from, check_v1),
+        VERSION => replay_frames(from, check),
+        _ => Err(Error::Version(version)),
     }
+}
+
+type Chunks = Receiver<(u16, Chunk)>;
+
+fn replay_frames<H: DeserializeOwned + Sync>(
+    mut from: impl Read,
+    check: fn(&H, Chunks) -> Result<Vec<Findings>, Error>,
+) -> Result<Replayed, Error> {
     let mut body = Vec::new();
     let Some(Frame::Header(header)) = read_frame(&mut from, &mut body)? else {
         return Err(Error::Damaged);
@@ -103,7 +114,7 @@ pub fn replay(mut from: impl Read) -> Result<Replayed, Error> {
         };
         let mut workers = BTreeMap::new();
         let complete = loop {
-            match read_frame(&mut from, &mut body)? {
+            match read_frame::<H>(&mut from, &mut body)? {
                 None => break false,
                 Some(Frame::End) if from.read(&mut [0])? == 0 => break true,
                 Some(Frame::End | Frame::Header(_)) => return Err(Error::Damaged),
@@ -122,22 +133,50 @@ pub fn replay(mut from: impl Read) -> Result<Replayed, Error> {
     })
 }
 
-fn check(header: &Header, chunks: Receiver<(u16, Chunk)>) -> Result<Vec<Findings>, Error> {
-    let mut checkers = BTreeMap::new();
-    for (lane, Chunk(bytes)) in chunks {
-        let checker = checkers.entry(lane).or_insert_with(|| Checker::new(header.clone()));
+fn check(header: &Header, chunks: Chunks) -> Result<Vec<Findings>, Error> {
+    let new = || Checker::new(header.clone());
+    let checkers = follow(chunks, new, |checker, record| _ = checker.handle(&record))?;
+    Ok(checkers.map(Checker::finish).collect())
+}
+
+fn check_v1(header: &v1::Header, chunks: Chunks) -> Result<Vec<Findings>, Error> {
+    let new = || (Checker::new(header.upgrade()), v1::Upgrade::new(header.clone()), 0);
+    let lanes = follow(chunks, new, |(checker, upgrade, records), old| {
+        *records += 1;
+        upgrade.restate(old, |record| _ = checker.handle(&record));
+    })?;
+    let finish = |(checker, _, records): (Checker, _, u64)| {
+        let mut findings = checker.finish();
+        findings.verdict.records = records;
+        findings
+    };
+    Ok(lanes.map(finish).collect())
+}
+
+/// Hands each record to its lane, and returns the lanes.
+fn follow<Lane, R: DeserializeOwned>(
+    chunks: Chunks,
+    new: impl Fn() -> Lane,
+    handle: impl Fn(&mut Lane, R),
+) -> Result<impl Iterator<Item = Lane>, Error> {
+    let mut lanes = BTreeMap::new();
+    for (number, Chunk(bytes)) in chunks {
+        let lane = lanes.entry(number).or_insert_with(&new);
         let mut bytes = bytes.as_slice();
         while !bytes.is_empty() {
             let record;
             (record, bytes) = postcard::take_from_bytes(bytes).or(Err(Error::Damaged))?;
-            checker.handle(&record);
+            handle(lane, record);
         }
     }
-    Ok(checkers.into_values().map(Checker::finish).collect())
+    Ok(lanes.into_values())
 }
 
 /// None if the file ends first.
-fn read_frame<'a>(from: &mut impl Read, body: &'a mut Vec<u8>) -> Result<Option<Frame<'a>>, Error> {
+fn read_frame<'a, H: DeserializeOwned>(
+    from: &mut impl Read,
+    body: &'a mut Vec<u8>,
+) -> Result<Option<Frame<'a, H>>, Error> {
     let [a, b, c, d, checksum @ ..] = match read_array::<12>(from) {
         Err(why) if why.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
         head => head?,

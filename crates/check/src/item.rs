@@ -1,80 +1,240 @@
 //! What decisions and proposals share: they are accepted once, and end once.
+//!
+//! What is known of an item is of two kinds. That it was accepted, and how it ended, stays true
+//! whatever happens. That the shard *still holds* this is forgotten when most of its disks are lost.
 
-use crate::ballots::Ballots;
-use crate::record::{Micros, Outcome, Refusal};
+use crate::ballots::{Ballots, opposite};
+use crate::moment::Moment;
+use crate::record::{Ask, Cast, Choice, Micros, Outcome, Refusal, Terms, Upset};
+use crate::sends::Sends;
 use crate::violation::{Checked, breach, require};
 
-/// The service's clock may be this far ahead of the client's before an expiry counts as early.
-const CLOCK_ALLOWANCE: Micros = 2_000_000;
-
-/// When a request left, and when its answer came.
-#[derive(Clone, Copy)]
-pub(crate) struct Span {
-    pub sent: Micros,
-    pub at: Micros,
-}
-
 pub(crate) struct Item {
+    pub terms: Terms,
     pub first_sent: Micros,
-    deadline: Micros,
-    /// When an answer first showed that it exists.
-    pub accepted_at: Option<Micros>,
+    sends: Sends,
     /// It was refused for a reason that cannot pass.
     barred: bool,
-    pub end: Option<(Outcome, Micros)>,
+    /// When an answer first showed that it exists.
+    pub accepted_at: Option<Micros>,
+    /// The one way in which it ended. An interruption only says that this is not known.
+    pub outcome: Option<Outcome>,
+    pub held: Held,
     pub ballots: Ballots,
-    /// The last thing that a watch said of it.
-    pub told: Option<Outcome>,
+}
+
+/// What the shard has said since it last may have lost data.
+#[derive(Default)]
+pub(crate) struct Held {
+    pub since: Option<Micros>,
+    /// It was open at some time after this.
+    pub open_after: Micros,
+    pub end: Option<(Outcome, Micros)>,
+    /// It does not exist, and its generation is over.
+    is_gone: bool,
 }
 
 impl Item {
-    pub fn new(first_sent: Micros, deadline: Micros) -> Self {
-        let ballots = Ballots::default();
-        let (accepted_at, end, told) = (None, None, None);
-        Self { first_sent, deadline, accepted_at, barred: false, end, ballots, told }
+    pub fn new(first_sent: Micros, terms: Terms) -> Self {
+        Self {
+            terms,
+            first_sent,
+            sends: Sends::default(),
+            barred: false,
+            accepted_at: None,
+            outcome: None,
+            held: Held::default(),
+            ballots: Ballots::default(),
+        }
     }
 
-    /// An answer says where it stood at some time in `span`.
-    pub fn show(&mut self, outcome: Outcome, Span { sent, at }: Span) -> Checked {
-        require!(!self.barred, Retry, "it was refused, yet it exists");
-        self.accepted_at.get_or_insert(at);
-        match self.end {
+    pub fn send(&mut self) {
+        self.sends.add();
+    }
+
+    pub fn may_exist(&self) -> bool {
+        self.sends.any_stands() && !self.barred
+    }
+
+    pub fn accepted_by(&self, time: Micros) -> bool {
+        self.accepted_at.is_some_and(|at| at <= time)
+    }
+
+    pub fn held_by(&self, time: Micros) -> bool {
+        self.held.since.is_some_and(|at| at <= time)
+    }
+
+    pub fn ended_by(&self, time: Micros) -> Option<Outcome> {
+        self.held.end.filter(|&(_, at)| at <= time).map(|(outcome, _)| outcome)
+    }
+
+    /// The shard may have lost any of it, except what the fleet witnesses, unless that is lost too.
+    pub fn shake(&mut self, moment: &Moment) {
+        if moment.upset_since(Upset::FleetLoss, moment.sent) {
+            self.held.end = None;
+            self.outcome = self.outcome.filter(|outcome| match outcome {
+                Outcome::Expired => !moment.upset_since(Upset::Clocks, self.first_sent),
+                outcome => matches!(outcome, Outcome::Approved | Outcome::Rejected),
+            });
+        }
+        let end = self.held.end.filter(|&(outcome, _)| outcome == Outcome::Executed);
+        self.held = Held { end, ..Held::default() };
+        self.ballots.shake();
+        if end.is_none() && self.ballots.has_one_signed_both_ways() {
+            self.outcome = None;
+        }
+    }
+
+    /// An answer says where it stood at some time after `moment.sent`.
+    pub fn show(&mut self, outcome: Outcome, moment: &Moment) -> Checked {
+        require!(self.may_exist(), R, "it was refused, yet it exists");
+        require!(!self.held.is_gone, F, "it was interrupted, yet it exists");
+        self.accepted_at.get_or_insert(moment.at);
+        self.held.since.get_or_insert(moment.at);
+        match self.held.end {
             Some((first, ended_at)) => {
-                let overtaken = outcome == Outcome::Open && sent < ended_at;
+                let overtaken = outcome == Outcome::Open && moment.sent < ended_at;
                 require!(outcome == first || overtaken, Finality, "it was {first:?} before");
             }
-            None if outcome == Outcome::Open => {}
+            None if outcome == Outcome::Open => {
+                self.held.open_after = self.held.open_after.max(moment.sent);
+            }
             None => {
-                let due = at.saturating_add(CLOCK_ALLOWANCE) >= self.deadline;
-                require!(due || outcome != Outcome::Expired, Justification, "it expired early");
-                require!(outcome != Outcome::Withdrawn, Justification, "nobody withdrew it");
-                self.end = Some((outcome, at));
+                if outcome != Outcome::Interrupted {
+                    let first = *self.outcome.get_or_insert(outcome);
+                    require!(outcome == first, F, "it was {first:?} before the loss");
+                }
+                let early = outcome == Outcome::Expired && !self.may_have_expired(0, moment);
+                require!(!early, Justification, "it expired early");
+                let unasked = outcome == Outcome::Withdrawn && !self.may_be_withdrawn();
+                require!(!unasked, Justification, "nobody withdrew it");
+                self.held.end = Some((outcome, moment.at));
             }
         }
         Ok(())
     }
 
-    /// Its submission is refused. An earlier try may still be on its way, so this rules out a later
-    /// acceptance only if the reason holds `for_good`.
+    fn may_have_expired(&self, sooner_by: Micros, moment: &Moment) -> bool {
+        moment.may_have_reached(self.terms.deadline.saturating_sub(sooner_by), self.first_sent)
+    }
+
+    fn may_be_withdrawn(&self) -> bool {
+        self.ballots.may_count((self.terms.author, Choice::Withdraw))
+    }
+
+    /// Whether it may have ended otherwise than by approvals and rejections.
+    pub fn may_have_lapsed(&self, moment: &Moment) -> bool {
+        let was_upset = moment.any_upset_since(self.first_sent);
+        self.may_be_withdrawn()
+            || self.may_have_expired(if was_upset { moment.header.expiry_lease } else { 0 }, moment)
+            || self.may_be_lost(moment)
+    }
+
+    /// The price of promise F: an upset may interrupt an item in place of an end that a rollback
+    /// could have undone. `may_have_failed` says that there may have been one besides a lapse.
+    pub fn check_interruption(&self, may_have_failed: bool, moment: &Moment) -> Checked {
+        let was_upset = moment.any_upset_since(self.first_sent);
+        require!(was_upset, Durability, "it is interrupted, though most of its shard ran on");
+        let would_end = may_have_failed || self.may_have_lapsed(moment);
+        require!(would_end, Durability, "it is interrupted while it could still be decided");
+        Ok(())
+    }
+
+    pub fn may_be_lost(&self, moment: &Moment) -> bool {
+        moment.upset_since(Upset::Loss, self.first_sent)
+    }
+
+    pub fn may_be_dropped(&self, moment: &Moment) -> bool {
+        moment.may_have_dropped(self.first_sent)
+    }
+
+    /// An answer shows that it was accepted in an epoch that allows `max_life`.
+    pub fn check_life(&self, max_life: Micros, moment: &Moment) -> Checked {
+        let first_chance = moment.first_chance(&self.terms, max_life);
+        let in_time = moment.may_have_reached(first_chance, self.first_sent);
+        require!(in_time, Justification, "it was accepted with a deadline too far ahead");
+        Ok(())
+    }
+
+    /// One send is refused. Unless the reason holds `for_good`, another may yet be accepted.
     pub fn refuse(&mut self, for_good: bool, sent: Micros) -> Checked {
-        let accepted = self.accepted_at.is_some_and(|at| for_good || at <= sent);
-        require!(!accepted, Retry, "it was accepted, yet a retry is refused");
+        require!(!self.accepted_by(sent), Retry, "it was accepted, yet a retry is refused");
+        self.sends.refuse(sent);
         self.barred |= for_good;
+        require!(self.accepted_at.is_none() || self.may_exist(), R, "it is refused, yet it exists");
+        Ok(())
+    }
+
+    /// Its user is told that it, or a vote on it, is refused.
+    pub fn tell_refused(&mut self, ask: Ask, moment: &Moment) -> Checked {
+        // The shard may then refuse what it once took.
+        if self.may_be_lost(moment) || self.accepted_at.is_some() && self.may_be_dropped(moment) {
+            return Ok(());
+        }
+        if let Ask::Vote(_, vote) = ask {
+            return self.ballots.refuse_all_sends(vote.cast, moment.at);
+        }
+        self.sends.refuse_all(moment.at);
+        require!(self.accepted_at.is_none(), R, "it is refused, yet it exists");
         Ok(())
     }
 
     /// The refusals that mean the same for a decision and a proposal.
-    pub fn handle_refusal(&mut self, refusal: Refusal, sent: Micros) -> Checked {
-        match refusal {
-            Refusal::TooLate => self.refuse(true, sent),
-            Refusal::LimitReached => self.refuse(false, sent),
-            Refusal::NoSuchItem => {
-                let accepted = self.accepted_at.is_some_and(|at| at <= sent);
-                require!(!accepted, Durability, "it was acknowledged, and is gone");
+    pub fn handle_refusal(&mut self, ask: Ask, refusal: Refusal, moment: &Moment) -> Checked {
+        match (ask, refusal) {
+            (Ask::Submit(_), Refusal::TooLate) => {
+                let is_late = moment.may_have_reached(self.terms.submit_by, moment.sent);
+                self.refuse(true, moment.sent)?;
+                require!(is_late, Justification, "it is not too late");
                 Ok(())
             }
-            Refusal::PastRetention => Ok(()),
+            (
+                Ask::Submit(_),
+                Refusal::TooFarAhead | Refusal::LimitReached(..) | Refusal::WrongGeneration { .. },
+            ) => self.refuse(false, moment.sent),
+            (Ask::Item(_) | Ask::Vote(..), Refusal::NoSuchItem) => {
+                let accepted = self.accepted_by(moment.sent);
+                require!(!accepted, Durability, "it was acknowledged, and is said not to exist");
+                let Ask::Vote(_, vote) = ask else { return Ok(()) };
+                self.ballots.refuse_send(vote.cast, moment.sent)
+            }
+            (_, Refusal::Interrupted) => {
+                require!(self.held.since.is_none(), Durability, "it was acknowledged, and is gone");
+                self.held.is_gone = true;
+                Ok(())
+            }
+            (_, Refusal::PastRetention) => {
+                // The service knows no more of an unknown id than the time in it.
+                let may_seem_old = self.accepted_at.is_none()
+                    && (moment.may_have_dropped(self.terms.submit_by)
+                        || moment.retention.is_some() && moment.upset_since(Upset::Clocks, 0));
+                let is_old = may_seem_old || self.may_be_dropped(moment);
+                require!(is_old, Durability, "it is not past the retention");
+                Ok(())
+            }
+            (Ask::Vote(_, vote), Refusal::NotTheAuthor) => {
+                let (voter, choice) = vote.cast;
+                let is_right = choice == Choice::Withdraw && voter != self.terms.author;
+                require!(is_right, Justification, "it is no withdrawal by a stranger");
+                Ok(())
+            }
+            (Ask::Vote(_, vote), Refusal::AlreadyVoted(earlier)) => {
+                let (voter, choice) = vote.cast;
+                require!(opposite(choice) == Some(earlier), Retry, "a repeated vote is refused");
+                self.ballots.count((voter, earlier), moment.at)?;
+                self.ballots.bar(vote.cast)
+            }
             _ => Err(breach!(Protocol, "this refusal does not fit the request")),
         }
     }
+}
+
+/// A withdrawal that counts ends an item, and no other is withdrawn.
+pub(crate) fn check_withdrawal(votes: &[Cast], outcome: Outcome) -> Checked {
+    let follows = match (votes.iter().any(|&(_, choice)| choice == Choice::Withdraw), outcome) {
+        (_, Outcome::Interrupted) => true,
+        (is_listed, outcome) => is_listed == (outcome == Outcome::Withdrawn),
+    };
+    require!(follows, Justification, "its outcome and its withdrawal disagree");
+    Ok(())
 }

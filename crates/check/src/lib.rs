@@ -11,21 +11,28 @@
 //! A checker holds only the decisions that its lane still cares about. What one lane knows of each
 //! chain is compared with the others at the end, by [`judge`], which allows for their clocks.
 //!
-//! This crate shares no code with the service. It assumes what the load generator does: every
-//! member has one vote and may open decisions, and no member votes both ways.
+//! A history also says when most of a shard restarted, lost its disks or had wrong clocks. Those
+//! [upsets](record::Upset) are all that excuses an interruption, a lost vote or an early expiry.
+//!
+//! This crate shares no code with the service. `quorate-observer` makes its records from requests
+//! and answers, for the bench and the simulator alike.
 
 mod ballots;
 mod chain;
 mod checker;
 mod command;
+mod committee;
 mod decision;
 pub mod file;
+mod generations;
 mod item;
+mod moment;
 mod proposal;
 pub mod record;
+mod sends;
+mod v1;
 mod verdict;
 mod violation;
-mod watch;
 
 pub use checker::{Checker, Findings};
 pub use command::{Args, run};

@@ -4,47 +4,102 @@ use serde::{Deserialize, Serialize};
 
 /// Microseconds since [`Header::origin_unix_us`], by a steady clock.
 pub type Micros = u64;
-/// Names a decision or proposal within its lane.
-pub type Serial = u64;
-/// Stands for one name and key.
-pub type Operator = u32;
-/// The first eight bytes of a hash.
+/// Eight bytes of a hash, or of a key.
 pub type Digest = u64;
+/// Names a decision or proposal.
+pub type ItemId = Digest;
+pub type Key = Digest;
+pub type Generation = u16;
+/// A generation, and a place within it.
+pub type Cursor = (Generation, u64);
+/// Lists are in this order: by [`Terms::stamp`], then by id.
+pub type Place = (u64, ItemId);
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
-    /// Histories with the same network and prefix speak of the same committees.
+    /// Histories with the same network speak of the same committees.
     pub network: Digest,
-    /// A committee's name is this, then its number.
-    pub prefix: String,
     pub origin_unix_us: u64,
-    /// Shards may lose most of their disks in this run, so decisions may be interrupted.
-    pub rebuilds_expected: bool,
+    /// One lane holds every request that the network was ever sent, and forgets none.
+    pub is_whole: bool,
+    /// The most by which the service's clocks differ from the history's while they count as right.
+    pub clock_error: Micros,
+    /// A restart may interrupt an item this long before its deadline.
+    pub expiry_lease: Micros,
+    /// The network's cap on the life of an item.
+    pub max_life: Micros,
 }
 
 /// A lane's records are in the order in which they happened.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record {
-    /// Read from the clock after an answer arrived, or before a request left.
-    pub at: Micros,
-    pub committee: u32,
-    pub fact: Fact,
+pub enum Record {
+    /// `at` is read from the clock after an answer arrived, or before a request left.
+    About { committee: u32, at: Micros, fact: Fact },
+    /// An upset of one shard, or of all, begins or is over.
+    Upset { shard: Option<u32>, at: Micros, kind: Upset, is_over: bool },
+    /// The network has this retention, or has been asked to take it.
+    Retention(Micros),
+}
+
+/// What befalls most replicas of a shard at once. A minority's faults excuse nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Upset {
+    /// They restart. It is over when the shard has a sure majority and serves again.
+    Restart,
+    /// They restart with empty or older disks, or are replaced. It is over as a restart is.
+    Loss,
+    /// Their clocks are wrong. It is over when the shard's time is right again.
+    Clocks,
+    /// A loss of most of the whole fleet's disks, so of its witnesses too. From then on a chain may
+    /// be cut back or fork, and only what is promised of decisions is judged.
+    FleetLoss,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fact {
+    /// Comes first, and says what the committee's number stands for in this lane.
+    Named {
+        name: String,
+        shard: u32,
+    },
     /// From this epoch on, only this lane changes the committee. Any lane may read it.
     Began(Epoch),
-    /// An open is sent for the first time.
-    Opening { item: Serial, opener: Operator, deadline: Micros },
-    /// A proposal is sent for the first time.
-    Proposing { item: Serial, next: Epoch, deadline: Micros },
-    /// A vote is sent for the first time.
-    Voting { item: Serial, vote: Vote },
-    /// The try that left at `sent` was done or refused. "Unknown" says nothing, and is left out.
-    Answered { sent: Micros, ask: Ask, answer: Answer },
-    /// No later record names this item.
-    Forgot { item: Serial },
+    /// Each of these four is one well-signed send by the user, however often a client repeats it.
+    Founding(Epoch),
+    Opening {
+        item: ItemId,
+        terms: Terms,
+    },
+    Proposing {
+        item: ItemId,
+        terms: Terms,
+        next: Box<Epoch>,
+    },
+    Voting {
+        item: ItemId,
+        vote: Vote,
+    },
+    /// The send that left at `sent` was done or refused. "Unknown" says nothing, and is left out.
+    Answered {
+        sent: Micros,
+        ask: Ask,
+        answer: Answer,
+    },
+    /// The client has told its user that this write is refused, whatever became of each send.
+    Told(Ask),
+    /// No later request names this item.
+    Forgot {
+        item: ItemId,
+    },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    pub author: Key,
+    pub generation: Generation,
+    pub submit_by: Micros,
+    pub deadline: Micros,
+    pub stamp: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,36 +107,70 @@ pub struct Epoch {
     pub number: u64,
     pub hash: Digest,
     pub parent: Digest,
-    pub members: Vec<Operator>,
+    pub members: Vec<Member>,
     pub threshold: u32,
     pub rotation_threshold: u32,
+    pub max_life: Micros,
+    pub frozen: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub key: Key,
+    pub weight: u16,
+    pub may_open: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Choice {
+    Approve,
+    Reject,
+    Withdraw,
+}
+
+/// A key's choice, as an answer lists it.
+pub type Cast = (Key, Choice);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
-    pub voter: Operator,
-    pub approves: bool,
-    /// The signature is over another message.
-    pub forged: bool,
+    pub cast: Cast,
+    /// The epoch that it is signed for. None stands for the one that judges the item.
+    pub epoch: Option<Digest>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Ask {
-    /// Send an open or a proposal, perhaps again.
-    Submit(Serial),
-    Vote(Serial, Vote),
+    Found(Digest),
+    /// Send an open or a proposal.
+    Submit(ItemId),
+    Vote(ItemId, Vote),
+    /// Send anything with a bad signature.
+    Forgery,
     /// Read a decision or proposal, or a decision's certificate.
-    Item(Serial),
+    Item(ItemId),
     /// Read the live epoch.
     Committee,
+    /// Read the live epochs that hold a key, or all, as far as that concerns this committee.
+    Directory(Option<Key>),
     /// Read a page of the chain.
     Chain,
-    /// Start a watch, or go on with it. After the `last` poll it has nothing more to tell.
-    Watch {
-        last: bool,
-        /// Whose inbox is watched, if not the whole committee. Other committees' events are left out.
-        inbox: Option<Operator>,
+    List {
+        list: List,
+        after: Option<Place>,
     },
+    /// Start a watch, or go on with it. Other committees' part of an inbox is left out.
+    Events {
+        inbox: Option<Key>,
+        after: Option<Cursor>,
+    },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum List {
+    Pending,
+    /// What this key can still vote on. Other committees' items are left out.
+    Inbox(Key),
+    History,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,21 +183,30 @@ pub enum Answer {
     Decision {
         epoch: Digest,
         tally: Tally,
-        votes: Vec<Vote>,
+        votes: Vec<Cast>,
     },
     Proposal {
         next: Digest,
         outcome: Outcome,
-        votes: Vec<Vote>,
+        tally: Option<JointTally>,
+        votes: Vec<Cast>,
     },
-    Committee(Epoch),
+    Committee {
+        epoch: Box<Epoch>,
+        generation: Option<Generation>,
+    },
+    /// The directory leaves this committee out.
+    Unlisted,
     Chain {
         epochs: Vec<Epoch>,
         live: u64,
     },
+    Page(Box<Page>),
     Events {
         events: Vec<Event>,
         cursor: Cursor,
+        /// The watch has nothing more to tell.
+        is_complete: bool,
     },
     Refused(Refusal),
     /// A chain or certificate that the client could not verify, and why.
@@ -117,13 +215,47 @@ pub enum Answer {
     Other(String),
 }
 
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    /// Each is an [`Answer::Decision`] or an [`Answer::Proposal`].
+    pub entries: Vec<(Place, Answer)>,
+    /// Where the page ends, unless it is the last.
+    pub next: Option<Place>,
+    pub cursor: Cursor,
+    pub gaps: Vec<Gap>,
+}
+
+/// Items opened in this span may be missing from a history.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    pub from: Micros,
+    pub until: Micros,
+    pub cause: Cause,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cause {
+    Retention,
+    Loss,
+    Restart,
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
     BadSignature,
     NoSuchCommittee,
     NoSuchItem,
+    NameTaken {
+        genesis: Digest,
+    },
     Stale {
         live: u64,
+    },
+    WrongParent {
+        live: u64,
+    },
+    WrongEpoch {
+        epoch: u64,
     },
     NotAnOpener {
         epoch: u64,
@@ -131,14 +263,33 @@ pub enum Refusal {
     NotAVoter {
         epoch: u64,
     },
+    NotTheAuthor,
+    AlreadyVoted(Choice),
     DecisionEnded(Tally),
     ProposalEnded(Outcome),
+    Frozen {
+        epoch: u64,
+    },
     TooLate,
-    LimitReached,
-    /// The shard was rebuilt after the request was signed.
+    TooFarAhead,
+    /// The number is what the network allows.
+    LimitReached(Limit, u32),
+    WrongGeneration {
+        current: Generation,
+    },
+    /// The shard has no record of the id, and is at another generation than it names.
     Interrupted,
     CursorExpired,
     PastRetention,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Limit {
+    OpenPerMember,
+    ProposalsPerMember,
+    DecisionsPerShard,
+    FoundingsPerMin,
+    RotationsPerMin,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -162,8 +313,12 @@ pub struct Tally {
     pub threshold: u32,
 }
 
-/// A generation, and a place within it.
-pub type Cursor = (u16, u64);
+/// The weight that approves a proposal and the weight needed, in the epoch named and in the next.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JointTally {
+    pub sides: [(u32, u32); 2],
+    pub consents_missing: u32,
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
@@ -176,7 +331,24 @@ pub struct Event {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     Activated,
-    Item(Serial, Outcome),
-    /// About an item that was never sent, or whose end the watch has already told.
-    Stray,
+    Item(ItemId, Outcome),
+}
+
+impl Epoch {
+    pub(crate) fn member(&self, key: Key) -> Option<&Member> {
+        self.members.iter().find(|member| member.key == key)
+    }
+
+    pub(crate) fn weight_of(&self, key: Key) -> u32 {
+        self.member(key).map_or(0, |member| member.weight.into())
+    }
+
+    pub(crate) fn weight_where(&self, counts: impl Fn(Key) -> bool) -> u32 {
+        let counted = self.members.iter().filter(|member| counts(member.key));
+        counted.map(|member| u32::from(member.weight)).sum()
+    }
+
+    pub(crate) fn lets_open(&self, key: Key) -> bool {
+        self.member(key).is_some_and(|member| member.may_open)
+    }
 }

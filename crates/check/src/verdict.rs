@@ -69,15 +69,13 @@ pub fn judge(lanes: Vec<Findings>, skew: Micros) -> Verdict {
     for Findings { header, chains, verdict: found } in &lanes {
         verdict.merge(found.clone());
         for (committee, chain) in chains {
-            let name = (header.network, &header.prefix, committee);
-            views.entry(name).or_default().push((header, chain));
+            views.entry((header.network, committee)).or_default().push((header, chain));
         }
     }
-    for ((_, prefix, committee), views) in views.into_iter().filter(|(_, views)| views.len() > 1) {
+    for ((_, committee), views) in views.into_iter().filter(|(_, views)| views.len() > 1) {
         if let Err(Breach(promise, detail)) = compare(&views, skew) {
             let unix_s = views[0].0.origin_unix_us as f64 / 1e6;
-            let committee = format!("{prefix}{committee}");
-            verdict.add(Violation { promise, committee, unix_s, detail });
+            verdict.add(Violation { promise, committee: committee.clone(), unix_s, detail });
         }
     }
     verdict

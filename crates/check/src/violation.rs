@@ -15,16 +15,22 @@ pub enum Promise {
     P4,
     /// A decision opened after a rotation rejects the signers that it removed.
     P5,
+    /// A request takes no effect once every send of it has been refused.
+    R,
+    /// An id has one outcome and one captured epoch, even if its shard's disks are lost.
+    F,
     /// Whatever was acknowledged stays.
     Durability,
     /// An outcome never changes, and a late vote never counts.
     Finality,
-    /// A retry gets the first result, and a refused request has no effect.
+    /// A retry gets the first result.
     Retry,
-    /// A count or outcome rests on well-signed votes that were really sent, or on its deadline.
+    /// A count, an outcome or a refusal rests on what was really sent, or on the time.
     Justification,
     /// A watch has no gap, repeat or reordering.
     Watch,
+    /// A list is in order, holds all that it should, and says where it may not.
+    List,
     /// Chains and certificates verify.
     Proof,
     /// The answer does not fit the request, or the history contradicts itself.

@@ -1,15 +1,16 @@
 //! After the load and the faults: is everything that was acknowledged still there?
 
+use super::lists::List;
 use super::{Lane, Task};
 use crate::measures::Count;
 use crate::{Micros, SECOND};
-use quorate_rules::{Reply, Subject, reply::NetworkView};
+use quorate_rules::{Subject, reply::NetworkView};
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 const ROSTER_LIFE: Micros = 20 * SECOND;
 /// Each committee's live epoch is read on this many nodes.
 const NODES_PER_COMMITTEE: usize = 3;
-/// Chains, and certificates, that each lane verifies.
+/// Chains, certificates and histories that each lane reads.
 const PROOFS: usize = 32;
 
 impl Lane<'_> {
@@ -17,11 +18,12 @@ impl Lane<'_> {
     pub(super) fn handle_roster(&mut self, view: &NetworkView, last: bool) {
         let ids = view.nodes.iter().map(|node| node.id);
         self.nodes = ids.filter(|id| !view.written_off.contains(id)).collect();
+        self.observer.retention(view.retention_ms);
         self.roster_due = self.now + ROSTER_LIFE;
         if last {
             // A real reader must not take this from the service. Here it is the proofs that are
             // under test, and nodes that joined after the cluster file was read sign them too.
-            self.trust.nodes.extend(view.nodes.iter().map(|node| node.key));
+            self.observer.network.trust.nodes.extend(view.nodes.iter().map(|node| node.key));
             self.start_read_back();
         }
     }
@@ -34,16 +36,17 @@ impl Lane<'_> {
         }
         let mut longest: Vec<_> = self.committees.iter().collect();
         longest.sort_by_key(|&(number, it)| (std::cmp::Reverse(it.chain.len()), number));
-        let chains = longest.into_iter().take(PROOFS).map(|(&number, _)| Task::Chain(number));
+        let longest = longest.into_iter().take(PROOFS).map(|(&number, _)| number);
+        let chains = longest.clone().map(Task::Chain);
+        let lists = longest.filter(|_| self.plan.layout.workload.list_share > 0.0);
+        let histories = lists.map(|number| Task::List(number, List::ReadBack));
 
-        // Half of the retention is left for the read-back itself.
-        let oldest = self.plan.retention.map_or(0, |kept| self.now.saturating_sub(kept / 2));
-        let items = self.items.iter().filter(|(_, item)| item.sent >= oldest);
+        let items = self.items.iter();
         let decisions =
             items.clone().filter(|(_, it)| it.accepted && it.subject() == Subject::Decision);
         let certificates =
             decisions.map(|(slot, _)| Task::Certificate(slot)).choose_multiple(rng, PROOFS);
-        let mut tasks: Vec<_> = chains.chain(certificates).collect();
+        let mut tasks: Vec<_> = chains.chain(histories).chain(certificates).collect();
         let mut again = Vec::new();
         for (slot, item) in items {
             // One that was refused is read too: it must not exist.
@@ -56,23 +59,5 @@ impl Lane<'_> {
         }
         self.backlog.extend(tasks.into_iter().map(|task| (task, nodes.choose(rng).copied())));
         self.measures.count(Count::ReadBack, self.backlog.len() as u64);
-    }
-
-    /// Why a chain or certificate does not verify, if it is one and does not.
-    pub(super) fn find_flaw(&mut self, task: Task, reply: &Reply) -> Option<String> {
-        let trust = &self.trust;
-        let flaw = match (task, reply) {
-            (Task::Chain(_), Reply::Chain(chain)) => chain.verify(trust, None).err(),
-            (Task::Certificate(slot), Reply::Certificate(certificate)) => {
-                let item = &self.items[slot];
-                if certificate.open.body.id() != item.id {
-                    return Some("it is the certificate of another decision".into());
-                }
-                certificate.verify(trust, &item.epoch.epoch, &self.plan.verifier).err()
-            }
-            _ => return None,
-        };
-        self.measures.count(Count::Proofs, 1);
-        flaw.map(|why| why.to_string())
     }
 }

@@ -1,15 +1,17 @@
 //! What a lane knows of each of its committees, how it founds them, and how it watches a few.
 
-use super::item::{Role, Slot};
-use super::{Lane, Stage, Task, translate};
+use super::item::Slot;
+use super::lists::Walks;
+use super::{Lane, Stage, Task};
+use crate::Micros;
 use crate::draw::Rule;
-use crate::layout::digest;
+use crate::layout::Operator;
 use crate::measures::Count;
 use anyhow::{Result, bail, ensure};
-use foldhash::HashMap;
-use quorate_check::record::{Digest, Fact, Operator};
-use quorate_rules::reply::{Change, CommitteeView, Outcome};
-use quorate_rules::{Cursor, Epoch, Generation, Id, Refusal, Reply};
+use quorate_crypto::Hash;
+use quorate_rules::reply::CommitteeView;
+use quorate_rules::{Answer, Cursor, Epoch, Failure, Member, Refusal, Reply, ShardId};
+use rand::{Rng, seq::IndexedRandom};
 use std::{rc::Rc, sync::Arc};
 
 /// The committees with these places in the first ranking are watched: whole, or through the inbox
@@ -28,18 +30,35 @@ pub struct Committee {
     pub chain: Vec<Rc<Seating>>,
     /// What was proposed to follow the last of them.
     pub candidates: Vec<Rc<Seating>>,
-    pub generation: Generation,
+    pub shard: ShardId,
+    /// Until then, a round to end its freeze may be under way.
+    pub thawing_until: Micros,
+    pub walks: Walks,
     /// The decision acknowledged last.
     pub latest: Option<Slot>,
-    pub watch: Option<Watch>,
+    /// Where its watch goes on.
+    pub cursor: Option<Cursor>,
     /// The member whose inbox its watch follows.
     pub inbox: Option<Operator>,
 }
 
-pub struct Watch {
-    pub cursor: Cursor,
-    /// Items whose end it has yet to tell.
-    pub owed: HashMap<Id, Slot>,
+impl Seating {
+    /// Any of the members that `fit`, as the first seat always does.
+    pub fn draw(&self, rng: &mut impl Rng, fit: impl Fn(&Member) -> bool) -> Operator {
+        let members = self.epoch.members();
+        let mut drawn =
+            std::iter::repeat_with(|| members.choose(rng).expect("an epoch has members"));
+        let member = drawn.find(|member| fit(member)).expect("it is endless");
+        self.members[members.element_offset(member).expect("it is one of them")]
+    }
+
+    pub fn seats(&self) -> impl Iterator<Item = (Operator, &Member)> {
+        self.members.iter().copied().zip(self.epoch.members())
+    }
+
+    pub fn weight_of(&self, operator: Operator) -> u32 {
+        self.seats().find(|(each, _)| *each == operator).map_or(0, |(_, it)| it.weight.into())
+    }
 }
 
 impl Committee {
@@ -53,8 +72,8 @@ impl Committee {
     }
 
     /// The epoch that an answer names. None if this lane never proposed it, which the checker reports.
-    pub fn learn(&mut self, number: u64, hash: Digest) -> Option<Rc<Seating>> {
-        if let Some(winner) = self.candidates.iter().find(|it| digest(&it.epoch.hash()) == hash) {
+    pub fn learn(&mut self, number: u64, hash: Hash) -> Option<Rc<Seating>> {
+        if let Some(winner) = self.candidates.iter().find(|it| it.epoch.hash() == hash) {
             self.chain.push(winner.clone());
             self.candidates.clear();
         }
@@ -68,17 +87,13 @@ impl Lane<'_> {
     }
 
     /// The answer to a founding, or to the read that follows it: an earlier run may have rotated it.
-    pub(super) fn handle_founding(
-        &mut self,
-        task: Task,
-        done: Result<Reply, Refusal>,
-    ) -> Result<()> {
+    pub(super) fn handle_founding(&mut self, task: Task, done: Answer) -> Result<()> {
         match (task, done) {
             (Task::Found(committee), Ok(_)) => {
                 self.backlog.push_back((Task::Begin(committee), None))
             }
             (Task::Begin(committee), Ok(Reply::Committee(view))) => self.begin(committee, view)?,
-            (Task::Found(committee), Err(Refusal::NameTaken { .. })) => bail!(
+            (Task::Found(committee), Err(Failure::Refused(Refusal::NameTaken { .. }))) => bail!(
                 "{} already exists, founded from another workload or seed; choose other names \
                  with --prefix",
                 self.plan.layout.name(committee)
@@ -89,21 +104,18 @@ impl Lane<'_> {
         Ok(())
     }
 
-    fn begin(
-        &mut self,
-        number: u32,
-        CommitteeView { epoch, generation }: CommitteeView,
-    ) -> Result<()> {
+    fn begin(&mut self, number: u32, CommitteeView { epoch, .. }: CommitteeView) -> Result<()> {
         let layout = &self.plan.layout;
-        let first = translate::epoch(layout, &epoch);
-        let members = first.members.clone();
+        let members: Vec<_> =
+            epoch.members().iter().map(|it| layout.operator(&it.name, &it.key)).collect();
         ensure!(
             !members.contains(&Operator::MAX)
                 && members.len() <= layout.workload.size.most() as usize,
             "{} has members that this workload did not seat; choose other names with --prefix",
             epoch.committee()
         );
-        self.recorder.record(self.now, number, Fact::Began(first));
+        self.observer.begin(self.now, &epoch);
+        let shard = epoch.committee().shard(self.plan.network.shards);
         let ranking = self.schedule.ranking();
         let watched = WATCHED_PLACES.iter().find(|(place, _)| ranking.get(*place) == Some(&number));
         if watched.is_some() && !self.plan.shed {
@@ -111,57 +123,53 @@ impl Lane<'_> {
         }
         let inbox = watched.is_some_and(|&(_, inbox)| inbox).then(|| members[0]);
         let chain = vec![Rc::new(Seating { epoch, members, rule: layout.workload.threshold })];
-        let candidates = Vec::new();
-        let committee =
-            Committee { chain, candidates, generation, latest: None, watch: None, inbox };
+        let committee = Committee {
+            chain,
+            candidates: Vec::new(),
+            shard,
+            thawing_until: 0,
+            walks: Walks::default(),
+            latest: None,
+            cursor: None,
+            inbox,
+        };
         self.committees.insert(number, committee);
         Ok(())
     }
 
-    /// An inbox owes nothing about an accepted item in which its owner has no say.
-    pub(super) fn narrow_watch(&mut self, slot: Slot) {
-        let item = &self.items[slot];
-        let committee = self.committees.get_mut(&item.committee);
-        if let Some(Committee { watch: Some(watch), inbox: Some(owner), .. }) = committee {
-            let joins =
-                matches!(&item.role, Role::Proposal { next, .. } if next.members.contains(owner));
-            if !joins && !item.epoch.members.contains(owner) {
-                watch.owed.remove(&item.id);
-            }
+    /// A read that was `sent` then shows the live epoch and the shard's generation.
+    pub(super) fn learn_from(&mut self, number: u32, view: &CommitteeView, sent: Micros) {
+        if let Some(committee) = self.committees.get_mut(&number) {
+            committee.learn(view.epoch.number(), view.epoch.hash());
+        }
+        let shard = view.epoch.committee().shard(self.plan.network.shards);
+        // Generations have no order, so only the later read can be believed.
+        let (known, since) = self.generations[shard as usize];
+        if sent > since {
+            self.generations[shard as usize] = (view.generation, sent);
+            self.measures
+                .count(Count::Generations, u64::from(since > 0 && known != view.generation));
         }
     }
 
-    /// Goes on with a watch, or lets go of what it was owed if it cannot.
-    pub(super) fn handle_watch(&mut self, number: u32, last: bool, done: &Result<Reply, Refusal>) {
-        let reading_back = self.stage == Stage::ReadingBack;
-        let watch = &mut self.committee(number).watch;
-        let (mut told, mut goes_on) = (Vec::new(), true);
-        match (done, watch.as_mut()) {
-            (Ok(Reply::Items(page)), None) => {
-                *watch = Some(Watch { cursor: page.cursor, owed: HashMap::default() });
-            }
-            (Ok(Reply::Events(page)), Some(watch)) => {
-                watch.cursor = page.cursor;
-                goes_on = !(last && page.events.is_empty());
-                told.extend(page.events.iter().filter_map(|event| match event.change {
-                    Change::Item { id, outcome, .. } if outcome != Outcome::Open => {
-                        watch.owed.remove(&id)
-                    }
-                    _ => None,
-                }));
+    /// Goes on with a watch, and starts it anew if its cursor has expired.
+    pub(super) fn handle_watch(&mut self, number: u32, last: bool, done: &Answer) {
+        let is_over = match done {
+            // What an earlier run left pending would show as stray events, so it is not watched.
+            Ok(Reply::Items(page)) => page.decisions.len() + page.proposals.len() > 0,
+            Ok(Reply::Events(page)) => {
+                self.committee(number).cursor = Some(page.cursor);
                 self.measures.count(Count::Events, page.events.len() as u64);
+                last && page.events.is_empty()
             }
             _ => {
-                goes_on = false;
-                told.extend(watch.take().into_iter().flat_map(|watch| watch.owed.into_values()));
                 self.measures.count(Count::WatchesLost, 1);
+                self.committee(number).cursor.take().is_none()
             }
-        }
-        told.into_iter().for_each(|slot| self.retire_if_unused(slot));
-        if goes_on {
-            let via = self.any_node();
-            self.send(Task::Poll { committee: number, last: reading_back }, self.now, None).via =
-                via;
+        };
+        if !is_over {
+            let (via, last) = (self.any_node(), self.stage == Stage::ReadingBack);
+            self.send(Task::Poll { committee: number, last }, self.now, None).via = via;
         }
     }
 }

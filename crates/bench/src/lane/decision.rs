@@ -1,10 +1,10 @@
 //! Opening a decision, and choosing who votes on it.
 
-use super::item::{Draft, Item, Planned, Role, Slot};
+use super::item::{Draft, Item, Planned, Role, Slot, Vote};
 use super::{Lane, Task, Timer};
 use crate::Micros;
-use quorate_check::record::{Digest, Fact, Vote};
-use quorate_rules::{Open, Payload, Request, Signed};
+use quorate_crypto::Hash;
+use quorate_rules::{Choice, Open, Payload, Request, Signed};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -12,7 +12,7 @@ impl Lane<'_> {
     pub(super) fn open(&mut self, committee: u32, due: Micros, probe: bool) {
         let layout = &self.plan.layout;
         let known = self.committee(committee).known().clone();
-        let opener = *known.members.choose(&mut self.rng).expect("an epoch has members");
+        let opener = known.draw(&mut self.rng, |member| member.may_open);
         let pace = layout.workload.pace.draw(&mut self.rng);
         let mut payload = vec![0; layout.workload.payload_bytes.draw(&mut self.rng) as usize];
         self.rng.fill(payload.as_mut_slice());
@@ -25,32 +25,30 @@ impl Lane<'_> {
         };
         let (id, signature) = (body.id(), layout.key(opener).sign(&body.message()));
         let request = Request::Open(Box::new(Signed { body, signature }));
-        let draft = Draft { id, request, role: Role::Decision { probe }, epoch: known, pace };
-        self.submit(committee, draft, due, |item, deadline| Fact::Opening {
-            item,
-            opener,
-            deadline,
-        });
+        let draft = Draft {
+            id,
+            request,
+            author: opener,
+            role: Role::Decision { probe },
+            epoch: known,
+            pace,
+        };
+        self.submit(committee, draft, due);
     }
 
-    /// Epoch `live` no longer seats the opener. The wait of the new open runs from the same `due`.
-    pub(super) fn open_again(&mut self, slot: Slot, live: u64, due: Micros) {
+    /// The open was signed on old news. The wait of the new one runs from the same `due`.
+    pub(super) fn open_again(&mut self, slot: Slot, has_caught_up: bool, due: Micros) {
         let item = &mut self.items[slot];
         item.ended = true;
         let (committee, probe) = (item.committee, item.is_probe());
-        if self.committee(committee).known().epoch.number() >= live {
+        if has_caught_up {
             self.open(committee, due, probe);
         } else {
             self.send(Task::ReadToOpen { committee, probe }, due, None);
         }
     }
 
-    pub(super) fn accept_decision(
-        &mut self,
-        slot: Slot,
-        (number, hash): (u64, Digest),
-        probe: bool,
-    ) {
+    pub(super) fn accept_decision(&mut self, slot: Slot, (number, hash): (u64, Hash), probe: bool) {
         let workload = &self.plan.layout.workload;
         let Item { committee, pace, .. } = self.items[slot];
         let Some(captured) = self.committee(committee).learn(number, hash) else {
@@ -65,7 +63,11 @@ impl Lane<'_> {
                 planned.push(Planned {
                     due: self.after_delay(pace),
                     voter,
-                    approves: !self.chance(workload.reject_share),
+                    choice: if self.chance(workload.reject_share) {
+                        Choice::Reject
+                    } else {
+                        Choice::Approve
+                    },
                     even_if_late: self.chance(workload.late_share),
                 });
             }
@@ -96,6 +98,11 @@ impl Lane<'_> {
         let operators = self.plan.layout.workload.operators;
         let mut anyone = std::iter::repeat_with(|| self.rng.random_range(0..operators));
         let voter = near.or_else(|| anyone.find(|it| !seated.contains(it))).expect("it is endless");
-        self.cast(slot, Vote { voter, approves: true, forged: false }, due, item.is_probe());
+        self.cast(
+            slot,
+            Vote { voter, choice: Choice::Approve, forged: false },
+            due,
+            item.is_probe(),
+        );
     }
 }

@@ -1,15 +1,18 @@
 //! Requests in flight: how each is built, and where its answer goes.
 
-use super::item::{News, Slot};
-use super::{Lane, Timer, translate};
+use super::item::{self, Slot};
+use super::lists::List;
+use super::news::News;
+use super::{Lane, Timer};
+use crate::keys::sign_many;
 use crate::measures::{Count, Kind};
 use crate::{MILLISECOND, Micros};
 use anyhow::{Result, bail};
-use quorate_check::record::{self, Answer, Ask, Fact};
 use quorate_client::{Finished, Submission};
-use quorate_crypto::{Signature, loadgen::sign_many};
+use quorate_crypto::Signature;
+use quorate_observer::Sent;
 use quorate_rules::{
-    Choice, Failure, Id, MAX_PAGE, NodeId, Refusal, Reply, Request, Subject, Topic, Unknown, Vote,
+    Answer, Failure, MAX_PAGE, NodeId, Refusal, Reply, Request, Subject, Topic, Unknown, Vote,
 };
 use rand::{Rng, seq::IndexedRandom};
 use std::sync::Arc;
@@ -34,13 +37,14 @@ pub enum Task {
         probe: bool,
     },
     Chain(u32),
+    List(u32, List),
     StartWatch(u32),
     Poll {
         committee: u32,
         last: bool,
     },
     Submit(Slot),
-    Vote(Slot, record::Vote),
+    Vote(Slot, item::Vote),
     Item(Slot),
     AwaitEnd(Slot),
     Certificate(Slot),
@@ -63,6 +67,9 @@ pub struct Flight {
     task: Task,
     due: Micros,
     sent: Micros,
+    observed: Sent,
+    /// An earlier send has had no answer, and may yet take effect.
+    is_in_doubt: bool,
     /// What its wait counts as, if it is part of the workload.
     kind: Option<Kind>,
     pub via: Option<NodeId>,
@@ -72,7 +79,15 @@ impl Lane<'_> {
     pub(super) fn send(&mut self, task: Task, due: Micros, kind: Option<Kind>) -> &mut Flight {
         task.slot().into_iter().for_each(|slot| self.hold(slot));
         self.polls += usize::from(matches!(task, Task::Poll { .. }));
-        let tag = self.flights.insert(Flight { task, due, sent: 0, kind, via: None });
+        let tag = self.flights.insert(Flight {
+            task,
+            due,
+            sent: 0,
+            observed: Sent::default(),
+            is_in_doubt: false,
+            kind,
+            via: None,
+        });
         self.outbox.push(tag);
         &mut self.flights[tag]
     }
@@ -95,13 +110,14 @@ impl Lane<'_> {
         let mut submissions = Vec::with_capacity(self.outbox.len());
         let (mut unsigned, mut signatures) = (Vec::with_capacity(self.outbox.len()), 0);
         for tag in std::mem::take(&mut self.outbox) {
-            let Flight { task, due, sent, kind, via } = self.flights[tag];
+            let Flight { task, due, sent, kind, via, .. } = self.flights[tag];
             self.flights[tag].sent = self.now;
             if sent == 0 && kind.is_some() {
                 self.measures.lag.add(self.now - due, 1);
                 signatures += u64::from(kind != Some(Kind::Read));
             }
             let request = self.build(task);
+            self.flights[tag].observed = self.observe(task, &request);
             if let (Task::Vote(_, vote), Request::Vote(body)) = (task, &request) {
                 let mut message = body.message();
                 message[0] ^= u8::from(vote.forged);
@@ -109,8 +125,8 @@ impl Lane<'_> {
             }
             submissions.push(Submission { tag: tag as u64, request, via });
         }
-        let jobs: Vec<_> = unsigned.iter().map(|(_, key, message)| (*key, &message[..])).collect();
-        for (&(at, ..), signature) in unsigned.iter().zip(sign_many(&jobs)) {
+        let jobs = unsigned.iter().map(|(_, key, message)| (*key, &message[..]));
+        for (&(at, ..), signature) in unsigned.iter().zip(sign_many(jobs)) {
             if let Request::Vote(vote) = &mut submissions[at].request {
                 vote.signature = signature;
             }
@@ -118,6 +134,15 @@ impl Lane<'_> {
         self.measures.count(Count::Requests, submissions.len() as u64);
         self.measures.count(Count::Signatures, signatures);
         submissions
+    }
+
+    fn observe(&mut self, task: Task, request: &Request) -> Sent {
+        let is_forged = matches!(task, Task::Vote(_, vote) if vote.forged);
+        let mut sent = self.observer.sending(self.now, request, is_forged);
+        if let Task::Poll { committee, .. } | Task::List(committee, List::Inbox) = task {
+            self.observer.narrow(&mut sent, self.plan.layout.name(committee));
+        }
+        sent
     }
 
     /// A vote is left unsigned.
@@ -128,14 +153,14 @@ impl Lane<'_> {
             (item.epoch.epoch.committee(), item.subject(), item.id)
         };
         match task {
-            Task::Vote(slot, record::Vote { voter, approves, .. }) => {
+            Task::Vote(slot, item::Vote { voter, choice, .. }) => {
                 let (committee, subject, id) = about(slot);
                 Request::Vote(Vote {
                     committee,
                     subject,
                     id,
                     epoch_hash: self.items[slot].epoch.epoch.hash(),
-                    choice: if approves { Choice::Approve } else { Choice::Reject },
+                    choice,
                     voter: layout.key(voter).public_key(),
                     signature: Signature::ZERO,
                 })
@@ -154,7 +179,7 @@ impl Lane<'_> {
             }
             Task::Roster { .. } => Request::Network,
             Task::Found(committee) => {
-                Request::Found(Arc::new(layout.genesis(self.plan.trust.network, committee)))
+                Request::Found(Arc::new(layout.genesis(self.plan.network.trust.network, committee)))
             }
             Task::Begin(committee)
             | Task::Committee(committee)
@@ -164,6 +189,7 @@ impl Lane<'_> {
             Task::Chain(committee) => {
                 Request::Chain { committee: layout.name(committee), from: 1, limit: MAX_PAGE }
             }
+            Task::List(committee, list) => self.build_list(committee, list),
             Task::StartWatch(committee) => Request::Pending {
                 topic: Topic::Committee(layout.name(committee)),
                 after: None,
@@ -173,11 +199,11 @@ impl Lane<'_> {
                 let (name, state) = (layout.name(committee), &self.committees[&committee]);
                 let inbox = |owner| Topic::Inbox {
                     key: layout.key(owner).public_key(),
-                    shard: name.shard(self.plan.shards),
+                    shard: state.shard,
                 };
                 Request::Events {
                     topic: state.inbox.map_or(Topic::Committee(name), inbox),
-                    after: state.watch.as_ref().map(|watch| watch.cursor),
+                    after: state.cursor,
                     wait_ms: if last { 0 } else { LONG_POLL_MS },
                 }
             }
@@ -196,10 +222,11 @@ impl Lane<'_> {
         }
         let tag = tag as usize;
         let task = self.flights[tag].task;
+        self.observer.answered(self.now, &self.flights[tag].observed, &answer);
         let done = match answer {
             Ok(reply) => Ok(reply),
             Err(failure) => match self.handle_failure(tag, failure) {
-                Some(refusal) => Err(refusal),
+                Some(refusal) => Err(refusal.into()),
                 None => return Ok(()),
             },
         };
@@ -209,13 +236,19 @@ impl Lane<'_> {
             Task::Roster { .. } => {}
             _ => self.heard = self.now,
         }
+        if let (
+            Task::Begin(number)
+            | Task::Committee(number)
+            | Task::ReadToOpen { committee: number, .. },
+            Ok(Reply::Committee(view)),
+        ) = (task, &done)
+        {
+            self.learn_from(number, view, flight.sent);
+        }
         match (task, &done) {
             (Task::Found(_) | Task::Begin(_), _) => return self.handle_founding(task, done),
             (Task::Roster { last }, Ok(Reply::Network(view))) => self.handle_roster(view, last),
             (Task::Roster { .. }, _) => bail!("cannot read the roster: the answer is {done:?}"),
-            // What an earlier run left pending would show as stray events, so it is not watched.
-            (Task::StartWatch(_), Ok(Reply::Items(page)))
-                if page.decisions.len() + page.proposals.len() > 0 => {}
             _ => self.handle_done(flight, &done),
         }
         Ok(())
@@ -223,7 +256,11 @@ impl Lane<'_> {
 
     /// The refusal, if that is the last word; otherwise the request is sent again, or shed.
     fn handle_failure(&mut self, tag: usize, failure: Failure) -> Option<Refusal> {
-        let task = self.flights[tag].task;
+        let Flight { task, is_in_doubt, .. } = self.flights[tag];
+        let failure = match task {
+            Task::Submit(_) if is_in_doubt => failure.with_copy_in_flight(&self.build(task)),
+            _ => failure,
+        };
         let is_probe = task.slot().is_some_and(|slot| self.items[slot].is_probe());
         if matches!(failure, Failure::Unknown(_)) || matches!(task, Task::Submit(_)) && !is_probe {
             let code = quorate_api::code(&failure).to_owned();
@@ -240,6 +277,7 @@ impl Lane<'_> {
             }
             (Task::Found(_), Failure::Refused(Refusal::LimitReached { .. }))
             | (_, Failure::Unknown(_)) => {
+                self.flights[tag].is_in_doubt = true;
                 self.flights[tag].via = self.flights[tag].via.and_then(|_| self.any_node());
                 let again = self.now + self.rng.random_range(RETRY_PAUSE);
                 self.set_timer(again, Timer::Retry(tag));
@@ -249,84 +287,23 @@ impl Lane<'_> {
         }
     }
 
-    fn handle_done(&mut self, flight: Flight, done: &Result<Reply, Refusal>) {
-        let Flight { task, due, sent, kind, .. } = flight;
-        let (committee, ask) = self.describe(task, done);
-        let answer = match done {
-            Ok(reply) => match self.find_flaw(task, reply) {
-                Some(flaw) => Answer::BadProof(flaw),
-                None => translate::reply(&self.plan.layout, committee, reply, |id| {
-                    self.owed(committee, id)
-                }),
-            },
-            Err(refusal) => translate::refusal(refusal),
-        };
-        let news = News::from(&answer);
-        self.recorder.record(self.now, committee, Fact::Answered { sent, ask, answer });
-        self.learn_from(committee, done);
-
-        let mut wait_is_over = true;
-        match task {
-            Task::ReadToOpen { probe, .. } => self.open(committee, due, probe),
-            Task::StartWatch(_) => self.handle_watch(committee, false, done),
-            Task::Poll { last, .. } => self.handle_watch(committee, last, done),
+    fn handle_done(&mut self, flight: Flight, done: &Answer) {
+        let Flight { task, due, kind, .. } = flight;
+        match (task, done) {
+            (Task::ReadToOpen { committee, probe }, _) => self.open(committee, due, probe),
+            (Task::StartWatch(committee), _) => self.handle_watch(committee, false, done),
+            (Task::Poll { committee, last }, _) => self.handle_watch(committee, last, done),
+            (Task::List(committee, list), Ok(reply)) => self.handle_list(committee, list, reply),
+            (Task::Chain(_) | Task::Certificate(_), Ok(_)) => self.measures.count(Count::Proofs, 1),
             _ => {}
         }
+        let mut wait_is_over = true;
         if let Some(slot) = task.slot() {
-            wait_is_over = self.handle_news(task, slot, due, news);
+            wait_is_over = self.handle_news(task, slot, due, News::from(done));
             self.let_go(slot);
         }
         if let Some(kind) = kind.filter(|_| wait_is_over) {
             self.measure(kind, due);
-        }
-    }
-
-    fn describe(&self, task: Task, done: &Result<Reply, Refusal>) -> (u32, Ask) {
-        let on = |slot: Slot, ask: &dyn Fn(u64) -> Ask| {
-            (self.items[slot].committee, ask(self.items[slot].serial))
-        };
-        let watch = |committee, last| {
-            (committee, Ask::Watch { last, inbox: self.committees[&committee].inbox })
-        };
-        match task {
-            Task::Vote(slot, vote) => on(slot, &|serial| Ask::Vote(serial, vote)),
-            Task::Submit(slot) => on(slot, &Ask::Submit),
-            Task::Item(slot) | Task::AwaitEnd(slot) | Task::Certificate(slot) => {
-                on(slot, &Ask::Item)
-            }
-            Task::Found(committee)
-            | Task::Begin(committee)
-            | Task::Committee(committee)
-            | Task::ReadToOpen { committee, .. } => (committee, Ask::Committee),
-            Task::Roster { .. } => unreachable!("the roster is no committee's business"),
-            Task::Chain(committee) => (committee, Ask::Chain),
-            Task::StartWatch(committee) => watch(committee, false),
-            Task::Poll { committee, last } => {
-                let empty = matches!(done, Ok(Reply::Events(page)) if page.events.is_empty());
-                watch(committee, last && empty)
-            }
-        }
-    }
-
-    fn owed(&self, committee: u32, id: &Id) -> Option<record::Serial> {
-        let slot = self.committees.get(&committee)?.watch.as_ref()?.owed.get(id)?;
-        Some(self.items[*slot].serial)
-    }
-
-    fn learn_from(&mut self, committee: u32, done: &Result<Reply, Refusal>) {
-        match *done {
-            Ok(Reply::Committee(ref view)) => {
-                if let Some(state) = self.committees.get_mut(&committee) {
-                    state.learn(view.epoch.number(), crate::layout::digest(&view.epoch.hash()));
-                    state.generation = state.generation.max(view.generation);
-                }
-            }
-            Err(Refusal::WrongGeneration { current }) => {
-                self.committee(committee).generation = current
-            }
-            // The shard has a new generation, which a read shows.
-            Err(Refusal::Interrupted) => _ = self.send(Task::Committee(committee), self.now, None),
-            _ => {}
         }
     }
 }

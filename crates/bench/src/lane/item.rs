@@ -1,11 +1,14 @@
 //! The life that decisions and proposals share: sent, accepted, voted on, ended, forgotten.
 
 use super::committee::Seating;
+use super::news::News;
 use super::{Lane, Stage, Task, Timer};
+use crate::layout::Operator;
 use crate::measures::{Count, Kind};
 use crate::{MILLISECOND, Micros};
-use quorate_check::record::{Answer, Fact, Operator, Outcome, Refusal, Serial, Vote};
-use quorate_rules::{Id, Nonce, Request, Subject, Terms};
+use quorate_crypto::Hash;
+use quorate_rules::reply::Outcome;
+use quorate_rules::{Choice, Generation, Id, Nonce, Request, Subject, Terms};
 use rand::Rng;
 use std::rc::Rc;
 
@@ -18,7 +21,7 @@ const SUBMIT_WINDOW_MS: u64 = 60_000;
 const RESUBMIT_EVERY: u64 = 16;
 
 pub struct Item {
-    pub serial: Serial,
+    pub serial: u64,
     pub committee: u32,
     pub id: Id,
     pub role: Role,
@@ -26,7 +29,7 @@ pub struct Item {
     pub epoch: Rc<Seating>,
     /// The signed open or proposal, while it may be sent again.
     pub request: Option<Box<Request>>,
-    pub sent: Micros,
+    pub author: Operator,
     pub deadline: Micros,
     pub pace: u32,
     /// Votes yet to fall due, the latest first.
@@ -61,13 +64,22 @@ pub enum Role {
 pub struct Planned {
     pub due: Micros,
     pub voter: Operator,
-    pub approves: bool,
+    pub choice: Choice,
     pub even_if_late: bool,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Vote {
+    pub voter: Operator,
+    pub choice: Choice,
+    /// The signature is over another message.
+    pub forged: bool,
 }
 
 /// A signed open or proposal.
 pub struct Draft {
     pub id: Id,
+    pub author: Operator,
     pub request: Request,
     pub role: Role,
     pub epoch: Rc<Seating>,
@@ -92,7 +104,7 @@ impl Item {
 }
 
 impl Lane<'_> {
-    fn life(&self, pace: u32) -> Micros {
+    pub(super) fn life(&self, pace: u32) -> Micros {
         u64::from(self.plan.layout.workload.ttl_ms) * u64::from(pace) * MILLISECOND
     }
 
@@ -100,11 +112,15 @@ impl Lane<'_> {
         let unix_us = self.plan.origin_unix_us + self.now;
         let deadline_ms = (unix_us + self.life(pace)).div_ceil(MILLISECOND);
         Terms {
-            generation: self.committee(committee).generation,
+            generation: self.generation(committee),
             nonce: Nonce(self.rng.random()),
             submit_by_ms: deadline_ms.min(unix_us / MILLISECOND + SUBMIT_WINDOW_MS),
             deadline_ms,
         }
+    }
+
+    fn generation(&self, committee: u32) -> Generation {
+        self.generations[self.committees[&committee].shard as usize].0
     }
 
     /// A fresh vote delay from now. It ends on a tick of the wheel, so that the wheel adds no wait.
@@ -117,18 +133,11 @@ impl Lane<'_> {
         share > 0.0 && self.rng.random_bool(share)
     }
 
-    /// Sends an open or a proposal. `fact` describes it, given its serial and deadline.
-    pub(super) fn submit(
-        &mut self,
-        committee: u32,
-        draft: Draft,
-        due: Micros,
-        fact: impl FnOnce(Serial, Micros) -> Fact,
-    ) {
-        let Draft { id, request, role, epoch, pace } = draft;
+    /// Sends an open or a proposal.
+    pub(super) fn submit(&mut self, committee: u32, draft: Draft, due: Micros) {
+        let Draft { id, author, request, role, epoch, pace } = draft;
         let (serial, deadline) = (self.next_serial, self.now + self.life(pace));
         self.next_serial += 1;
-        self.recorder.record(self.now, committee, fact(serial, deadline));
         let duplicated = self.chance(self.plan.layout.workload.duplicate_share);
         let item = Item {
             serial,
@@ -137,7 +146,7 @@ impl Lane<'_> {
             role,
             epoch,
             request: Some(Box::new(request)),
-            sent: self.now,
+            author,
             deadline,
             pace,
             planned: Vec::new(),
@@ -150,9 +159,6 @@ impl Lane<'_> {
         };
         let (kind, is_probe) = (item.submit_kind(), item.is_probe());
         let slot = self.items.insert(item);
-        if let Some(watch) = &mut self.committee(committee).watch {
-            watch.owed.insert(id, slot);
-        }
         let via = if is_probe { self.any_node() } else { None };
         self.send(Task::Submit(slot), due, Some(kind)).via = via;
         if duplicated {
@@ -162,6 +168,11 @@ impl Lane<'_> {
     }
 
     pub(super) fn plan_votes(&mut self, slot: Slot, mut planned: Vec<Planned>) {
+        if self.chance(self.plan.layout.workload.withdraw_share) {
+            let Item { author: voter, pace, .. } = self.items[slot];
+            let due = self.after_delay(pace);
+            planned.push(Planned { due, voter, choice: Choice::Withdraw, even_if_late: true });
+        }
         planned.sort_unstable_by_key(|vote| std::cmp::Reverse(vote.due));
         self.items[slot].planned = planned;
         self.await_next_vote(slot);
@@ -181,13 +192,13 @@ impl Lane<'_> {
             self.items[slot].planned.retain(|vote| vote.even_if_late);
         }
         while let Some(planned) = self.items[slot].planned.pop_if(|vote| vote.due <= now) {
-            let Planned { due, voter, approves, .. } = planned;
+            let Planned { due, voter, choice, .. } = planned;
             if self.items[slot].subject() == Subject::Decision
                 && self.chance(workload.bad_signature_share)
             {
-                self.cast(slot, Vote { voter, approves: true, forged: true }, due, false);
+                self.cast(slot, Vote { voter, choice: Choice::Approve, forged: true }, due, false);
             }
-            let vote = Vote { voter, approves, forged: false };
+            let vote = Vote { voter, choice, forged: false };
             self.cast(slot, vote, due, false);
             if self.chance(workload.duplicate_share) {
                 let again = self.after_delay(pace);
@@ -198,8 +209,6 @@ impl Lane<'_> {
     }
 
     pub(super) fn cast(&mut self, slot: Slot, vote: Vote, due: Micros, anywhere: bool) {
-        let Item { serial, committee, .. } = self.items[slot];
-        self.recorder.record(self.now, committee, Fact::Voting { item: serial, vote });
         let via = if anywhere { self.any_node() } else { None };
         self.send(Task::Vote(slot, vote), due, Some(Kind::Vote)).via = via;
     }
@@ -212,17 +221,8 @@ impl Lane<'_> {
             if item.submissions == 0 && !(item.kept && item.serial.is_multiple_of(RESUBMIT_EVERY)) {
                 item.request = None;
             }
-            if !item.accepted {
-                match news {
-                    News::Stands { captured, .. } => self.accept(slot, captured),
-                    _ if item.ended => {}
-                    News::Overtaken { by } if by > item.epoch.epoch.number() => {
-                        self.open_again(slot, by, due);
-                        return false;
-                    }
-                    News::Stale => self.end(slot, Some(Outcome::Stale)),
-                    _ => self.end(slot, None),
-                }
+            if !item.accepted && !self.handle_submission(slot, due, news) {
+                return false;
             }
         }
         match news {
@@ -233,13 +233,44 @@ impl Lane<'_> {
                 }
                 self.end(slot, Some(outcome));
             }
+            News::Interrupted => self.end(slot, Some(Outcome::Interrupted)),
             News::Lost => self.end(slot, None),
             _ => {}
         }
         true
     }
 
-    fn accept(&mut self, slot: Slot, captured: Option<(u64, u64)>) {
+    /// What an answer means for an open or proposal that none has shown to be accepted. False if
+    /// another takes its place.
+    fn handle_submission(&mut self, slot: Slot, due: Micros, news: News) -> bool {
+        let item = &self.items[slot];
+        let (committee, is_decision) = (item.committee, item.subject() == Subject::Decision);
+        let known = self.committees[&committee].known().epoch.number();
+        let is_generation_news = self.generation(committee) == item.id.generation();
+        match news {
+            News::Stands { captured, .. } => self.accept(slot, captured),
+            _ if item.ended => {}
+            News::Overtaken { by } if by > item.epoch.epoch.number() => {
+                self.open_again(slot, known >= by, due);
+                return false;
+            }
+            News::Interrupted if is_decision => {
+                self.open_again(slot, !is_generation_news, due);
+                return false;
+            }
+            News::Interrupted => _ = self.send(Task::Committee(committee), self.now, None),
+            News::Stale => self.end(slot, Some(Outcome::Stale)),
+            // Its duplicate may yet get in.
+            _ if item.submissions > 0 => {}
+            _ => self.end(slot, None),
+        }
+        if let News::Frozen { epoch } = news {
+            self.thaw(committee, epoch);
+        }
+        true
+    }
+
+    fn accept(&mut self, slot: Slot, captured: Option<(u64, Hash)>) {
         // A duplicate may get in where the original was refused.
         (self.items[slot].accepted, self.items[slot].ended) = (true, false);
         match (self.items[slot].role.clone(), captured) {
@@ -249,7 +280,6 @@ impl Lane<'_> {
             }
             _ => self.end(slot, None),
         }
-        self.narrow_watch(slot);
     }
 
     /// The first counted vote whose answer shows the end is the deciding one, or a retry of an
@@ -319,58 +349,11 @@ impl Lane<'_> {
 
     /// Frees an item, here and in the checker, once nothing can name it again.
     pub(super) fn retire_if_unused(&mut self, slot: Slot) {
-        let Item { serial, committee, id, holds, kept, accepted, .. } = self.items[slot];
-        if holds > 0 || self.stage == Stage::ReadingBack {
-            return;
-        }
-        let state = self.committee(committee);
-        if !accepted && let Some(watch) = &mut state.watch {
-            watch.owed.remove(&id);
-        }
-        let owed = state.watch.as_ref().is_some_and(|watch| watch.owed.contains_key(&id));
-        if !(owed || kept || state.latest == Some(slot)) {
-            self.items.remove(slot);
-            self.recorder.record(self.now, committee, Fact::Forgot { item: serial });
-        }
-    }
-}
-
-/// What an answer means to the one who plays the members.
-#[derive(Clone, Copy)]
-pub enum News {
-    /// `captured` is an epoch's number and hash. `counted` is false for a refusal.
-    Stands {
-        outcome: Outcome,
-        captured: Option<(u64, u64)>,
-        counted: bool,
-    },
-    /// A rotation removed the opener first.
-    Overtaken {
-        by: u64,
-    },
-    Stale,
-    /// The service no longer knows it.
-    Lost,
-    Nothing,
-}
-
-impl From<&Answer> for News {
-    fn from(answer: &Answer) -> Self {
-        let stands = |outcome, captured, counted| Self::Stands { outcome, captured, counted };
-        match *answer {
-            Answer::Voted(tally) => stands(tally.outcome, None, true),
-            Answer::Opened { epoch, tally } | Answer::Decision { epoch, tally, .. } => {
-                stands(tally.outcome, Some((tally.epoch, epoch)), true)
-            }
-            Answer::Proposal { outcome, .. } => stands(outcome, None, true),
-            Answer::Refused(Refusal::DecisionEnded(tally)) => stands(tally.outcome, None, false),
-            Answer::Refused(Refusal::ProposalEnded(outcome)) => stands(outcome, None, false),
-            Answer::Refused(Refusal::NotAnOpener { epoch }) => Self::Overtaken { by: epoch },
-            Answer::Refused(Refusal::Stale { .. }) => Self::Stale,
-            Answer::Refused(
-                Refusal::NoSuchItem | Refusal::NoSuchCommittee | Refusal::Interrupted,
-            ) => Self::Lost,
-            _ => Self::Nothing,
+        let Item { committee, holds, kept, .. } = self.items[slot];
+        let is_needed = holds > 0 || kept || self.stage == Stage::ReadingBack;
+        if !is_needed && self.committee(committee).latest != Some(slot) {
+            let item = self.items.remove(slot);
+            self.observer.forget(self.now, item.epoch.epoch.committee(), item.subject(), &item.id);
         }
     }
 }

@@ -9,12 +9,14 @@ mod committee;
 mod decision;
 mod flight;
 mod item;
+mod lists;
+mod news;
 mod recorder;
 mod round;
-mod translate;
 
 pub use recorder::Recorder;
 
+use crate::announcements::{Announcement, Announcements};
 use crate::layout::Layout;
 use crate::measures::{Count, Kind, Measures};
 use crate::schedule::{Arrival, Schedule, What};
@@ -26,8 +28,8 @@ use flight::{Flight, Task};
 use foldhash::HashMap;
 use item::{Item, Slot};
 use quorate_check::Findings;
-use quorate_crypto::BulkVerifier;
-use quorate_rules::{NodeId, ShardId, proof::Trust};
+use quorate_observer::{Network, Observer};
+use quorate_rules::{Generation, Millis, NodeId, ShardId};
 use rand::rngs::SmallRng;
 use slab::Slab;
 use std::collections::VecDeque;
@@ -45,21 +47,18 @@ const SHARED_READS: u64 = 10;
 /// What all lanes of a process know.
 pub struct Plan {
     pub layout: Layout,
-    pub trust: Trust,
-    pub verifier: BulkVerifier,
-    pub shards: u32,
+    pub network: Network,
     /// This machine's number, from 0, and how many machines play.
     pub part: (u32, u32),
     pub origin_unix_us: u64,
     /// How long the cluster may be silent before the bench gives up on it.
     pub patience: Micros,
-    /// An open that a node turns away as busy is dropped. It might yet take effect, which a watch
-    /// would report as a stray event, so nothing is watched.
+    /// An open that a node turns away as busy is dropped. It might yet take effect, so a watch
+    /// would have to remember it for ever, and nothing is watched.
     pub shed: bool,
     /// The share of decisions and proposals that are read back.
     pub read_back_share: f64,
-    /// Nothing older than this is read back.
-    pub retention: Option<Micros>,
+    pub retention_ms: Option<Millis>,
     /// Told in advance when the deciding vote of a rotation is due.
     pub rotations: SyncSender<(ShardId, Micros)>,
     pub cues: Cues,
@@ -74,6 +73,7 @@ pub struct Cues {
     pub start: OnceLock<Micros>,
     /// When the last fault was undone.
     pub healed: OnceLock<Micros>,
+    pub upsets: Announcements,
     pub abort: std::sync::Arc<AtomicBool>,
 }
 
@@ -108,10 +108,11 @@ pub struct Lane<'a> {
     rng: SmallRng,
     schedule: Schedule<'a>,
     timers: Wheel<Timer>,
-    /// The roster, and whose receipts count, as last read.
+    /// The roster, as last read.
     nodes: Vec<NodeId>,
-    trust: Trust,
     roster_due: Micros,
+    /// Each shard's generation, and when the read that showed it was sent.
+    generations: Vec<(Generation, Micros)>,
     owned: Vec<bool>,
     committees: HashMap<u32, Committee>,
     items: Slab<Item>,
@@ -123,6 +124,8 @@ pub struct Lane<'a> {
     polls: usize,
     outbox: Vec<usize>,
     backlog: VecDeque<(Task, Option<NodeId>)>,
+    observer: Observer,
+    upsets_heard: usize,
     recorder: Recorder,
     measures: Measures,
 }
@@ -132,6 +135,8 @@ impl<'a> Lane<'a> {
         let workload = &plan.layout.workload;
         let mut owned = vec![false; workload.committees as usize];
         committees.iter().for_each(|&committee| owned[committee as usize] = true);
+        let mut observer = Observer::new(plan.network.clone(), plan.origin_unix_us);
+        observer.retention(plan.retention_ms);
         Self {
             plan,
             is_first: number == 0,
@@ -143,8 +148,8 @@ impl<'a> Lane<'a> {
             schedule: Schedule::new(workload),
             timers: Wheel::new(),
             nodes: Vec::new(),
-            trust: plan.trust.clone(),
             roster_due: 0,
+            generations: vec![(0, 0); plan.network.shards as usize],
             owned,
             committees: HashMap::default(),
             items: Slab::new(),
@@ -154,6 +159,8 @@ impl<'a> Lane<'a> {
             polls: 0,
             outbox: Vec::new(),
             backlog: committees.iter().map(|&committee| (Task::Found(committee), None)).collect(),
+            observer,
+            upsets_heard: 0,
             recorder,
             measures: Measures::new(workload),
         }
@@ -166,6 +173,12 @@ impl<'a> Lane<'a> {
             self.heard = now;
         }
         self.now = now.max(self.now + 1);
+        for Announcement { shard, kind, is_over } in self.plan.cues.upsets.after(self.upsets_heard)
+        {
+            self.upsets_heard += 1;
+            self.observer.upset(self.now, shard, kind, is_over);
+        }
+        self.recorder.collect(&mut self.observer.records);
     }
 
     pub fn is_done(&self) -> bool {
@@ -256,9 +269,13 @@ impl<'a> Lane<'a> {
             self.measures.offer(due);
         }
         let due = self.start + due;
+        let is_list = matches!(what, What::Read(_))
+            && self.owned[committee as usize]
+            && self.chance(self.plan.layout.workload.list_share);
         match what {
             _ if self.flights.len() >= MAX_IN_FLIGHT => self.measures.count(Count::Unanswered, 1),
             What::Decision => self.open(committee, due, false),
+            What::Read(_) if is_list => self.read_a_list(committee, due),
             What::Read(number) => {
                 let latest = self.committees.get(&committee).and_then(|it| it.latest);
                 let item = latest.filter(|_| number % 2 == 1).map(Task::Item);
@@ -285,7 +302,7 @@ impl<'a> Lane<'a> {
     }
 
     pub fn finish(self) -> (Measures, Findings) {
-        (self.measures, self.recorder.finish())
+        (self.measures, self.recorder.finish(self.observer.records))
     }
 }
 

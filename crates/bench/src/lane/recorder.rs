@@ -2,9 +2,8 @@
 //!
 //! One committee cannot be split between lanes, so a hot one needs all of its lane's thread.
 
-use crate::Micros;
 use quorate_check::file::Chunk;
-use quorate_check::record::{Fact, Header, Record};
+use quorate_check::record::{Header, Record};
 use quorate_check::{Checker, Findings};
 use std::mem;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -18,7 +17,6 @@ const BACKLOG: usize = 512;
 type ToFile = SyncSender<(u16, Chunk)>;
 
 pub struct Recorder {
-    batch: Vec<Record>,
     batches: SyncSender<Vec<Record>>,
     checker: JoinHandle<Findings>,
 }
@@ -27,23 +25,22 @@ impl Recorder {
     pub fn new(lane: u16, header: Header, file: Option<ToFile>) -> Self {
         let (batches, queue) = sync_channel(BACKLOG);
         let checker = thread::spawn(move || check(lane, header, queue, file));
-        Self { batch: Vec::new(), batches, checker }
+        Self { batches, checker }
     }
 
-    pub(super) fn record(&mut self, at: Micros, committee: u32, fact: Fact) {
-        self.batch.push(Record { at, committee, fact });
-        if self.batch.len() == BATCH {
-            self.flush();
+    /// Takes the records away if there are enough for a batch.
+    pub(super) fn collect(&self, records: &mut Vec<Record>) {
+        if records.len() >= BATCH {
+            self.send(mem::replace(records, Vec::with_capacity(2 * BATCH)));
         }
     }
 
-    fn flush(&mut self) {
-        let batch = mem::replace(&mut self.batch, Vec::with_capacity(BATCH));
+    fn send(&self, batch: Vec<Record>) {
         self.batches.send(batch).expect("the checker outlives its lane");
     }
 
-    pub(super) fn finish(mut self) -> Findings {
-        self.flush();
+    pub(super) fn finish(self, last: Vec<Record>) -> Findings {
+        self.send(last);
         drop(self.batches);
         self.checker.join().expect("the checker does not panic")
     }
@@ -57,9 +54,11 @@ fn check(
 ) -> Findings {
     let mut checker = Checker::new(header);
     for batch in batches {
-        batch.iter().for_each(|record| checker.handle(record));
+        batch.iter().for_each(|record| _ = checker.handle(record));
         // The writer hangs up only when it has failed, and then it reports why.
-        file.take_if(|file| file.send((lane, Chunk::new(&batch))).is_err());
+        file.take_if(|file| {
+            batch.chunks(BATCH).any(|part| file.send((lane, Chunk::new(part))).is_err())
+        });
     }
     checker.finish()
 }

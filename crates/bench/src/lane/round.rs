@@ -2,16 +2,14 @@
 
 use super::committee::Seating;
 use super::item::{Draft, Item, Planned, Role, Slot};
-use super::{Lane, Task, translate};
+use super::{Lane, Task};
 use crate::Micros;
 use crate::draw::Rule;
-use crate::layout::digest;
 use crate::measures::{Ends, Kind};
 use crate::schedule::Round;
-use quorate_check::record::Fact;
-use quorate_rules::{Proposal, Request, Signed};
+use quorate_rules::{Choice, Config, EpochNumber, Proposal, Request, Signed};
 use rand::Rng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::SliceRandom;
 use std::{rc::Rc, sync::Arc};
 
 impl Lane<'_> {
@@ -19,15 +17,35 @@ impl Lane<'_> {
         let named = self.committee(committee).known().clone();
         let round = self.measures.rounds.len();
         self.measures.rounds.push(Ends::default());
+        let freezes =
+            !named.epoch.config().frozen && self.chance(self.plan.layout.workload.freeze_share);
         for _ in 0..plan.proposals {
-            let next = self.draw_successor(&named, plan.rule.unwrap_or(named.rule));
+            let next =
+                self.draw_successor(committee, &named, plan.rule.unwrap_or(named.rule), freezes);
             self.committee(committee).candidates.push(next.clone());
             let role = Role::Proposal { next: next.clone(), round, voted_down: plan.voted_down };
             self.propose(committee, named.clone(), &next, role, due);
         }
     }
 
-    fn draw_successor(&mut self, named: &Seating, rule: Rule) -> Rc<Seating> {
+    /// An open has met the frozen `epoch`. Its successor is never frozen.
+    pub(super) fn thaw(&mut self, committee: u32, epoch: EpochNumber) {
+        let (now, until) = (self.now, self.now + self.life(1));
+        let is_playing = now < self.start + self.measures.window.end;
+        let state = self.committee(committee);
+        if is_playing && state.known().epoch.number() == epoch && state.thawing_until < now {
+            state.thawing_until = until;
+            self.start_round(committee, Round { proposals: 1, rule: None, voted_down: false }, now);
+        }
+    }
+
+    fn draw_successor(
+        &mut self,
+        committee: u32,
+        named: &Seating,
+        rule: Rule,
+        frozen: bool,
+    ) -> Rc<Seating> {
         let (layout, workload) = (&self.plan.layout, &self.plan.layout.workload);
         let mut members = named.members.clone();
         for _ in 0..members.len().min(workload.rotation_swap as usize) {
@@ -36,8 +54,8 @@ impl Lane<'_> {
         let size = named.members.len() as u32 + self.rng.random_range(0..3) - 1;
         let size = size.clamp(workload.size.least(), workload.size.most());
         layout.fill(&mut members, size as usize, &named.members, &mut self.rng);
-        let epoch =
-            named.epoch.successor(layout.config(&members, rule)).expect("a valid committee");
+        let config = layout.config(committee, named.epoch.number() + 1, &members, rule);
+        let epoch = named.epoch.successor(Config { frozen, ..config }).expect("a valid committee");
         Rc::new(Seating { epoch: Arc::new(epoch), members, rule })
     }
 
@@ -49,39 +67,40 @@ impl Lane<'_> {
         role: Role,
         due: Micros,
     ) {
-        let layout = &self.plan.layout;
-        let key = layout.key(*named.members.choose(&mut self.rng).expect("an epoch has members"));
+        let author = named.draw(&mut self.rng, |member| member.weight > 0);
+        let key = self.plan.layout.key(author);
         let terms = self.terms(committee, 1);
         let body = Proposal { next: next.epoch.clone(), proposer: key.public_key(), terms };
         let (id, signature) = (body.id(), key.sign(&body.message()));
         let request = Request::Propose(Box::new(Signed { body, signature }));
-        let next = translate::epoch(layout, &next.epoch);
-        let draft = Draft { id, request, role, epoch: named, pace: 1 };
-        self.submit(committee, draft, due, |item, deadline| Fact::Proposing {
-            item,
-            next,
-            deadline,
-        });
+        let draft = Draft { id, request, author, role, epoch: named, pace: 1 };
+        self.submit(committee, draft, due);
     }
 
     pub(super) fn accept_proposal(&mut self, slot: Slot, next: &Seating, voted_down: bool) {
         let named = self.items[slot].epoch.clone();
-        let needed = named.epoch.config().rotation_threshold as usize;
+        let needed = named.epoch.config().rotation_threshold;
         let mut members = named.members.clone();
         members.shuffle(&mut self.rng);
-        let old = (1..).zip(members).map(|(nth, voter)| (voter, !voted_down || nth < needed));
+        let old = members.into_iter().scan(0, |weight, voter| {
+            *weight += named.weight_of(voter);
+            Some((
+                voter,
+                if voted_down && *weight >= needed { Choice::Reject } else { Choice::Approve },
+            ))
+        });
         let added = next.members.iter().filter(|operator| !named.members.contains(operator));
         let planned: Vec<_> = old
-            .chain(added.map(|&voter| (voter, true)))
-            .map(|(voter, approves)| Planned {
+            .chain(added.map(|&voter| (voter, Choice::Approve)))
+            .map(|(voter, choice)| Planned {
                 due: self.after_delay(1),
                 voter,
-                approves,
+                choice,
                 even_if_late: true,
             })
             .collect();
         if !voted_down {
-            let shard = named.epoch.committee().shard(self.plan.shards);
+            let shard = named.epoch.committee().shard(self.plan.network.shards);
             // Nobody listens unless faults are on, and a missed hint costs nothing.
             _ = self.plan.rotations.try_send((shard, deciding_due(&planned, &named, next)));
         }
@@ -92,10 +111,11 @@ impl Lane<'_> {
     pub(super) fn probe(&mut self, slot: Slot, next: &Seating) {
         let Item { committee, epoch: ref replaced, .. } = self.items[slot];
         let replaced = replaced.clone();
-        self.committee(committee).learn(next.epoch.number(), digest(&next.epoch.hash()));
+        self.committee(committee).learn(next.epoch.number(), next.epoch.hash());
+        self.committee(committee).thawing_until = 0;
         self.send_anywhere(Task::Committee(committee), self.now, Kind::Read);
         self.open(committee, self.now, true);
-        let rival = self.draw_successor(&replaced, replaced.rule);
+        let rival = self.draw_successor(committee, &replaced, replaced.rule, false);
         self.propose(committee, replaced, &rival, Role::StaleProbe, self.now);
     }
 }
@@ -103,10 +123,15 @@ impl Lane<'_> {
 /// When the vote that completes joint approval is due, if all approve.
 fn deciding_due(planned: &[Planned], named: &Seating, next: &Seating) -> Micros {
     let quorum_due = |seating: &Seating| {
-        let seated = planned.iter().filter(|vote| seating.members.contains(&vote.voter));
-        let mut dues: Vec<_> = seated.map(|vote| vote.due).collect();
-        dues.sort_unstable();
-        dues[seating.epoch.config().rotation_threshold as usize - 1]
+        let mut votes: Vec<_> =
+            planned.iter().map(|it| (it.due, seating.weight_of(it.voter))).collect();
+        votes.sort_unstable();
+        let mut missing = seating.epoch.config().rotation_threshold;
+        let completes = |&(_, weight): &(Micros, u32)| {
+            missing = missing.saturating_sub(weight);
+            missing == 0
+        };
+        votes.into_iter().find(completes).expect("every member votes").0
     };
     let consents = planned.iter().filter(|vote| !named.members.contains(&vote.voter));
     consents.map(|vote| vote.due).fold(quorum_due(named).max(quorum_due(next)), Micros::max)

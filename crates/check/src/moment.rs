@@ -1,0 +1,96 @@
+//! The circumstances of one answer: when it was asked for and given, and what can excuse it.
+//!
+//! Every allowance that the checker makes is a method here.
+
+use crate::record::{Header, Micros, Terms, Upset};
+use std::collections::BTreeMap;
+
+/// A shard's time comes from clocks as it last heard them, so it may be this far behind.
+const CLOCK_LAG: Micros = 2_000_000;
+/// How far ahead a request may put the last moment for its submission.
+const SUBMIT_WINDOW: Micros = 24 * 60 * 60 * 1_000_000;
+
+/// Until when each kind of upset last held a shard. One that is not over lasts for ever.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Upsets([Option<Micros>; 4]);
+
+impl Upsets {
+    pub fn record(&mut self, kind: Upset, at: Micros, is_over: bool) {
+        let until = &mut self.0[kind as usize];
+        *until = if is_over { until.map(|until| until.min(at)) } else { Some(Micros::MAX) };
+    }
+}
+
+/// What a history says of the service, as far as it has been read.
+#[derive(Default)]
+pub(crate) struct Circumstances {
+    pub header: Header,
+    /// By shard. Those of every shard are under `None`.
+    pub upsets: BTreeMap<Option<u32>, Upsets>,
+    /// The shortest that the network has had.
+    pub retention: Option<Micros>,
+}
+
+impl Circumstances {
+    pub fn moment(&self, shard: u32, sent: Micros, at: Micros) -> Moment<'_> {
+        let [all, own] =
+            [None, Some(shard)].map(|of| self.upsets.get(&of).copied().unwrap_or_default());
+        let upsets = Upsets(std::array::from_fn(|kind| all.0[kind].max(own.0[kind])));
+        Moment { sent, at, header: &self.header, upsets, retention: self.retention }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Moment<'a> {
+    pub sent: Micros,
+    pub at: Micros,
+    pub header: &'a Header,
+    pub upsets: Upsets,
+    pub retention: Option<Micros>,
+}
+
+impl Moment<'_> {
+    pub fn upset_since(&self, kind: Upset, time: Micros) -> bool {
+        let holds = |kind: Upset| self.upsets.0[kind as usize] >= Some(time);
+        holds(kind) || kind == Upset::Loss && holds(Upset::FleetLoss)
+    }
+
+    /// Only an upset changes a shard's generation.
+    pub fn any_upset_since(&self, time: Micros) -> bool {
+        self.upsets.0.iter().any(|&until| until >= Some(time))
+    }
+
+    /// Whether this answer may come from a part of the log that has since been lost.
+    pub fn is_shaky(&self) -> bool {
+        self.upset_since(Upset::Loss, self.sent)
+    }
+
+    /// Whether the shard may have taken it to be `time` at some point from `since` until now.
+    pub fn may_have_reached(&self, time: Micros, since: Micros) -> bool {
+        self.at.saturating_add(self.header.clock_error) >= time
+            || self.upset_since(Upset::Clocks, since)
+    }
+
+    /// Whether something that began no earlier than `time` may be past the retention. No wrong
+    /// clock excuses this.
+    pub fn may_have_dropped(&self, time: Micros) -> bool {
+        let now = self.at.saturating_add(self.header.clock_error);
+        self.retention.is_some_and(|kept| now >= time.saturating_add(kept))
+    }
+
+    /// The earliest time at which `terms` may be accepted, in an epoch that allows `max_life`.
+    pub fn first_chance(&self, terms: &Terms, max_life: Micros) -> Micros {
+        let by_deadline = terms.deadline.saturating_sub(max_life.min(self.header.max_life));
+        by_deadline.max(terms.submit_by.saturating_sub(SUBMIT_WINDOW))
+    }
+
+    /// Whether the shard may have taken `time` to lie ahead while it answered.
+    pub fn may_precede(&self, time: Micros) -> bool {
+        self.earliest_reading(self.sent) < time || self.upset_since(Upset::Clocks, self.sent)
+    }
+
+    /// The least that a shard with right clocks can take the time to be at `time`.
+    pub fn earliest_reading(&self, time: Micros) -> Micros {
+        time.saturating_sub(self.header.clock_error).saturating_sub(CLOCK_LAG)
+    }
+}

@@ -1,0 +1,9 @@
+//! Honest histories, and a doctored copy of one for each check.
+
+mod files;
+mod lists;
+mod refusals;
+mod roles;
+mod rotation;
+mod story;
+mod upsets;

@@ -1,0 +1,192 @@
+//! Promise F: what a restart or a loss of most of a shard excuses, and what it does not.
+
+use crate::story::*;
+use quorate_check::Promise::{Durability, F, Finality, Justification, P1, P4};
+use quorate_check::record::{Answer::Refused, Outcome::*, Upset::*, *};
+
+const ITEM: ItemId = 10;
+const GONE: Answer = Refused(Refusal::Interrupted);
+
+fn one() -> Epoch {
+    epoch(1, &[1, 2, 3], 2, 2)
+}
+
+fn two() -> Epoch {
+    epoch(2, &[1, 2, 3], 1, 2)
+}
+
+/// A decision that has one of the two votes that it needs.
+fn pending() -> Story {
+    let mut story = Story::founded(&one());
+    story.open("", ITEM, terms(1), opened(&one(), Open, 0));
+    story.vote("", ITEM, approve(1), voted(&one(), Open, 1)).clone()
+}
+
+fn approved() -> Story {
+    pending().vote("", ITEM, approve(2), voted(&one(), Approved, 2)).clone()
+}
+
+fn withdrawn() -> Story {
+    pending().vote("", ITEM, withdraw(1), voted(&one(), Withdrawn, 1)).clone()
+}
+
+fn shown(outcome: Outcome, voters: &[Key]) -> Answer {
+    decision(&one(), outcome, voters)
+}
+
+fn at_generation(generation: Generation) -> Answer {
+    Answer::Committee { epoch: Box::new(one()), generation: Some(generation) }
+}
+
+#[test]
+fn a_generation_changes_only_in_an_upset_of_its_shard() {
+    let read = |story: &mut Story, generation| {
+        story.ask("", Ask::Committee, at_generation(generation)).clone()
+    };
+    for kind in [Restart, Loss, Clocks] {
+        read(pending().upset(kind), 9).passes();
+    }
+    read(&mut pending(), 9).breaks(Durability);
+    read(pending().upset_of(SHARD + 1, Restart), 9).breaks(Durability);
+    read(&mut read(pending().upset(Restart), 9), 0).breaks(Durability);
+}
+
+#[test]
+fn a_request_needs_signing_anew_only_if_the_generation_has_changed() {
+    let open = |story: &mut Story| story.open("", 11, terms(1), GONE).clone();
+    open(pending().upset(Restart)).passes();
+    open(&mut pending()).breaks(Durability);
+    open(pending().upset(Restart).ask("", Ask::Committee, at_generation(0))).breaks(Durability);
+    open(pending().upset(Restart)).read(11, shown(Open, &[])).breaks(F);
+}
+
+#[test]
+fn a_restart_loses_nothing() {
+    pending().upset(Restart).vote("", ITEM, approve(2), voted(&one(), Approved, 2)).passes();
+    pending().upset(Restart).read(ITEM, GONE).breaks_as(Durability, "gone");
+    pending().upset(Restart).read(ITEM, shown(Open, &[])).breaks_as(Durability, "missing");
+    withdrawn()
+        .upset(Restart)
+        .vote("", ITEM, approve(1), voted(&one(), Interrupted, 1))
+        .breaks(Finality);
+}
+
+#[test]
+fn a_restart_interrupts_only_in_place_of_an_expiry_or_a_withdrawal() {
+    let interrupted = shown(Interrupted, &[1]);
+    pending().upset(Restart).wait(999).read(ITEM, interrupted.clone()).passes();
+    pending().upset(Restart).vote("", ITEM, withdraw(1), voted(&one(), Interrupted, 1)).passes();
+    pending().upset(Restart).read(ITEM, interrupted.clone()).breaks_as(Durability, "could still");
+    pending().wait(999).read(ITEM, interrupted.clone()).breaks_as(Durability, "ran on");
+
+    let mut opened_since = Story::founded(&one());
+    opened_since.upset(Restart).open("", ITEM, terms(1), opened(&one(), Open, 0));
+    opened_since.wait(999).read(ITEM, shown(Interrupted, &[])).breaks_as(Durability, "ran on");
+}
+
+#[test]
+fn only_wrong_clocks_excuse_an_early_expiry() {
+    pending().upset(Clocks).read(ITEM, shown(Expired, &[1])).passes();
+    pending().upset(Loss).read(ITEM, shown(Expired, &[1])).breaks_as(Justification, "early");
+}
+
+#[test]
+fn a_loss_may_take_votes_and_items() {
+    approved().upset(Loss).read(ITEM, GONE).passes();
+    approved().upset(Loss).read(ITEM, shown(Interrupted, &[1])).passes();
+    approved()
+        .vote("", ITEM, approve(3), Refused(Refusal::DecisionEnded(tally(&one(), Approved, 2))))
+        .upset(Loss)
+        .read(ITEM, shown(Open, &[1]))
+        .vote("", ITEM, approve(3), voted(&one(), Approved, 2))
+        .read(ITEM, shown(Approved, &[1, 3]))
+        .passes();
+}
+
+#[test]
+fn a_loss_never_gives_a_second_outcome_or_epoch() {
+    let expired = || pending().wait(999).read(ITEM, shown(Expired, &[1])).clone();
+    approved().upset(Loss).wait(999).read(ITEM, shown(Expired, &[1])).breaks(F);
+    approved().upset(Loss).vote("", ITEM, withdraw(1), voted(&one(), Withdrawn, 1)).breaks(F);
+    for mut ended in [withdrawn(), expired()] {
+        ended.upset(Loss).vote("", ITEM, approve(2), voted(&one(), Approved, 2)).breaks(F);
+    }
+    withdrawn()
+        .upset(Loss)
+        .read(ITEM, GONE)
+        .upset(Loss)
+        .wait(999)
+        .read(ITEM, shown(Expired, &[1]))
+        .breaks(F);
+    pending()
+        .rotate(0, &two(), &[1, 2])
+        .upset(Loss)
+        .open("", ITEM, terms(1), opened(&two(), Open, 0))
+        .breaks_as(F, "captured");
+}
+
+#[test]
+fn what_was_interrupted_is_not_judged_again() {
+    let interrupted = |mut story: Story| {
+        story.upset(Loss).read(ITEM, shown(Interrupted, &[1])).upset(Loss).clone()
+    };
+    interrupted(approved()).read(ITEM, shown(Approved, &[1, 2])).passes();
+    interrupted(pending()).vote("", ITEM, approve(2), voted(&one(), Approved, 2)).breaks(F);
+}
+
+#[test]
+fn a_withdrawn_proposal_never_executes_and_a_winner_stays_one() {
+    let mut story = Story::founded(&one());
+    story.propose("", 0, 1, &two(), proposal(&two(), Open, &[]));
+    let votes = vec![withdraw(1).cast];
+    story.vote(
+        "",
+        0,
+        withdraw(1),
+        Answer::Proposal { next: 200, outcome: Withdrawn, tally: None, votes },
+    );
+    story.upset(Loss).rotate(0, &two(), &[1, 2]).breaks(F);
+
+    let lost = || Story::founded(&one()).rotate(0, &two(), &[1, 2]).upset(Loss).clone();
+    lost().read(0, proposal(&two(), Interrupted, &[])).breaks(Finality);
+    lost().ask("", Ask::Committee, live(one())).breaks(P1);
+}
+
+#[test]
+fn the_tally_is_checked_during_a_loss_and_durability_after_it() {
+    let mut during = pending().upset(Loss).clone();
+    during.steps.retain(|(name, _)| *name != "over");
+    during.clone().vote("", ITEM, approve(1), voted(&one(), Approved, 1)).breaks(P4);
+    during.clone().vote("", ITEM, approve(1), voted(&one(), Approved, 2)).breaks(Justification);
+    during.read(ITEM, shown(Open, &[1])).read(ITEM, shown(Open, &[])).passes();
+
+    pending()
+        .upset(Loss)
+        .read(ITEM, shown(Open, &[1]))
+        .read(ITEM, shown(Open, &[]))
+        .breaks(Durability);
+}
+
+#[test]
+fn a_member_who_signs_both_ways_is_excepted_only_after_a_loss() {
+    let rejected = Answer::Voted(Tally { rejections: 2, ..tally(&one(), Rejected, 0) });
+    let turn = |kind| {
+        let mut story = approved();
+        story.add(Fact::Voting { item: ITEM, vote: reject(2) }).upset(kind);
+        story.vote("", ITEM, reject(3), rejected.clone()).clone()
+    };
+    turn(Loss).passes();
+    turn(Restart).breaks(Finality);
+}
+
+#[test]
+fn a_loss_of_the_fleet_may_cut_chains_and_undo_a_withdrawal_but_no_other_end() {
+    approved()
+        .rotate(0, &two(), &[1, 2])
+        .upset(FleetLoss)
+        .ask("", Ask::Committee, live(one()))
+        .passes();
+    withdrawn().upset(FleetLoss).vote("", ITEM, approve(2), voted(&one(), Approved, 2)).passes();
+    approved().upset(FleetLoss).wait(999).read(ITEM, shown(Expired, &[1])).breaks(F);
+    approved().upset(FleetLoss).read(ITEM, Refused(Refusal::NoSuchItem)).breaks(Durability);
+}

@@ -1,0 +1,222 @@
+//! Each value of the service, in the checker's terms.
+
+use quorate_check::record::{self, Answer, Cause, Digest, ItemId, Key, Limit, Micros, Place};
+use quorate_crypto::{Hash, PublicKey};
+use quorate_rules::proof::Certificate;
+use quorate_rules::reply::{
+    Cast, Change, DecisionView, Event, Gap, GapCause, Outcome, ProposalView, Tally,
+};
+use quorate_rules::{
+    Choice, Cursor, Endorsement, Epoch, Id, JointTally, Limits, Millis, Refusal, Subject, Terms,
+    Vote,
+};
+
+/// A 64-bit fingerprint, which sorts as the hash does.
+pub fn digest(hash: &Hash) -> Digest {
+    u64::from_be_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
+}
+
+pub fn key(key: &PublicKey) -> Key {
+    u64::from_be_bytes(*key.as_bytes().last_chunk().expect("a key has 32 bytes or more"))
+}
+
+/// The last bit is the subject, since a decision's id names no proposal.
+pub fn item(subject: Subject, id: &Id) -> ItemId {
+    digest(&id.hash()) & !1 | u64::from(subject == Subject::Proposal)
+}
+
+pub fn place(subject: Subject, id: &Id) -> Place {
+    (id.stamp(), item(subject, id))
+}
+
+/// The last place that an id can have, whatever its subject.
+pub fn boundary(id: &Id) -> Place {
+    place(Subject::Proposal, id)
+}
+
+pub fn span(millis: Millis) -> Micros {
+    millis.saturating_mul(1000)
+}
+
+/// Turns times of day into a history's times.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub unix_us: u64,
+}
+
+impl Origin {
+    fn time(self, unix_ms: Millis) -> Micros {
+        span(unix_ms).saturating_sub(self.unix_us)
+    }
+
+    pub fn terms(self, author: &PublicKey, terms: &Terms, id: &Id) -> record::Terms {
+        record::Terms {
+            author: key(author),
+            generation: terms.generation,
+            submit_by: self.time(terms.submit_by_ms),
+            deadline: self.time(terms.deadline_ms),
+            stamp: id.stamp(),
+        }
+    }
+
+    pub fn gap(self, gap: &Gap) -> record::Gap {
+        let cause = match gap.cause {
+            GapCause::Retention => Cause::Retention,
+            GapCause::Loss => Cause::Loss,
+            GapCause::Restart => Cause::Restart,
+        };
+        record::Gap { from: self.time(gap.from_ms), until: self.time(gap.until_ms), cause }
+    }
+}
+
+pub fn epoch(epoch: &Epoch) -> record::Epoch {
+    let config = epoch.config();
+    let members = config.members.iter().map(|it| record::Member {
+        key: key(&it.key),
+        weight: it.weight,
+        may_open: it.may_open,
+    });
+    record::Epoch {
+        number: epoch.number(),
+        hash: digest(&epoch.hash()),
+        parent: digest(&epoch.parent()),
+        members: members.collect(),
+        threshold: config.threshold,
+        rotation_threshold: config.rotation_threshold,
+        max_life: span(config.max_life_ms),
+        frozen: config.frozen,
+    }
+}
+
+pub fn vote(vote: &Vote) -> record::Vote {
+    let cast = (key(&vote.voter), choice(vote.choice));
+    record::Vote { cast, epoch: Some(digest(&vote.epoch_hash)) }
+}
+
+fn casts(votes: &[Cast]) -> Vec<record::Cast> {
+    votes.iter().map(|cast| (key(&cast.key), choice(cast.choice))).collect()
+}
+
+pub fn decision(view: &DecisionView) -> Answer {
+    let (epoch, votes) = (digest(&view.epoch_hash), casts(&view.votes));
+    Answer::Decision { epoch, tally: tally(&view.tally), votes }
+}
+
+pub fn proposal(view: &ProposalView) -> Answer {
+    let JointTally { old_weight, old_needed, new_weight, new_needed, consents_missing } =
+        view.tally;
+    let sides = [(old_weight, old_needed), (new_weight, new_needed)];
+    Answer::Proposal {
+        next: digest(&view.proposal.body.next.hash()),
+        outcome: outcome(view.outcome),
+        tally: Some(record::JointTally { sides, consents_missing }),
+        votes: casts(&view.votes),
+    }
+}
+
+/// A certificate states no tally, so it is given the one that its signatures add up to.
+pub fn certificate(certificate: &Certificate) -> Answer {
+    let Certificate { epoch: captured, approvals, rejections, withdrawal, .. } = certificate;
+    let weight = |side: &[Endorsement]| side.iter().map(|it| captured.weight_of(&it.key)).sum();
+    let tally = record::Tally {
+        epoch: captured.number(),
+        outcome: outcome(certificate.outcome),
+        approvals: weight(approvals),
+        rejections: weight(rejections),
+        threshold: captured.config().threshold,
+    };
+    let sides = [
+        (approvals.as_slice(), record::Choice::Approve),
+        (rejections, record::Choice::Reject),
+        (withdrawal.as_slice(), record::Choice::Withdraw),
+    ];
+    let votes = sides
+        .into_iter()
+        .flat_map(|(side, choice)| side.iter().map(move |it| (key(&it.key), choice)));
+    Answer::Decision { epoch: digest(&captured.hash()), tally, votes: votes.collect() }
+}
+
+pub fn event(event: &Event) -> record::Event {
+    let change = match event.change {
+        Change::EpochActivated => record::Change::Activated,
+        Change::Item { subject, id, outcome: told } => {
+            record::Change::Item(item(subject, &id), outcome(told))
+        }
+    };
+    let epoch_hash = digest(&event.epoch_hash);
+    record::Event { cursor: cursor(event.cursor), epoch: event.epoch, epoch_hash, change }
+}
+
+pub fn refusal(refusal: &Refusal, limits: &Limits) -> Answer {
+    use record::Refusal as To;
+    let unexpected = || Answer::Other(refusal.to_string());
+    Answer::Refused(match *refusal {
+        Refusal::BadSignature => To::BadSignature,
+        Refusal::NoSuchCommittee => To::NoSuchCommittee,
+        Refusal::NoSuchItem => To::NoSuchItem,
+        Refusal::NameTaken { genesis } => To::NameTaken { genesis: digest(&genesis) },
+        Refusal::Stale { live, .. } => To::Stale { live },
+        Refusal::WrongParent { live } => To::WrongParent { live },
+        Refusal::WrongEpoch { epoch } => To::WrongEpoch { epoch },
+        Refusal::NotAnOpener { epoch } => To::NotAnOpener { epoch },
+        Refusal::NotAVoter { epoch } => To::NotAVoter { epoch },
+        Refusal::NotTheAuthor => To::NotTheAuthor,
+        Refusal::AlreadyVoted { choice: earlier } => To::AlreadyVoted(choice(earlier)),
+        Refusal::DecisionEnded { tally: last } => To::DecisionEnded(tally(&last)),
+        Refusal::ProposalEnded { outcome: last } => To::ProposalEnded(outcome(last)),
+        Refusal::Frozen { epoch } => To::Frozen { epoch },
+        Refusal::TooLate { .. } => To::TooLate,
+        Refusal::TooFarAhead { .. } => To::TooFarAhead,
+        Refusal::LimitReached { ref name, .. } => match limit(name, limits) {
+            Some((limit, allowed)) => To::LimitReached(limit, allowed),
+            None => return unexpected(),
+        },
+        Refusal::Interrupted => To::Interrupted,
+        Refusal::WrongGeneration { current } => To::WrongGeneration { current },
+        Refusal::CursorExpired => To::CursorExpired,
+        Refusal::PastRetention => To::PastRetention,
+        Refusal::Invalid { .. } | Refusal::OrderRefused { .. } => return unexpected(),
+    })
+}
+
+fn limit(name: &str, limits: &Limits) -> Option<(Limit, u32)> {
+    Some(match name {
+        "open_per_member" => (Limit::OpenPerMember, limits.open_per_member),
+        "proposals_per_member" => (Limit::ProposalsPerMember, limits.proposals_per_member),
+        "decisions_per_shard" => (Limit::DecisionsPerShard, limits.decisions_per_shard),
+        "foundings_per_min" => (Limit::FoundingsPerMin, limits.foundings_per_min),
+        "rotations_per_min" => (Limit::RotationsPerMin, limits.rotations_per_min),
+        _ => return None,
+    })
+}
+
+pub fn cursor(cursor: Cursor) -> record::Cursor {
+    (cursor.generation, cursor.sequence)
+}
+
+pub fn tally(tally: &Tally) -> record::Tally {
+    let Tally { epoch, approvals, rejections, threshold, .. } = *tally;
+    record::Tally { epoch, outcome: outcome(tally.outcome), approvals, rejections, threshold }
+}
+
+fn choice(choice: Choice) -> record::Choice {
+    match choice {
+        Choice::Approve => record::Choice::Approve,
+        Choice::Reject => record::Choice::Reject,
+        Choice::Withdraw => record::Choice::Withdraw,
+    }
+}
+
+fn outcome(outcome: Outcome) -> record::Outcome {
+    use record::Outcome as To;
+    match outcome {
+        Outcome::Open => To::Open,
+        Outcome::Approved => To::Approved,
+        Outcome::Rejected => To::Rejected,
+        Outcome::Withdrawn => To::Withdrawn,
+        Outcome::Expired => To::Expired,
+        Outcome::Executed => To::Executed,
+        Outcome::Stale => To::Stale,
+        Outcome::Interrupted => To::Interrupted,
+    }
+}
