@@ -60,6 +60,18 @@ pub fn open_signer(
     })
 }
 
+/// `spec` as it may be shown: without a signer command's arguments, which may hold a PIN.
+pub fn redact(spec: &str) -> String {
+    let mut words = spec.split_whitespace();
+    match words.next() {
+        Some("command:") => format!("command:{} ...", words.next().unwrap_or_default()),
+        Some(first) if first.starts_with("command:") && words.next().is_some() => {
+            format!("{first} ...")
+        }
+        _ => spec.into(),
+    }
+}
+
 /// The passphrase callback of a caller that has nobody to ask.
 pub fn no_passphrase() -> io::Result<String> {
     Err(io::Error::other("none can be asked for here"))

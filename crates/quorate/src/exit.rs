@@ -1,18 +1,22 @@
 //! How a command fails: one exit code and one JSON form for each kind of error.
 
+use crate::signing::Votes;
 use crate::terminal;
 use quorate_api::ErrorBody;
-use quorate_rules::Failure;
+use quorate_rules::{Failure, Refusal};
 use serde_json::{Value, json};
 use std::{io, process::ExitCode};
 
 pub const HELP: &str = "\
 Exit codes:
-  0 done         3 refused      6 outcome unknown: retry
-  1 local error  4 not found    7 does not verify
-  2 usage        5 stale        8 ended, but not approved
-                                9 declined at the prompt";
+  0 done         4 not found                  8 ended, but not approved
+  1 local error  5 stale                      9 declined at the prompt
+  2 usage        6 unknown, or incomplete    10 partly done
+  3 refused      7 does not verify";
 
+pub const USAGE: u8 = 2;
+pub const UNKNOWN: u8 = 6;
+const PARTLY_DONE: u8 = 10;
 /// What a shell reports for a program whose reader went away.
 const BROKEN_PIPE: u8 = 141;
 
@@ -28,6 +32,13 @@ pub enum Stop {
     NotApproved(String),
     #[error("nothing was signed")]
     Declined,
+    /// The service has no record of a request, and cannot say that it never had one.
+    #[error(
+        "it MAY HAVE TAKEN EFFECT if a copy was sent before, and a retry will not tell; find out before you sign it anew ({0})"
+    )]
+    Untraceable(Refusal),
+    #[error("no vote is known to have counted:\n{0}")]
+    NoVoteCounted(Votes),
     /// A result that lists this failure has been printed.
     #[error("{summary}")]
     Partly { code: u8, summary: String },
@@ -50,7 +61,9 @@ fn classify(error: &anyhow::Error) -> (u8, &'static str) {
         return (quorate_api::exit_code(failure), quorate_api::code(failure));
     }
     match error.downcast_ref() {
-        Some(Stop::Usage(_)) => (2, "usage"),
+        Some(Stop::Usage(_)) => (USAGE, "usage"),
+        Some(Stop::Untraceable(why)) => (UNKNOWN, quorate_api::code(&why.clone().into())),
+        Some(Stop::NoVoteCounted(votes)) => classify(votes.gravest()),
         Some(Stop::Unverified(_)) => (7, "unverified"),
         Some(Stop::NotApproved(_)) => (8, "not_approved"),
         Some(Stop::Declined) => (9, "declined"),
@@ -63,11 +76,50 @@ pub fn code(error: &anyhow::Error) -> u8 {
     classify(error).0
 }
 
+pub fn code_of<T>(result: &Result<T, anyhow::Error>) -> u8 {
+    result.as_ref().map_or_else(code, |_| 0)
+}
+
+/// For one failure in a list of results.
+pub fn label(error: &anyhow::Error) -> &'static str {
+    if code(error) == UNKNOWN { "UNKNOWN" } else { "FAILED" }
+}
+
+/// The exit code of several requests. A refusal's code says that nothing took effect, so it is
+/// given only if that is true of them all.
+pub fn overall(codes: impl IntoIterator<Item = u8>) -> u8 {
+    let join = |so_far, next| match (so_far, next) {
+        (UNKNOWN, _) | (_, UNKNOWN) => UNKNOWN,
+        (0, 0) => 0,
+        (0 | PARTLY_DONE, _) | (_, 0 | PARTLY_DONE) => PARTLY_DONE,
+        (first, _) => first,
+    };
+    codes.into_iter().reduce(join).unwrap_or(0)
+}
+
+/// Follows a printed list of results, which have these exit codes.
+pub fn conclude(codes: impl IntoIterator<Item = u8>) -> anyhow::Result<()> {
+    let codes: Vec<_> = codes.into_iter().collect();
+    let failed = codes.iter().filter(|code| **code != 0).count();
+    let summary = format!("{failed} of {} did not wholly succeed", codes.len());
+    match overall(codes) {
+        0 => Ok(()),
+        code => Err(Stop::Partly { code, summary }.into()),
+    }
+}
+
 /// The error as the HTTP API would give it.
 pub fn to_json(error: &anyhow::Error) -> Value {
-    let mut body = match error.downcast_ref::<Failure>() {
-        Some(failure) => json!(ErrorBody::from(failure)),
-        None => json!({"error": "local", "code": classify(error).1, "details": {}}),
+    let bare = |kind| json!({"error": kind, "code": classify(error).1, "details": {}});
+    let mut body = match (error.downcast_ref::<Failure>(), error.downcast_ref()) {
+        (Some(failure), _) => json!(ErrorBody::from(failure)),
+        (_, Some(Stop::Untraceable(_))) => bare("unknown"),
+        (_, Some(Stop::NoVoteCounted(votes))) => {
+            let mut body = to_json(votes.gravest());
+            body["keys"] = votes.json();
+            body
+        }
+        _ => bare("local"),
     };
     body["message"] = format!("{error:#}").into();
     body
@@ -85,4 +137,20 @@ pub fn report(result: anyhow::Result<()>, json: bool) -> ExitCode {
     }
     terminal::note(format!("error: {error:#}"));
     code(&error).into()
+}
+
+#[test]
+fn several_requests_are_refused_only_if_each_is() {
+    for (codes, expected) in [
+        (&[][..], 0),
+        (&[0, 0], 0),
+        (&[5, 3], 5),
+        (&[0, 3], PARTLY_DONE),
+        (&[3, 1, 0], PARTLY_DONE),
+        (&[3, PARTLY_DONE], PARTLY_DONE),
+        (&[3, UNKNOWN], UNKNOWN),
+        (&[0, UNKNOWN, 3], UNKNOWN),
+    ] {
+        assert_eq!(overall(codes.iter().copied()), expected, "{codes:?}");
+    }
 }

@@ -1,14 +1,18 @@
 //! Reading the files that people edit, and writing files whole or not at all.
+//!
+//! What we create is its owner's alone: it may hold a PIN or a payload, or decide what is trusted.
 
 use anyhow::{Context, Result, anyhow};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use std::fs::{self, Permissions};
+use std::fs::{self, DirBuilder, Permissions};
 use std::io::{BufRead, BufReader, BufWriter, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 
 pub use quorate_node::config::read_toml;
+
+const OWNER_ONLY: u32 = 0o600;
 
 /// The `version` field of each of our files. Reading any other version fails.
 #[derive(Debug, Clone, Copy, Default)]
@@ -55,13 +59,21 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     write(path, serde_json::to_string_pretty(value)? + "\n")
 }
 
+/// A file that exists keeps its mode, since its owner may have chosen to share it.
 pub fn write(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
-    let mut draft = Draft::new(path)?;
-    draft.append(contents.as_ref())?;
-    draft.publish()
+    let draft = Draft::new(path)?;
+    if let Ok(old) = fs::metadata(path) {
+        let file = draft.file.get_ref().as_file();
+        file.set_permissions(old.permissions()).with_context(|| cannot_write(path))?;
+    }
+    draft.fill(contents.as_ref())
 }
 
-/// A file that takes its name only once it is complete.
+pub fn write_private(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    Draft::new(path)?.fill(contents.as_ref())
+}
+
+/// A file that takes its name only once it is complete, and that only its owner can read.
 pub struct Draft {
     path: PathBuf,
     file: BufWriter<NamedTempFile>,
@@ -72,11 +84,11 @@ impl Draft {
         let create = || {
             let old = fs::metadata(path).ok();
             anyhow::ensure!(old.as_ref().is_none_or(|old| old.is_file()), "it is not a plain file");
-            // Replacing a file keeps its mode, which may guard a token, and any link to it.
-            let mode = old.map_or(Permissions::from_mode(0o666), |old| old.permissions());
+            // Replacing a file keeps any link to it.
             let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
             let folder = path.parent().context("it names no file")?;
-            fs::create_dir_all(folder)?;
+            DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+            let mode = Permissions::from_mode(OWNER_ONLY);
             let file = tempfile::Builder::new().permissions(mode).tempfile_in(folder)?;
             Ok(Self { path, file: BufWriter::new(file) })
         };
@@ -85,6 +97,11 @@ impl Draft {
 
     pub fn append(&mut self, bytes: &[u8]) -> Result<()> {
         self.file.write_all(bytes).with_context(|| cannot_write(&self.path))
+    }
+
+    fn fill(mut self, contents: &[u8]) -> Result<()> {
+        self.append(contents)?;
+        self.publish()
     }
 
     /// A crash leaves the old contents or the new.

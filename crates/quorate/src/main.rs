@@ -9,12 +9,14 @@ mod describe;
 mod edits;
 mod exit;
 mod files;
+mod hindsight;
 mod pins;
 mod profiles;
 mod session;
 mod signing;
 mod terminal;
 mod verified;
+mod visible;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
@@ -90,7 +92,16 @@ struct Single<A: clap::Args> {
 }
 
 fn main() -> ExitCode {
-    match Command::parse() {
+    let command = match Command::try_parse() {
+        Ok(command) => command,
+        // Its message quotes the argument, which may be a pasted payload or a file's name.
+        Err(why) if why.use_stderr() => {
+            terminal::note(why.render().to_string());
+            return exit::USAGE.into();
+        }
+        Err(help) => help.exit(),
+    };
+    match command {
         Command::Demo(args) => exit::report(block_on(demo::run(args)), false),
         Command::Key(it) => in_session(it.options, it.command, key::run),
         Command::Committee(it) => in_session(it.options, it.command, committee::run),

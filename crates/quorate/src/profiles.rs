@@ -1,7 +1,7 @@
 //! `profiles.toml`: a cluster file and a key, saved under a name.
 
 use crate::files::{self, Version};
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use quorate_rules::Name;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -23,16 +23,31 @@ pub struct Profile {
     pub key: Option<String>,
 }
 
+impl Profile {
+    /// Without a signer command's arguments, which may hold a PIN.
+    pub fn redacted(&self) -> Self {
+        Self { key: self.key.as_deref().map(quorate_keys::redact), ..self.clone() }
+    }
+}
+
 impl Profiles {
     const FILE: &str = "profiles.toml";
 
     pub fn load(home: &Path) -> Result<Self> {
         let path = home.join(Self::FILE);
-        if path.exists() { files::read_toml(&path) } else { Ok(Self::default()) }
+        if !path.exists() {
+            return Ok(Self::default());
+        }
+        let text = quorate_keys::read_text(&path)?;
+        // The library's own message quotes the line, which may hold a PIN.
+        toml::from_str(&text).map_err(|why| {
+            let line = text[..why.span().map_or(0, |span| span.start)].split('\n').count();
+            anyhow!("{}, line {line}: {}", path.display(), why.message())
+        })
     }
 
     pub fn save(&self, home: &Path) -> Result<()> {
-        files::write(&home.join(Self::FILE), toml::to_string(self)?)
+        files::write_private(&home.join(Self::FILE), toml::to_string(self)?)
     }
 
     pub fn get(&self, name: Name) -> Result<&Profile> {

@@ -8,22 +8,12 @@ use serde::Serialize;
 use std::fmt::Write as _;
 use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
+use unicode_width::UnicodeWidthStr;
 
-/// Shows controls, direction marks and other invisible characters as escapes.
-pub fn escape(text: &str, keep: impl Fn(char) -> bool) -> String {
-    let mut escaped = String::with_capacity(text.len());
-    for c in text.chars() {
-        if keep(c) || c == '"' || c == '\'' {
-            escaped.push(c);
-        } else {
-            escaped.extend(c.escape_debug());
-        }
-    }
-    escaped
-}
+pub use crate::visible::escape;
 
 fn line(text: &str) -> String {
-    escape(text.trim_end(), |c| c == '\n' || c == '\\') + "\n"
+    escape(text.trim_end_matches([' ', '\n']), |c| c == '\n' || c == '\\') + "\n"
 }
 
 pub fn print(text: impl AsRef<str>) -> Result<()> {
@@ -82,7 +72,7 @@ pub fn progress(what: impl Into<String>, total: Option<usize>) -> ProgressBar {
     };
     let bar = ProgressBar::new(total.unwrap_or(0) as u64)
         .with_style(ProgressStyle::with_template(template).expect("a valid template"))
-        .with_message(what.into())
+        .with_message(escape(&what.into(), |_| false))
         .with_finish(ProgressFinish::AndClear);
     if !bar.is_hidden() {
         bar.enable_steady_tick(Duration::from_millis(120));
@@ -90,15 +80,16 @@ pub fn progress(what: impl Into<String>, total: Option<usize>) -> ProgressBar {
     bar
 }
 
-/// Aligns rows into columns.
+/// Aligns rows into columns. No cell can start a line of its own.
 pub fn table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
-    let rows: Vec<_> = rows.into_iter().collect();
-    let widths: [usize; N] = std::array::from_fn(|column| {
-        rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
-    });
+    let tame = |row: [String; N]| row.map(|cell| escape(&cell, |c| c == '\\'));
+    let rows: Vec<_> = rows.into_iter().map(tame).collect();
+    let widths: [usize; N] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].width()).max().unwrap_or(0));
     let aligned = |row: &[String; N]| {
-        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
-        cells.collect::<String>().trim_end().to_owned() + "\n"
+        let pad =
+            |(cell, width): (&String, usize)| cell.clone() + &" ".repeat(width - cell.width() + 2);
+        row.iter().zip(widths).map(pad).collect::<String>().trim_end().to_owned() + "\n"
     };
     rows.iter().map(aligned).collect()
 }

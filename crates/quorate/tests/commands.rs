@@ -2,46 +2,13 @@
 
 mod desk;
 
-use desk::Desk;
+use desk::{Desk, ONE_NODE, Running, treasury};
 use serde_json::{Value, json};
-use std::io::{BufRead, BufReader};
-use std::process::{Child, Stdio};
-
-const ONE_NODE: &str = "--nodes 1 --shards 2";
-
-/// Alice, Bob and Carol sit on `treasury`, 2 of 3. Alice's profile is the current one.
-fn treasury(cluster: &str) -> Desk {
-    let desk = Desk::with_cluster(cluster, &["alice", "bob", "carol", "dana"]);
-    desk.json("quorate committee found Treasury alice.pub bob.pub Carol=carol.pub --threshold 2 -k alice.key -k bob.key -k carol.key");
-    desk
-}
 
 fn edit_json(desk: &Desk, file: &str, pointer: &str, value: Value) {
     let mut json: Value = serde_json::from_str(&desk.read(file)).unwrap();
     *json.pointer_mut(pointer).unwrap() = value;
     desk.write(file, json.to_string());
-}
-
-/// A command that prints JSON lines until it is killed.
-struct Running(Child, std::io::Lines<BufReader<std::process::ChildStdout>>);
-
-impl Running {
-    fn start(desk: &Desk, command: &str) -> Self {
-        let mut child =
-            desk.shell(&format!("exec {command}")).stdout(Stdio::piped()).spawn().unwrap();
-        let lines = BufReader::new(child.stdout.take().unwrap()).lines();
-        Self(child, lines)
-    }
-
-    fn next(&mut self) -> Value {
-        serde_json::from_str(&self.1.next().unwrap().unwrap()).unwrap()
-    }
-}
-
-impl Drop for Running {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).unwrap();
-    }
 }
 
 #[test]

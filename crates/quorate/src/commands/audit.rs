@@ -1,18 +1,22 @@
 //! `quorate audit export`: a committee's chain and every decision's certificate, one JSON value a line.
+//!
+//! An export claims to hold every decision of its period. If the service has dropped or lost part
+//! of that period, none is written unless the user asks for one with gaps.
 
-use crate::describe::count;
-use crate::exit::usage;
+use crate::describe::{self, count, exact_time, is_certain};
+use crate::exit::{failure, usage};
 use crate::files::{self, Draft, Version};
-use crate::session::{IN_FLIGHT, Session};
+use crate::session::{IN_FLIGHT, Session, now_ms};
 use crate::{edits, terminal};
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
+use jiff::{Timestamp, civil, tz::Offset};
 use quorate_crypto::Hash;
-use quorate_rules::reply::{DecisionView, ProposalView};
+use quorate_rules::reply::{DecisionView, Gap, GapCause, ProposalView};
 use quorate_rules::{Failure, Id, MAX_PAGE, Millis, Name, Refusal};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use std::{path::PathBuf, time::SystemTime};
+use std::{ops::Range, path::PathBuf};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -23,12 +27,15 @@ pub enum Command {
         committee: Name,
         #[arg(long, value_name = "FILE", value_parser = files::new_path)]
         out: PathBuf,
-        /// Only decisions opened at or after this UTC time, such as 2027-01-01 or 2027-01-01T09:30:00Z
+        /// Only decisions opened at or after this time, such as 2027-01-01 (UTC) or 2027-01-01T09:30:00+01:00
         #[arg(long, value_name = "TIME", value_parser = time)]
         since: Option<Millis>,
-        /// Only decisions opened before this UTC time
+        /// Only decisions opened before this time
         #[arg(long, value_name = "TIME", value_parser = time)]
         until: Option<Millis>,
+        /// Write what there is, although part of the period is lost or past the retention
+        #[arg(long)]
+        allow_gaps: bool,
     },
 }
 
@@ -48,16 +55,68 @@ pub enum Entry {
     /// Counts the values before it, so that a file cut short is noticed.
     End {
         lines: u64,
+        /// Absent from an export by version 0.1.0.
+        coverage: Option<Coverage>,
     },
 }
 
-fn time(text: &str) -> Result<Millis> {
+/// The opening times of which an export holds every decision, on the service's word.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Coverage {
+    complete_from_ms: Millis,
+    /// Not included.
+    complete_until_ms: Millis,
+    /// The history's gaps within the period that was asked for.
+    gaps: Vec<Gap>,
+}
+
+impl Coverage {
+    fn of(period: &Range<Millis>, gaps: &[Gap], began_ms: Millis) -> Self {
+        let overlaps = |gap: &&Gap| gap.from_ms < period.end && gap.until_ms >= period.start;
+        let gaps: Vec<_> = gaps.iter().filter(overlaps).copied().collect();
+        let ends = gaps.iter().filter(|gap| is_certain(gap)).map(|gap| gap.until_ms + 1);
+        let complete_from_ms = ends.max().unwrap_or(period.start);
+        Self { complete_from_ms, complete_until_ms: period.end.min(began_ms), gaps }
+    }
+
+    /// Fails if any part of the period is known to be missing.
+    fn check(&self) -> Result<()> {
+        let Some(gap) = self.gaps.iter().rfind(|gap| is_certain(gap)) else { return Ok(()) };
+        let refusal = match gap.cause {
+            GapCause::Retention => Refusal::PastRetention,
+            _ => Refusal::Interrupted,
+        };
+        Err(failure(refusal).context(format!(
+            "nothing is written, because {}; pass --since {}, or --allow-gaps",
+            describe::gap(gap),
+            exact_time(self.complete_from_ms)
+        )))
+    }
+
+    /// Pairs of a label and a value.
+    pub fn facts(&self) -> Vec<(&'static str, String)> {
+        let until = exact_time(self.complete_until_ms);
+        let complete = match self.complete_from_ms {
+            from if from >= self.complete_until_ms => "for NO period".into(),
+            0 => format!("from the founding until {until}"),
+            from => format!("from {} until {until}", exact_time(from)),
+        };
+        let gap = |gap: &Gap| (if is_certain(gap) { "GAP" } else { "restart" }, describe::gap(gap));
+        std::iter::once(("complete", complete)).chain(self.gaps.iter().map(gap)).collect()
+    }
+}
+
+/// With no offset, it is in UTC.
+fn time(text: &str) -> Result<Millis, &'static str> {
     let text = text.trim();
-    let full =
-        if text.len() == "2027-01-01".len() { format!("{text}T00:00:00Z") } else { text.into() };
-    let time = humantime::parse_rfc3339_weak(&full)
-        .map_err(|_| usage("expected a UTC time such as 2027-01-01 or 2027-01-01T09:30:00Z"))?;
-    Ok(time.duration_since(SystemTime::UNIX_EPOCH)?.as_millis() as Millis)
+    let at = text.parse::<Timestamp>().or_else(|why| match text.contains('[') {
+        true => Err(why),
+        false => Offset::UTC.to_timestamp(text.parse::<civil::DateTime>()?),
+    });
+    at.map(|at| at.as_millisecond().max(0) as Millis).map_err(
+        |_| "expected a time such as 2027-01-01, 2027-01-01T09:30:00Z or 2027-01-01T09:30+01:00",
+    )
 }
 
 struct Export {
@@ -73,7 +132,11 @@ impl Export {
 }
 
 pub async fn run(session: &Session, command: Command) -> Result<()> {
-    let Command::Export { committee, out, since, until } = command;
+    let Command::Export { committee, out, since, until, allow_gaps } = command;
+    let (period, began_ms) = (since.unwrap_or(0)..until.unwrap_or(Millis::MAX), now_ms());
+    if period.is_empty() {
+        return Err(usage("--since must be before --until"));
+    }
     let client = session.client()?;
     let chain = session.chain(committee).await?;
     let epochs = chain.links.len();
@@ -82,7 +145,6 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     export.add(&chain)?;
 
     // A decision under a later epoch than the chain's last opened after the export began.
-    let period = since.unwrap_or(0)..until.unwrap_or(Millis::MAX);
     let wanted =
         |view: &DecisionView| period.contains(&view.opened_ms) && view.tally.epoch <= epochs as u64;
     // History is in order of `submit_by_ms`, which is never before the opening.
@@ -90,8 +152,13 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         period.start.checked_sub(1).map(|before| Id::from_parts(Hash::ZERO, before << 16));
     let (mut certificates, mut unproven, mut proposals) = (0, 0, 0);
     let progress = terminal::progress("exporting", None);
-    loop {
+    let coverage = loop {
         let page = client.history(committee, after, MAX_PAGE).await?;
+        // Gaps only grow, so the last page's cover the rest.
+        let coverage = Coverage::of(&period, &page.gaps, began_ms);
+        if !allow_gaps {
+            coverage.check()?;
+        }
         let mut fetched = stream::iter(page.decisions.into_iter().filter(wanted))
             .map(async |view| (client.certificate(committee, view.id).await, view))
             .buffered(IN_FLIGHT);
@@ -114,14 +181,15 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         progress.set_message(format!("exported {}", count(certificates, "decision")));
         after = page.next;
         if after.is_none() {
-            break;
+            break coverage;
         }
-    }
-    export.add(&Entry::End { lines: export.lines })?;
+    };
+    export.add(&Entry::End { lines: export.lines, coverage: Some(coverage.clone()) })?;
     export.file.publish()?;
     drop(progress);
     let json = json!({
         "file": out, "epochs": epochs, "certificates": certificates, "proposals": proposals, "unproven": unproven,
+        "coverage": coverage,
     });
     session.print(&json, || {
         let mut parts = vec![
@@ -130,6 +198,49 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             count(proposals, "proposal"),
         ];
         parts.extend((unproven > 0).then(|| count(unproven, "decision") + " past retention"));
-        format!("wrote {}: {}", out.display(), parts.join(", "))
+        let coverage = describe::fields(coverage.facts());
+        format!("wrote {}: {}\n{coverage}", out.display(), parts.join(", "))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_may_have_any_offset_or_none() {
+        for text in [
+            "2027-01-01",
+            " 2027-01-01 00:00:00",
+            "2027-01-01t00:00:00.000z",
+            "2027-01-01T05:30:00+05:30",
+            "2026-12-31 16:00-0800",
+        ] {
+            assert_eq!(time(text), Ok(1_798_761_600_000), "{text}");
+        }
+        for text in ["01/02/2027", "2027-01-01T00:00[Europe/Paris]", "2027-02-30"] {
+            assert!(time(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn only_a_certain_gap_within_the_period_fails_an_export() {
+        let gaps = [
+            (0, 99, GapCause::Retention),
+            (200, 299, GapCause::Loss),
+            (400, 499, GapCause::Restart),
+        ]
+        .map(|(from_ms, until_ms, cause)| Gap { from_ms, until_ms, cause });
+        for (period, complete_from, stated) in [
+            (99..150, 100, 1),
+            (100..200, 100, 0),
+            (100..201, 300, 1),
+            (0..1000, 300, 3),
+            (300..1000, 300, 1),
+        ] {
+            let coverage = Coverage::of(&period, &gaps, 2000);
+            assert_eq!((coverage.complete_from_ms, coverage.gaps.len()), (complete_from, stated));
+            assert_eq!(coverage.check().is_ok(), complete_from == period.start);
+        }
+    }
 }

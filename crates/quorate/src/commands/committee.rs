@@ -1,6 +1,6 @@
 //! `quorate committee`.
 
-use super::{all_reached, print_done};
+use super::{all_reached, nothing, print_done};
 use crate::describe::{self, fields};
 use crate::edits::{self, Edits, Settings};
 use crate::exit::usage;
@@ -134,7 +134,8 @@ async fn list(session: &Session) -> Result<()> {
     let committees: Vec<_> = found.epochs.iter().map(json).collect();
     session.print(&json!({"committees": committees, "unreachable": found.unreachable}), || {
         let headings = ["COMMITTEE", "EPOCH", "MEMBERS", "DECIDES BY", "SPARE KEYS", ""];
-        terminal::listing(headings, found.epochs.iter().map(row), "no committees")
+        let empty = nothing("no committees", &found.unreachable);
+        terminal::listing(headings, found.epochs.iter().map(row), empty)
     })?;
     all_reached(&found.unreachable)
 }

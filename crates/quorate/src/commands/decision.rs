@@ -1,21 +1,23 @@
 //! `quorate decision`.
 
-use super::{Ballot, List, Target, Wait, print_done, succeeded};
-use crate::describe::{self, fields, holder, moment, short};
+use super::{Ballot, List, Target, Wait, missing_from_list, print_done, succeeded};
+use crate::describe::{self, fields, holder, moment, past_holder, short};
 use crate::exit::{failure, usage};
+use crate::hindsight::{self, Hindsight};
 use crate::session::Session;
 use crate::signing::{Act, MINUTE_MS, Offline, Signable};
 use crate::{edits, files, terminal};
 use anyhow::{Context, Result};
 use quorate_crypto::PublicKey;
 use quorate_rules::proof::Certificate;
-use quorate_rules::reply::{Cast, DecisionView, Outcome, Tally};
+use quorate_rules::reply::{Cast, DecisionView, Gap, Items, Outcome, Tally};
 use quorate_rules::{
-    Choice, Endorsement, MAX_PAYLOAD_BYTES, Millis, Name, Payload, Refusal, Subject,
+    Choice, Endorsement, Epoch, EpochNumber, MAX_PAYLOAD_BYTES, Millis, Name, Payload, Refusal,
+    Subject,
 };
 use serde_json::{Value, json};
 use std::io::Read;
-use std::{fs::File, io, path::PathBuf};
+use std::{collections::BTreeMap, fs::File, io, path::PathBuf, sync::Arc};
 
 const USUAL_LIFE_MS: Millis = 24 * 60 * MINUTE_MS;
 
@@ -82,7 +84,10 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         Command::Open(args) => open(session, args).await,
         Command::Show(target) => {
             let certificate = fetch(session, &target).await?;
-            session.print(&to_json(&certificate), || show(&certificate))
+            let hindsight = session.hindsight(&certificate).await?;
+            session.print(&with_hindsight(&certificate, &hindsight.live), || {
+                show(&certificate, &hindsight)
+            })
         }
         Command::Approve(ballot) => vote(session, ballot, Choice::Approve).await,
         Command::Reject(ballot) => vote(session, ballot, Choice::Reject).await,
@@ -100,10 +105,15 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             let wanted = |view: &DecisionView| {
                 voted_by.is_none_or(|key| view.votes.iter().any(|cast| cast.key == key))
             };
-            list.pages(session, |page| decisions.extend(page.decisions.into_iter().filter(wanted)))
-                .await?;
+            let keep = |page: Items| decisions.extend(page.decisions.into_iter().filter(wanted));
+            let gaps = list.pages(session, keep).await?;
             decisions.sort_by_key(|view| view.opened_ms);
-            session.print(&Listed { decisions: &decisions }, || table(&decisions))
+            if session.options.json {
+                return terminal::print_json(&Listed { decisions: &decisions, gaps: &gaps });
+            }
+            let live = session.client()?.committee(list.committee).await?.epoch;
+            let epochs = session.captured(&live, &decisions).await?;
+            terminal::print(table(&decisions, &epochs, &live) + &missing_from_list(&gaps))
         }
         Command::Certificate { target, out } => {
             let certificate = fetch(session, &target).await?;
@@ -119,6 +129,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
 #[derive(serde::Serialize)]
 struct Listed<'a> {
     decisions: &'a [DecisionView],
+    gaps: &'a [Gap],
 }
 
 async fn fetch(session: &Session, target: &Target) -> Result<Certificate> {
@@ -168,8 +179,10 @@ async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
     if certificate.outcome != Outcome::Open && !session.repeats(&cast, choice, &ballot.offline)? {
         return Err(failure(Refusal::DecisionEnded { tally: tally(&certificate) }));
     }
-    let item =
+    let Hindsight { live, approvals } = session.hindsight(&certificate).await?;
+    let mut item =
         Signable::new(certificate.epoch, Act::VoteOnDecision { choice, open: certificate.open });
+    item.learn(&live, &approvals);
     print_done(session, session.carry_out_one(item, "", &ballot.offline).await?)
 }
 
@@ -199,7 +212,6 @@ pub fn votes(certificate: &Certificate) -> Vec<Cast> {
         .collect()
 }
 
-/// What `show` prints, and what a signer's policy reads.
 pub fn to_json(certificate: &Certificate) -> Value {
     let (open, epoch) = (&certificate.open.body, &*certificate.epoch);
     let mut json = json!({
@@ -215,6 +227,18 @@ pub fn to_json(certificate: &Certificate) -> Value {
     json
 }
 
+/// What `show` prints, and what a signer's policy reads.
+pub fn with_hindsight(certificate: &Certificate, live: &Epoch) -> Value {
+    let mut json = to_json(certificate);
+    json["live_epoch"] = live.number().into();
+    json["frozen"] = live.config().frozen.into();
+    json["opener_retired"] = (!hindsight::may_open(live, &certificate.open.body.opener)).into();
+    for (place, cast) in votes(certificate).iter().enumerate() {
+        json["votes"][place]["retired"] = (live.weight_of(&cast.key) == 0).into();
+    }
+    json
+}
+
 pub fn headline(certificate: &Certificate) -> String {
     let open = &certificate.open.body;
     format!(
@@ -225,37 +249,45 @@ pub fn headline(certificate: &Certificate) -> String {
     )
 }
 
-pub fn show(certificate: &Certificate) -> String {
+pub fn show(certificate: &Certificate, hindsight: &Hindsight) -> String {
     let (open, epoch, cast) = (&certificate.open.body, &*certificate.epoch, votes(certificate));
+    let name = |key: &PublicKey| past_holder(key, epoch, &hindsight.live);
     let mut facts = vec![
         ("id", open.id().to_string()),
-        (
-            "opened",
-            format!("{} by {}", moment(certificate.opened_ms), holder(&open.opener, [epoch])),
-        ),
-        ("votes", describe::votes(&cast)),
+        ("opened", moment(certificate.opened_ms)),
+        ("opened by", format!("{}, {}", name(&open.opener), open.opener)),
+        ("votes", describe::votes(&cast, name)),
     ];
+    let mut warnings = String::new();
     if certificate.outcome == Outcome::Open {
         let silent = epoch
             .members()
             .iter()
             .filter(|it| it.weight > 0 && cast.iter().all(|cast| cast.key != it.key));
-        facts.push(("may vote", describe::list(silent.map(|member| member.name))));
+        facts.push(("may vote", describe::list(silent.map(|member| name(&member.key)))));
         facts.push(("expires", moment(open.terms.deadline_ms)));
+        warnings = hindsight.warnings(epoch, &open.opener);
     }
-    format!("{}\n{}{}", headline(certificate), fields(facts), describe::payload(&open.payload))
+    let payload = describe::payload(&open.payload);
+    format!("{}\n{}{payload}{warnings}", headline(certificate), fields(facts))
 }
 
-fn table(decisions: &[DecisionView]) -> String {
+fn table(
+    decisions: &[DecisionView],
+    epochs: &BTreeMap<EpochNumber, Arc<Epoch>>,
+    live: &Epoch,
+) -> String {
     let row = |view: &DecisionView| {
+        let captured = &epochs[&view.tally.epoch];
+        let name = |key: &PublicKey| past_holder(key, captured, live);
         [
             short(view.id),
             view.tally.outcome.to_string(),
             view.tally.epoch.to_string(),
             format!("{} of {}", view.tally.approvals, view.tally.threshold),
             describe::time(view.opened_ms),
-            view.opener.to_string(),
-            describe::votes(&view.votes),
+            hindsight::opener(view, captured).map_or(view.opener.to_string(), |it| name(&it.key)),
+            describe::votes(&view.votes, name),
         ]
     };
     let headings = ["DECISION", "OUTCOME", "EPOCH", "APPROVALS", "OPENED", "BY", "VOTES"];

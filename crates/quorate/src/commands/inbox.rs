@@ -1,14 +1,16 @@
 //! `quorate inbox`. It only points at things: each is verified and shown again before it is signed.
 
-use super::all_reached;
+use super::{all_reached, nothing};
 use crate::describe::{self, count, from_now, short};
+use crate::hindsight::Hindsight;
 use crate::session::{IN_FLIGHT, Session};
 use crate::terminal;
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use quorate_client::Client;
+use quorate_rules::Failure;
 use quorate_rules::reply::{DecisionView, ProposalView};
-use serde_json::json;
+use serde_json::{Value, json};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,8 +25,10 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     inbox.decisions.sort_by_key(|view| view.deadline_ms);
     inbox.proposals.sort_by_key(|view| view.proposal.body.terms.deadline_ms);
     if session.options.json {
+        let decisions = stream::iter(&inbox.decisions).map(|view| decision_json(client, view));
+        let decisions: Vec<_> = decisions.buffered(IN_FLIGHT).collect().await;
         terminal::print_json(&json!({
-            "decisions": inbox.decisions, "proposals": inbox.proposals, "unreachable": inbox.unreachable,
+            "decisions": decisions, "proposals": inbox.proposals, "unreachable": inbox.unreachable,
         }))?;
         return all_reached(&inbox.unreachable);
     }
@@ -33,31 +37,51 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     let proposals =
         stream::iter(&inbox.proposals).take(args.limit).map(|view| proposal(client, view));
     let mut rows: Vec<_> = proposals.buffered(IN_FLIGHT).collect().await;
-    rows.extend(decisions.buffered(IN_FLIGHT).collect::<Vec<_>>().await);
+    let (decisions, warnings): (Vec<_>, String) = decisions.buffered(IN_FLIGHT).unzip().await;
+    rows.extend(decisions);
     let hidden = inbox.decisions.len() + inbox.proposals.len() - rows.len();
     let headings = ["KIND", "COMMITTEE", "ID", "APPROVALS", "EXPIRES", "ABOUT"];
-    let mut text = terminal::listing(headings, rows, "nothing awaits this key");
+    let empty = nothing("nothing awaits this key", &inbox.unreachable);
+    let mut text = terminal::listing(headings, rows, empty);
     if hidden > 0 {
-        text += &format!("... and {}; raise --limit", count(hidden, "more item"));
+        text += &format!("... and {}; raise --limit\n", count(hidden, "more item"));
     }
-    terminal::print(text)?;
+    terminal::print(text + &warnings)?;
     all_reached(&inbox.unreachable)
 }
 
-async fn decision(client: &Client, view: &DecisionView) -> [String; 6] {
-    let about = match client.certificate(view.committee, view.id).await {
+/// Why to think twice about it. That takes its certificate only if the committee has rotated.
+async fn doubts(client: &Client, view: &DecisionView) -> Vec<String> {
+    let read = async {
+        let live = client.committee(view.committee).await?.epoch;
+        if live.number() == view.tally.epoch {
+            return Ok(Vec::new());
+        }
+        let certificate = client.certificate(view.committee, view.id).await?;
+        let hindsight = Hindsight::of(&certificate, live);
+        Ok::<_, Failure>(hindsight.doubts(&certificate.epoch, &certificate.open.body.opener))
+    };
+    read.await.unwrap_or_else(|why| vec![format!("its keys could not be checked: {why}")])
+}
+
+async fn decision_json(client: &Client, view: &DecisionView) -> Value {
+    let mut json = json!(view);
+    json["warnings"] = doubts(client, view).await.into();
+    json
+}
+
+/// Its row, and its warnings.
+async fn decision(client: &Client, view: &DecisionView) -> ([String; 6], String) {
+    let (committee, id) = (view.committee, short(view.id));
+    let about = match client.certificate(committee, view.id).await {
         Ok(certificate) => describe::preview(&certificate.open.body.payload),
         Err(why) => format!("({why})"),
     };
+    let warning = |doubt: &String| format!("WARNING: {committee} {id}: {doubt}\n");
+    let warnings = doubts(client, view).await.iter().map(warning).collect();
     let approvals = format!("{} of {}", view.tally.approvals, view.tally.threshold);
-    [
-        "decision".into(),
-        view.committee.to_string(),
-        short(view.id),
-        approvals,
-        from_now(view.deadline_ms),
-        about,
-    ]
+    let expires = from_now(view.deadline_ms);
+    (["decision".into(), committee.to_string(), id, approvals, expires, about], warnings)
 }
 
 async fn proposal(client: &Client, view: &ProposalView) -> [String; 6] {

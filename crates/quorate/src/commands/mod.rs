@@ -19,9 +19,9 @@ use crate::exit::Stop;
 use crate::session::Session;
 use crate::signing::{Done, Offline};
 use crate::verified::IdPrefix;
-use crate::{edits, terminal};
+use crate::{describe, edits, terminal};
 use anyhow::Result;
-use quorate_rules::reply::{Items, Outcome};
+use quorate_rules::reply::{Gap, Items, Outcome};
 use quorate_rules::{Id, MAX_PAGE, Name, Subject, Topic};
 use std::time::Duration;
 
@@ -86,24 +86,32 @@ pub struct List {
 }
 
 impl List {
-    /// Hands over a page at a time, so that only what the caller keeps is held.
-    async fn pages(&self, session: &Session, mut take: impl FnMut(Items)) -> Result<()> {
+    /// Hands over a page at a time, so that only what the caller keeps is held. Returns the gaps.
+    async fn pages(&self, session: &Session, mut take: impl FnMut(Items)) -> Result<Vec<Gap>> {
         let client = session.client()?;
         if !self.all {
             take(client.pending(Topic::Committee(self.committee)).await?);
-            return Ok(());
+            return Ok(Vec::new());
         }
         let _progress = terminal::progress("reading the history", None);
         let mut after = None;
         loop {
             let page = client.history(self.committee, after, MAX_PAGE).await?;
             after = page.next;
+            // Gaps only grow, so the last page's cover the rest.
+            let gaps = page.gaps.clone();
             take(page);
             if after.is_none() {
-                return Ok(());
+                return Ok(gaps);
             }
         }
     }
+}
+
+/// Goes under a list from the history.
+fn missing_from_list(gaps: &[Gap]) -> String {
+    let certain = gaps.iter().filter(|gap| describe::is_certain(gap));
+    certain.map(|gap| format!("This list is incomplete: {}.\n", describe::gap(gap))).collect()
 }
 
 /// Prints the result, unless a file was written in its place.
@@ -114,18 +122,28 @@ fn print_done(session: &Session, done: Option<Done>) -> Result<()> {
 fn succeeded(outcome: Outcome) -> Result<()> {
     match outcome {
         Outcome::Approved | Outcome::Executed => Ok(()),
-        other => Err(Stop::NotApproved(format!("its outcome is `{other}`")).into()),
+        other => {
+            Err(Stop::NotApproved(format!("its outcome is `{other}`{}", describe::caveat(other)))
+                .into())
+        }
     }
+}
+
+/// What stands for an empty list. Only a complete one may claim that there is nothing.
+fn nothing(claim: &'static str, unreachable: &[quorate_rules::ShardId]) -> &'static str {
+    if unreachable.is_empty() { claim } else { "the shards that answered list none" }
 }
 
 /// Follows a list that was printed in part.
 fn all_reached(unreachable: &[quorate_rules::ShardId]) -> Result<()> {
-    let Some(&shard) = unreachable.first() else { return Ok(()) };
+    if unreachable.is_empty() {
+        return Ok(());
+    }
     Err(Stop::Partly {
-        code: quorate_api::exit_code(&quorate_rules::Unknown::NoLeader { shard }.into()),
+        code: crate::exit::UNKNOWN,
         summary: format!(
             "this is incomplete: {} did not answer",
-            crate::describe::numbered("shard", unreachable)
+            describe::numbered("shard", unreachable)
         ),
     }
     .into())

@@ -27,10 +27,12 @@ pub struct Submit {
 
 pub async fn sign(session: &Session, args: Sign) -> Result<()> {
     let mut items = Bundle::read(&args.file)?;
-    let mut shown = review(&items);
+    let mut shown = String::new();
     let mut unpinned = Vec::new();
-    for Signable { act, epoch, .. } in &items {
-        let mut pin = session.pins.get(epoch.network(), epoch.committee())?;
+    for item in &mut items {
+        let mut pin = session.pins.get(item.epoch.network(), item.epoch.committee())?;
+        pin.iter().flat_map(|pin| &pin.verified).for_each(|known| item.learn(known, &[]));
+        let Signable { act, epoch, .. } = &*item;
         // A founder may be handed a second draft. Only a committee that was seen to exist is fixed.
         let is_draft = |pin: &mut Pin| *act == Act::Found && pin.verified.is_none();
         if let Some(Pin { genesis, .. }) = pin.take_if(is_draft)
@@ -52,6 +54,7 @@ pub async fn sign(session: &Session, args: Sign) -> Result<()> {
             }
         }
     }
+    let shown = review(&items) + &shown;
     if args.review {
         return session.print(&json!({"items": items}), || shown);
     }

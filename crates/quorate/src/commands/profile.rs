@@ -7,6 +7,7 @@ use crate::{edits, terminal};
 use anyhow::Result;
 use quorate_rules::Name;
 use serde_json::json;
+use std::collections::BTreeMap;
 use std::path::{Path, absolute};
 
 #[derive(clap::Subcommand)]
@@ -74,7 +75,9 @@ fn update(profile: &mut Profile, session: &Session) -> Result<()> {
 }
 
 fn print(session: &Session, all: &Profiles) -> Result<()> {
-    session.print(&json!({"current": all.current, "profiles": all.profiles}), || {
+    let profiles: BTreeMap<_, _> =
+        all.profiles.iter().map(|(name, profile)| (*name, profile.redacted())).collect();
+    session.print(&json!({"current": all.current, "profiles": profiles}), || {
         let row = |(name, profile): (&Name, &Profile)| {
             [
                 format!("{name}{}", if all.current == Some(*name) { " (current)" } else { "" }),
@@ -82,10 +85,6 @@ fn print(session: &Session, all: &Profiles) -> Result<()> {
                 profile.key.clone().unwrap_or("-".into()),
             ]
         };
-        terminal::listing(
-            ["PROFILE", "CLUSTER", "KEY"],
-            all.profiles.iter().map(row),
-            "no profiles",
-        )
+        terminal::listing(["PROFILE", "CLUSTER", "KEY"], profiles.iter().map(row), "no profiles")
     })
 }

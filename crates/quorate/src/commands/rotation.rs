@@ -1,21 +1,21 @@
 //! `quorate rotation`.
 
-use super::{Ballot, List, Target, Wait, print_done, succeeded};
-use crate::describe::{self, count, fields, holder, moment, short};
+use super::{Ballot, List, Target, Wait, missing_from_list, print_done, succeeded};
+use crate::describe::{self, fields, holder, moment, past_holder, short};
 use crate::edits::{self, Edits};
 use crate::exit::{failure, unverified, usage};
+use crate::hindsight::{Lingering, may_open};
 use crate::session::Session;
 use crate::signing::{Act, MINUTE_MS, Offline, Signable};
 use crate::terminal;
 use anyhow::Result;
-use quorate_rules::reply::{Outcome, ProposalView};
-use quorate_rules::{Choice, Epoch, JointTally, Member, Millis, Name, Refusal, Subject, Topic};
+use quorate_crypto::PublicKey;
+use quorate_rules::reply::{Gap, Outcome, ProposalView};
+use quorate_rules::{Choice, Epoch, JointTally, Member, Millis, Name, Refusal, Subject};
 use serde_json::json;
 use std::sync::Arc;
 
 pub const USUAL_LIFE_MS: Millis = 3 * 24 * 60 * MINUTE_MS;
-/// Open decisions that a review names for each key that leaves.
-const MOST_NAMED: usize = 20;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -89,10 +89,12 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         }
         Command::List(list) => {
             let mut proposals = Vec::new();
-            list.pages(session, |page| proposals.extend(page.proposals)).await?;
+            let gaps = list.pages(session, |page| proposals.extend(page.proposals)).await?;
             proposals.sort_by_key(|view| view.proposal.body.next.number());
             let live = session.client()?.committee(list.committee).await?.epoch;
-            session.print(&Listed { proposals: &proposals }, || table(&proposals, &live))
+            session.print(&Listed { proposals: &proposals, gaps: &gaps }, || {
+                table(&proposals, &live) + &missing_from_list(&gaps)
+            })
         }
     }
 }
@@ -100,6 +102,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
 #[derive(serde::Serialize)]
 struct Listed<'a> {
     proposals: &'a [ProposalView],
+    gaps: &'a [Gap],
 }
 
 async fn fetch(session: &Session, target: &Target) -> Result<(ProposalView, Arc<Epoch>)> {
@@ -131,40 +134,20 @@ async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
     print_done(session, session.carry_out_one(item, &warnings, &ballot.offline).await?)
 }
 
-/// A decision is judged by the epoch that it captured, so a key that leaves keeps its vote on those now open.
-async fn lingering_votes(session: &Session, old: &Epoch, new: &Epoch) -> Result<String> {
-    let (client, committee) = (session.client()?, old.committee());
-    let leaving: Vec<_> =
-        old.members().iter().filter(|it| it.weight > 0 && new.weight_of(&it.key) == 0).collect();
-    let mut text = String::new();
-    if leaving.is_empty() {
-        return Ok(text);
-    }
-    let shard = committee.shard(client.network().await?.shards.len() as u32);
-    for Member { name, key, .. } in leaving {
-        let mut open = client.pending(Topic::Inbox { key: *key, shard }).await?.decisions;
-        open.retain(|view| view.committee == committee);
-        if open.is_empty() {
-            text += &format!("The key that {name} holds now can vote on no open decision.\n");
-            continue;
-        }
-        let rows = open.iter().take(MOST_NAMED).map(|view| {
-            [
-                short(view.id),
-                describe::tally(&view.tally),
-                format!("expires {}", describe::from_now(view.deadline_ms)),
-            ]
-        });
-        text += &format!(
-            "WARNING: the key that {name} holds now can still vote on {}, also after this rotation:\n{}",
-            count(open.len(), "open decision"),
-            terminal::indent(&terminal::table(rows)),
-        );
-        if open.len() > MOST_NAMED {
-            text += &format!("  ... see `quorate inbox --key {key}`\n");
-        }
-    }
-    Ok(text)
+/// A decision is judged by the epoch that it captured, so a key that leaves keeps its part in those now open.
+async fn lingering_votes(session: &Session, old: &Arc<Epoch>, new: &Epoch) -> Result<String> {
+    let loses = |it: &&Member| {
+        (it.weight > 0 && new.weight_of(&it.key) == 0) || (it.may_open && !may_open(new, &it.key))
+    };
+    let leaving: Vec<_> = old.members().iter().filter(loses).collect();
+    let keys: Vec<_> = leaving.iter().map(|member| member.key).collect();
+    let lingering = session.lingering(old, &keys).await?;
+    let warning = |member: &&Member| {
+        Lingering::warning(&lingering, member).unwrap_or_else(|| {
+            format!("The key that {} holds now counts on no open decision.\n", member.name)
+        })
+    };
+    Ok(leaving.iter().map(warning).collect())
 }
 
 /// Those who have a say and have not voted, while it is open.
@@ -185,20 +168,31 @@ fn headline(view: &ProposalView) -> String {
 
 fn show(view: &ProposalView, parent: &Epoch) -> String {
     let body = &view.proposal.body;
+    let name = |key: &PublicKey| holder(key, [parent, &body.next]);
     let mut facts = vec![
         ("id", view.id.to_string()),
-        ("proposer", holder(&body.proposer, [parent])),
-        ("votes", describe::votes(&view.votes)),
+        ("proposer", format!("{}, {}", name(&body.proposer), body.proposer)),
+        ("votes", describe::votes(&view.votes, name)),
     ];
     if view.outcome == Outcome::Open {
         let label = |member: &Member| match parent.member(&member.key) {
-            Some(_) => member.name.to_string(),
+            Some(_) => name(&member.key),
             None => format!("{} (new key, must consent)", member.name),
         };
         facts.push(("may vote", describe::list(awaited(view, parent).map(label))));
         facts.push(("expires", moment(body.terms.deadline_ms)));
     }
     format!("{}\n{}{}", headline(view), fields(facts), describe::rotation(parent, &body.next))
+}
+
+/// A list has no parent epochs, so a key that a proposal would drop is known by its vote alone.
+fn voter(view: &ProposalView, key: &PublicKey, live: &Epoch) -> String {
+    let next = &*view.proposal.body.next;
+    match view.votes.iter().find(|cast| cast.key == *key) {
+        _ if next.follows(live) => holder(key, [live, next]),
+        Some(cast) if next.member(key).is_none() => format!("{} (old key)", cast.voter),
+        _ => past_holder(key, next, live),
+    }
 }
 
 fn table(proposals: &[ProposalView], live: &Epoch) -> String {
@@ -213,7 +207,7 @@ fn table(proposals: &[ProposalView], live: &Epoch) -> String {
             short(view.id),
             next.number().to_string(),
             describe::standing(view),
-            describe::votes(&view.votes),
+            describe::votes(&view.votes, |key| voter(view, key, live)),
             change,
         ]
     };

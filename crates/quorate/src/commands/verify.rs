@@ -3,11 +3,12 @@
 //! Every file is a sequence of JSON values, so a chain, a certificate and an audit export all take
 //! one path, and an export of any size is read a value at a time.
 
-use super::audit::Entry;
+use super::audit::{Coverage, Entry};
 use super::{decision, succeeded};
 use crate::describe::{self, count, fields};
 use crate::exit::{unverified, usage};
 use crate::files::{self, parse_json};
+use crate::hindsight::Hindsight;
 use crate::session::Session;
 use crate::terminal;
 use crate::verified::{contradiction, epoch_in, proof_error};
@@ -52,6 +53,8 @@ struct Findings {
     decisions: BTreeMap<String, usize>,
     /// When the latest decision that each key signed was opened.
     last_signed_ms: BTreeMap<PublicKey, Millis>,
+    /// What each export says of its own completeness, if anything. No signature vouches for it.
+    exports: Vec<Option<Coverage>>,
     #[serde(skip)]
     chain: Chain,
 }
@@ -99,8 +102,14 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         "unproven": unproven,
     });
     session.print(&json, || {
-        let mut text: String = committees.values().map(|it| it.describe(only.is_none())).collect();
-        text.extend(only.as_ref().map(decision::show));
+        let mut text: String = committees
+            .values()
+            .map(|it| it.describe(only.is_none() || !it.exports.is_empty()))
+            .collect();
+        text.extend(only.as_ref().map(|certificate| {
+            let last = committees[&certificate.epoch.committee()].last().clone();
+            decision::show(certificate, &Hindsight::of(certificate, last))
+        }));
         if unproven > 0 {
             text += &format!("Listed without proof: {}.", count(unproven, "decision"));
         }
@@ -120,10 +129,15 @@ impl Verifier<'_> {
                 value.map_err(|why| unverified(format!("it is not JSON in UTF-8: {why}")))?;
             let entry = self.take(value.get()).with_context(|| format!("entry {}", read + 1))?;
             match entry {
-                Some(Entry::Export { .. }) if export_began.is_none() => export_began = Some(read),
-                Some(Entry::End { lines })
-                    if export_began.is_some_and(|began| read - began == lines) =>
+                Some(Entry::Export { committee, .. }) if export_began.is_none() => {
+                    export_began = Some((read, committee));
+                }
+                Some(Entry::End { lines, coverage })
+                    if let Some((began, committee)) = export_began
+                        && read - began == lines
+                        && let Some(findings) = self.committees.get_mut(&committee) =>
                 {
+                    findings.exports.push(coverage);
                     export_began = None;
                 }
                 Some(Entry::Export { .. } | Entry::End { .. }) => {
@@ -173,11 +187,20 @@ impl Verifier<'_> {
             }
             return Ok(());
         }
-        let (decisions, last_signed_ms) = Default::default();
+        let (decisions, last_signed_ms, exports) = Default::default();
         let epochs = chain.links.len();
         self.committees.insert(
             committee,
-            Findings { committee, genesis, pinned, epochs, decisions, last_signed_ms, chain },
+            Findings {
+                committee,
+                genesis,
+                pinned,
+                epochs,
+                decisions,
+                last_signed_ms,
+                exports,
+                chain,
+            },
         );
         Ok(())
     }
@@ -218,6 +241,25 @@ impl Findings {
         self.chain.links[self.epochs - 1].epoch()
     }
 
+    /// A row for each key that ever had a seat, under each name that it had.
+    fn signers(&self) -> Vec<[String; 4]> {
+        let mut seats = BTreeMap::<_, Vec<u32>>::new();
+        for (number, link) in (1..).zip(&self.chain.links) {
+            for member in link.epoch().members() {
+                seats.entry((member.name, member.key)).or_default().push(number);
+            }
+        }
+        let mut seats = Vec::from_iter(seats);
+        seats.sort_by_key(|((name, _), epochs)| (*name, epochs[0]));
+        let row = |((name, key), epochs): ((Name, PublicKey), Vec<u32>)| {
+            let retired = if self.last().member(&key).is_none() { " (retired key)" } else { "" };
+            let signed = self.last_signed_ms.get(&key).map(|at| describe::time(*at));
+            let signed = signed.unwrap_or("none here".into());
+            [format!("{name}{retired}"), describe::ranges(&epochs), signed, key.to_string()]
+        };
+        seats.into_iter().map(row).collect()
+    }
+
     fn describe(&self, with_signers: bool) -> String {
         let basis =
             if self.pinned { "as pinned" } else { "NOT PINNED: compare it, or pass --genesis" };
@@ -228,14 +270,13 @@ impl Findings {
                 "decisions",
                 describe::list(self.decisions.iter().map(|(outcome, n)| format!("{n} {outcome}"))),
             ));
-            let last_signed = |key| {
-                self.last_signed_ms.get(key).map_or("none here".into(), |at| describe::time(*at))
-            };
-            let rows =
-                self.last().members().iter().map(|it| [it.name.to_string(), last_signed(&it.key)]);
-            signers =
-                terminal::indent(&terminal::listing(["MEMBER", "LAST DECISION SIGNED"], rows, ""));
+            let headings = ["MEMBER", "EPOCHS", "LAST DECISION SIGNED", "KEY"];
+            signers = terminal::indent(&terminal::listing(headings, self.signers(), ""));
         }
+        let silent = || vec![("complete", "NOT STATED by this export".into())];
+        facts.extend(
+            self.exports.iter().flat_map(|it| it.as_ref().map_or_else(silent, Coverage::facts)),
+        );
         format!(
             "verified {}: {}\n{}{signers}",
             self.committee,

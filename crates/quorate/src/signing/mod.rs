@@ -3,13 +3,14 @@
 //! A command builds [`Signable`]s and hands them to [`Session::carry_out`]. With `--out` they stop
 //! in a [`Bundle`] file instead, and `quorate sign` and `quorate submit` do the remaining steps.
 
+mod done;
 mod review;
 mod signable;
 mod submit;
 
+pub use done::{Done, Votes};
 pub use review::review;
 pub use signable::{Act, Signable};
-pub use submit::{Done, first_failure};
 
 use crate::exit::{failure, usage};
 use crate::files::{self, Version};
@@ -162,13 +163,13 @@ impl Session {
         }
         let warnings = format!("{warnings}You also APPROVE it.\n");
         match self.carry_out_one(item, &warnings, offline).await? {
-            Some(started) => self.approve_own(started).await.map(Some),
+            Some(started) => Ok(Some(self.approve_own(started).await)),
             None => Ok(None),
         }
     }
 
-    /// Votes for what we have just opened or proposed.
-    pub async fn approve_own(&self, started: Done) -> Result<Done> {
+    /// Votes for what we have just opened or proposed, which stands even if the vote fails.
+    pub async fn approve_own(&self, started: Done) -> Done {
         let approve = async {
             let own = &started.item;
             // A rotation may have come between our read and the open.
@@ -182,7 +183,10 @@ impl Session {
             self.sign_confirmed(&mut vote)?;
             self.submit_one(&vote).await
         };
-        approve.await.with_context(|| format!("{}, but your approval failed", started.text()))
+        match approve.await.context("your approval is not known to count; repeat only that") {
+            Ok(approved) => approved,
+            Err(why) => Done { setback: Some(why), ..started },
+        }
     }
 
     /// Whether one of our keys has cast this very vote, which may be sent again even after the end.

@@ -1,7 +1,8 @@
-//! What a signer reads before signing. It is drawn only from the parts that the signature binds.
+//! What a signer reads before signing. It is drawn from the parts that the signature binds, apart
+//! from the warnings of what has changed since a decision opened.
 
 use super::{Act, Signable};
-use crate::describe::{self, fields, holder, list, moment, numbered, verb};
+use crate::describe::{self, fields, holder, list, moment, numbered, past_holder, verb};
 use crate::terminal::{escape, indent, table};
 use quorate_rules::fleet::{Node, Order};
 use quorate_rules::{Choice, Terms};
@@ -40,19 +41,22 @@ fn title_and_details(item: &Signable) -> (String, String) {
             (title, describe::rotation(epoch, next))
         }
         Act::VoteOnDecision { choice, open } => {
+            let (opener, hindsight) = (&open.body.opener, item.hindsight.as_ref());
+            let live = hindsight.map_or(epoch, |it| &it.live);
+            let warnings = hindsight.map(|it| it.warnings(epoch, opener)).unwrap_or_default();
             facts.extend([
-                ("opened by", holder(&open.body.opener, [epoch])),
+                ("opened by", format!("{}, {opener}", past_holder(opener, epoch, live))),
                 ("needs", format!("{} in epoch {number}", describe::quorum(epoch.config()))),
                 ("expires", moment(open.body.terms.deadline_ms)),
             ]);
             let title = format!("{} a decision of {committee}", shout(choice));
-            (title, describe::payload(&open.body.payload))
+            (title, describe::payload(&open.body.payload) + &warnings)
         }
         Act::VoteOnProposal { choice, proposal } => {
-            let next = &proposal.body.next;
+            let (next, proposer) = (&proposal.body.next, &proposal.body.proposer);
             facts.extend([
                 ("new hash", next.hash().to_string()),
-                ("proposer", holder(&proposal.body.proposer, [epoch])),
+                ("proposer", format!("{}, {proposer}", holder(proposer, item.epochs()))),
                 ("expires", moment(proposal.body.terms.deadline_ms)),
             ]);
             let title = format!(

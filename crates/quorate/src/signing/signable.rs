@@ -6,6 +6,7 @@
 use super::foreseen;
 use crate::describe;
 use crate::exit::{unverified, usage};
+use crate::hindsight::Hindsight;
 use anyhow::Result;
 use quorate_crypto::PublicKey;
 use quorate_keys::Signer;
@@ -24,6 +25,9 @@ pub struct Signable {
     /// The epoch that is founded, that judges the act, or that was live when an open was prepared.
     pub epoch: Arc<Epoch>,
     pub signatures: Vec<Endorsement>,
+    /// For a vote on a decision, if the committee has rotated since it opened.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hindsight: Option<Hindsight>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -56,7 +60,17 @@ pub enum Act {
 
 impl Signable {
     pub fn new(epoch: Arc<Epoch>, act: Act) -> Self {
-        Self { act, epoch, signatures: Vec::new() }
+        Self { act, epoch, signatures: Vec::new(), hindsight: None }
+    }
+
+    /// Takes `live` for the committee's live epoch, unless a later one is known.
+    pub fn learn(&mut self, live: &Arc<Epoch>, approvals: &[PublicKey]) {
+        let known = self.hindsight.as_ref().map_or(&self.epoch, |it| &it.live);
+        if matches!(self.act, Act::VoteOnDecision { .. }) && live.number() > known.number() {
+            let known = self.hindsight.take().into_iter().flat_map(|it| it.approvals);
+            let approvals = known.chain(approvals.iter().copied()).collect();
+            self.hindsight = Some(Hindsight { live: live.clone(), approvals });
+        }
     }
 
     /// The epoch that a proposal would bring.
@@ -203,7 +217,7 @@ impl Signable {
     }
 
     /// The bytes that `key` signs.
-    fn message(&self, key: PublicKey) -> Vec<u8> {
+    pub(super) fn message(&self, key: PublicKey) -> Vec<u8> {
         let vote = |subject, id, choice| {
             Vote::message_for(subject, &self.epoch.hash(), &id, choice).into()
         };

@@ -1,7 +1,8 @@
-//! Sending what was signed, and saying what became of it.
+//! Sending what was signed, so that a refusal is reported only for what can never take effect.
 
+use super::done::{self, Done, KeyVote, Votes};
 use super::{Act, Bundle, Signable};
-use crate::describe::{self, short};
+use crate::describe::holder;
 use crate::exit::{self, Stop, failure};
 use crate::session::{IN_FLIGHT, Session};
 use crate::terminal;
@@ -9,71 +10,9 @@ use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use quorate_crypto::Hash;
 use quorate_rules::fleet::Order;
-use quorate_rules::reply::{Opened, Outcome};
-use quorate_rules::{Failure, Name, Reply};
-use serde_json::{Value, json};
-
-/// A signed item, and the last reply to it.
-pub struct Done {
-    pub item: Signable,
-    pub reply: Reply,
-}
-
-impl Done {
-    fn committee(&self) -> Name {
-        self.item.epoch.committee()
-    }
-
-    pub fn json(&self) -> Value {
-        let mut json = match &self.reply {
-            Reply::Opened(Opened { tally, .. }) | Reply::Voted(tally) => json!(tally),
-            Reply::Proposal(view) => json!({
-                "epoch": view.proposal.body.next.number(), "outcome": view.outcome, "tally": view.tally,
-            }),
-            Reply::Ordered { roster_version } => json!({"roster_version": roster_version}),
-            _ => json!({"epoch": 1, "genesis": self.item.epoch.genesis()}),
-        };
-        json["committee"] = json!(self.committee());
-        if let Some((_, id)) = self.item.item() {
-            json["id"] = json!(id);
-        }
-        if let Act::Order { order, .. } = &self.item.act {
-            json["order"] = json!(order);
-        }
-        json
-    }
-
-    pub fn text(&self) -> String {
-        let committee = self.committee();
-        let id = self.item.item().map(|(_, id)| short(id)).unwrap_or_default();
-        match (&self.reply, &self.item.act) {
-            (Reply::Opened(Opened { tally, .. }) | Reply::Voted(tally), _) => {
-                format!("{committee} decision {id} is {}", describe::tally(tally))
-            }
-            (Reply::Proposal(view), _) => {
-                format!("{committee} proposal {id} is {}", describe::standing(view))
-            }
-            (_, Act::Order { order, .. }) => format!("accepted: {}", super::review::order(order)),
-            _ => format!("founded {committee} with genesis {}", self.item.epoch.genesis()),
-        }
-    }
-
-    pub fn print(&self, session: &Session) -> Result<()> {
-        session.print(&self.json(), || self.text())
-    }
-
-    pub fn has_ended(&self) -> bool {
-        has_ended(&self.reply)
-    }
-}
-
-fn has_ended(reply: &Reply) -> bool {
-    match reply {
-        Reply::Opened(Opened { tally, .. }) | Reply::Voted(tally) => tally.outcome != Outcome::Open,
-        Reply::Proposal(view) => view.outcome != Outcome::Open,
-        _ => true,
-    }
-}
+use quorate_rules::reply::Outcome;
+use quorate_rules::{Failure, Refusal, Reply, Request};
+use serde_json::json;
 
 impl Session {
     /// One result for each item, in order.
@@ -88,6 +27,7 @@ impl Session {
             .await
     }
 
+    /// Fails only if no part of `item` is known to have taken effect.
     pub async fn submit_one(&self, item: &Signable) -> Result<Done> {
         let committee = item.epoch.committee();
         item.check_complete(&item.signed_by()).context(committee)?;
@@ -95,38 +35,78 @@ impl Session {
         if let Act::Order { order: Order::WriteOff { nodes }, .. } = &item.act {
             self.refuse_if_answering(&self.client()?.fleet().await?, nodes).await?;
         }
-        let mut last = None;
-        for request in item.requests() {
-            // Further keys would only be told that it has ended.
-            if last.as_ref().is_some_and(has_ended) {
-                break;
-            }
-            let response = self.client()?.call(request).await;
-            last = Some(response.answer.map_err(|why| self.explain(why, item)).context(committee)?);
+        let (reply, votes) = match item.requests().as_slice() {
+            [vote @ Request::Vote(_)] => self.send(vote).await.map(|it| (it, Votes::default())),
+            [request] => self.send_and_keep(item, request).await.map(|it| (it, Votes::default())),
+            votes => self.send_each(item, votes).await,
         }
-        match &item.act {
-            Act::Found => self.pin_founded(item)?,
-            Act::Order { order: Order::ChangeRoster { put, .. }, .. } => self.trust_nodes(put)?,
-            _ => {}
-        }
-        Ok(Done { item: item.clone(), reply: last.context("it is not signed")? })
+        .context(committee)?;
+        let afterwards = match &item.act {
+            Act::Found => self.pin_founded(item),
+            Act::Order { order: Order::ChangeRoster { put, .. }, .. } => self.trust_nodes(put),
+            _ => Ok(()),
+        };
+        Ok(Done { item: item.clone(), reply, votes, setback: afterwards.err() })
     }
 
-    /// Running the command again would sign a new nonce and might act twice, so keep what was sent.
-    fn explain(&self, why: Failure, item: &Signable) -> anyhow::Error {
-        let (Failure::Unknown(_), Act::Open { .. } | Act::Propose { .. }, Some((_, id))) =
-            (&why, &item.act, item.item())
-        else {
-            return failure(why);
-        };
-        let path = self.home.join(format!("unsettled/{:.16}.json", Hash::of(&id.0)));
-        failure(why).context(match Bundle::write(&path, std::slice::from_ref(item)) {
+    async fn send(&self, request: &Request) -> Result<Reply> {
+        self.client()?.call(request.clone()).await.answer.map_err(|why| match why {
+            Failure::Refused(why @ (Refusal::Interrupted | Refusal::PastRetention)) => {
+                Stop::Untraceable(why).into()
+            }
+            why => failure(why),
+        })
+    }
+
+    /// One key's failure does not keep the others from voting.
+    async fn send_each(&self, item: &Signable, requests: &[Request]) -> Result<(Reply, Votes)> {
+        let (mut last, mut votes) = (None, Votes::default());
+        for (request, key) in requests.iter().zip(item.signed_by()) {
+            let result = match last.as_ref().and_then(done::outcome) {
+                None | Some(Outcome::Open) => {
+                    Some(self.send(request).await.map(|reply| last = Some(reply)))
+                }
+                Some(_) => None,
+            };
+            votes.0.push(KeyVote { key, voter: holder(&key, item.epochs()), result });
+        }
+        match last {
+            Some(reply) => Ok((reply, votes)),
+            None => Err(Stop::NoVoteCounted(votes).into()),
+        }
+    }
+
+    /// Running the command again would sign a new request and might act twice, so what is sent is
+    /// kept until it has an answer. The file also tells a later run that a copy may be on its way.
+    async fn send_and_keep(&self, item: &Signable, request: &Request) -> Result<Reply> {
+        let digest = Hash::of(&item.message(item.signatures[0].key));
+        let name = item.item().map_or(digest, |(_, id)| Hash::of(&id.0));
+        let path = self.home.join(format!("unsettled/{name:.16}.json"));
+        let sent_before = path.exists();
+        let kept = Bundle::write(&path, std::slice::from_ref(item));
+        let result = self.send(request).await.map_err(|why| match why.downcast::<Failure>() {
+            Ok(why) if sent_before => failure(why.with_copy_in_flight(request)),
+            Ok(why) => failure(why),
+            Err(other) => other,
+        });
+        if !result
+            .as_ref()
+            .is_err_and(|why| matches!(why.downcast_ref(), Some(Failure::Unknown(_))))
+        {
+            // One that the user was told to submit stays, so that submitting twice is safe.
+            if !sent_before {
+                std::fs::remove_file(&path).ok();
+            }
+            return result;
+        }
+        let what = item.item().map_or("it".into(), |(_, id)| id.to_string());
+        result.context(match kept {
             Ok(()) => format!(
-                "{id} may have gone through; to retry safely, run `quorate submit {}`",
+                "{what} may have gone through; to retry safely, run `quorate submit {}`",
                 path.display()
             ),
             Err(why) => {
-                format!("{id} may have gone through, and was not saved for a retry ({why:#})")
+                format!("{what} may have gone through, and was not saved for a retry ({why:#})")
             }
         })
     }
@@ -139,31 +119,18 @@ impl Session {
         }
     }
 
-    /// Prints each result, and fails as the first failure did.
+    /// Prints each result, and fails if any did.
     pub fn print_results(&self, results: Vec<Result<Done>>) -> Result<()> {
         let json = |result: &Result<Done>| match result {
             Ok(done) => done.json(),
             Err(why) => json!({"failure": exit::to_json(why)}),
         };
         let text = |result: &Result<Done>| match result {
-            Ok(done) => done.text() + "\n",
-            Err(why) => format!("FAILED {why:#}\n"),
+            Ok(done) => done.text(),
+            Err(why) => format!("{} {why:#}\n", exit::label(why)),
         };
         let all = json!({"results": results.iter().map(json).collect::<Vec<_>>()});
         self.print(&all, || results.iter().map(text).collect())?;
-        first_failure(results.iter().map(|result| result.as_ref().err()))
-    }
-}
-
-pub fn first_failure<'a>(
-    results: impl ExactSizeIterator<Item = Option<&'a anyhow::Error>>,
-) -> Result<()> {
-    let total = results.len();
-    match results.flatten().collect::<Vec<_>>().as_slice() {
-        [] => Ok(()),
-        failed @ [first, ..] => {
-            let summary = format!("{} of {total} failed", failed.len());
-            Err(Stop::Partly { code: exit::code(first), summary }.into())
-        }
+        exit::conclude(results.iter().map(|it| it.as_ref().map_or_else(exit::code, Done::code)))
     }
 }

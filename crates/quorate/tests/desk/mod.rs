@@ -5,12 +5,43 @@ mod transcript;
 
 use quorate_cluster::LocalCluster;
 use serde_json::Value;
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Child, ChildStdout, Command, Stdio};
 use std::{env, fs, io};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_quorate");
+
+pub const ONE_NODE: &str = "--nodes 1 --shards 2";
+
+/// Alice, Bob and Carol sit on `treasury`, 2 of 3. Alice's profile is the current one.
+pub fn treasury(cluster: &str) -> Desk {
+    let desk = Desk::with_cluster(cluster, &["alice", "bob", "carol", "dana"]);
+    desk.json("quorate committee found Treasury alice.pub bob.pub Carol=carol.pub --threshold 2 -k alice.key -k bob.key -k carol.key");
+    desk
+}
+
+/// A command that prints JSON lines until it is killed.
+pub struct Running(Child, io::Lines<BufReader<ChildStdout>>);
+
+impl Running {
+    pub fn start(desk: &Desk, command: &str) -> Self {
+        let mut child =
+            desk.shell(&format!("exec {command}")).stdout(Stdio::piped()).spawn().unwrap();
+        let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        Self(child, lines)
+    }
+
+    pub fn next(&mut self) -> Value {
+        serde_json::from_str(&self.1.next().unwrap().unwrap()).unwrap()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
 
 /// Stops the cluster in `net/`, if there is one, when dropped.
 pub struct Desk(tempfile::TempDir);

@@ -4,12 +4,16 @@
 //! Each shard is listed and then watched from the list's cursor, which leaves no gap; any trouble
 //! starts that shard again from a new list. Seeing a decision twice is harmless: votes are final
 //! and counted once, so two signers may even share a key. It never votes on a rotation.
+//!
+//! A policy that knows members by name would finish what a thief began with a key that has since
+//! been replaced. So an approval is held back while [`Hindsight`] has any doubt about the decision.
 
 mod policy;
 
 use super::decision;
 use crate::describe::{self, short};
 use crate::exit::{self, usage};
+use crate::hindsight::Hindsight;
 use crate::session::{IN_FLIGHT, Session, now_ms};
 use crate::signing::{Act, Signable};
 use crate::{edits, terminal};
@@ -18,8 +22,12 @@ use futures_util::future::{self, LocalBoxFuture};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use policy::Policy;
 use quorate_keys::Signer;
+use quorate_rules::proof::Certificate;
 use quorate_rules::reply::{Change, Outcome};
-use quorate_rules::{Failure, Id, Name, Refusal, Reply, Request, ShardId, Subject, Topic};
+use quorate_rules::{
+    Choice, EpochNumber, Failure, Id, Millis, Name, Refusal, Reply, Request, ShardId, Subject,
+    Topic,
+};
 use serde_json::json;
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -45,11 +53,27 @@ pub struct Args {
     /// Judge what is waiting now, and exit
     #[arg(long)]
     once: bool,
+    /// Approve as the policy says, even if a retired key opened or approved, or the committee is frozen
+    #[arg(long)]
+    trust_policy: bool,
     #[command(flatten)]
     policy: Policy,
 }
 
 type Found = (Name, Id);
+
+enum Verdict {
+    /// It has ended, or has this key's vote.
+    Needless,
+    Abstained,
+    Voted(Choice),
+    /// The policy would approve. Another epoch may end the doubts.
+    HeldBack {
+        doubts: Vec<String>,
+        live: EpochNumber,
+        deadline_ms: Millis,
+    },
+}
 
 struct Daemon<'a> {
     session: &'a Session,
@@ -88,8 +112,9 @@ impl Daemon<'_> {
         let found = inbox.decisions.iter().filter(|view| self.covers(view.committee));
         let results =
             future::join_all(found.map(|view| self.judge_and_log((view.committee, view.id)))).await;
-        crate::signing::first_failure(results.iter().map(|result| result.as_ref().err()))?;
-        super::all_reached(&inbox.unreachable)
+        super::all_reached(&inbox.unreachable)?;
+        let acted = |result: &&Result<Verdict>| matches!(result, Ok(Verdict::Voted(_)) | Err(_));
+        exit::conclude(results.iter().filter(acted).map(exit::code_of))
     }
 
     async fn run_for_ever(&self) -> Result<Infallible> {
@@ -115,7 +140,7 @@ impl Daemon<'_> {
         let mut work = FuturesUnordered::<LocalBoxFuture<Id>>::new();
         loop {
             tokio::select! {
-                Some(never) = followers.next() => return Ok(never),
+                Some(why) = followers.next() => return Err(why),
                 Some(id) = work.next() => drop(in_hand.remove(&id)),
                 Some(decision @ (committee, id)) = found.recv(), if in_hand.len() < MAX_IN_HAND => {
                     if self.covers(committee) && in_hand.insert(id) {
@@ -126,9 +151,13 @@ impl Daemon<'_> {
         }
     }
 
-    async fn follow(&self, shard: ShardId, found: &mpsc::Sender<Found>) -> Infallible {
+    /// Returns only if this signer is turned away, as for a wrong token. Running on would look like work.
+    async fn follow(&self, shard: ShardId, found: &mpsc::Sender<Found>) -> anyhow::Error {
         loop {
             let Err(why) = self.list_and_watch(shard, found).await;
+            if is_turned_away(&why) {
+                return why.context("the signer cannot read its inbox, and stops");
+            }
             terminal::note(format!("shard {shard}: {why:#}; listing it again"));
             sleep(FIRST_PAUSE).await;
         }
@@ -163,70 +192,128 @@ impl Daemon<'_> {
     }
 
     /// Tries until the decision is judged or has ended. A broken policy is never taken for a vote.
-    async fn settle(&self, decision: Found) {
-        let mut pause = FIRST_PAUSE;
-        while let Err(why) = self.judge_and_log(decision).await {
-            if let Some(Failure::Refused(refusal)) = why.downcast_ref()
-                && !matches!(refusal, Refusal::LimitReached { .. })
-            {
-                return;
+    async fn settle(&self, decision @ (committee, _): Found) {
+        let mut pauses = pauses();
+        loop {
+            match self.judge_and_log(decision).await {
+                Ok(Verdict::HeldBack { live, deadline_ms, .. }) => {
+                    self.await_rotation(committee, live, deadline_ms).await;
+                }
+                Err(why) if !is_final(&why) => {}
+                _ => return,
             }
-            sleep(pause).await;
-            pause = LONGEST_PAUSE.min(pause * 2);
+            sleep(pauses.next().unwrap_or(LONGEST_PAUSE)).await;
         }
     }
 
-    async fn judge_and_log(&self, (committee, id): Found) -> Result<()> {
+    /// Returns once `live` is no longer live, or at `deadline_ms`.
+    async fn await_rotation(&self, committee: Name, live: EpochNumber, deadline_ms: Millis) {
+        for pause in pauses().take_while(|_| now_ms() < deadline_ms) {
+            sleep(pause).await;
+            if self.session.live(committee).await.is_ok_and(|view| view.epoch.number() != live) {
+                return;
+            }
+        }
+    }
+
+    async fn judge_and_log(&self, (committee, id): Found) -> Result<Verdict> {
         let _active = self.active.acquire().await?;
         let result = self.judge(committee, id).await;
         let mut json = json!({"time_ms": now_ms(), "committee": committee, "id": id});
+        let mut act = |action: &str| {
+            json["action"] = action.into();
+            action.to_string()
+        };
         let text = match &result {
-            Ok(None) => return Ok(()),
-            Ok(Some(action)) => {
-                json["action"] = (*action).into();
-                action.to_string()
+            Ok(Verdict::Needless) => return result,
+            Ok(Verdict::Abstained) => act("abstain"),
+            Ok(Verdict::Voted(choice)) => act(describe::verb(*choice)),
+            Ok(Verdict::HeldBack { doubts, .. }) => {
+                let text = format!("{}: {}", act("abstain"), doubts.join("; "));
+                json["warnings"] = json!(doubts);
+                text
             }
             Err(why) => {
                 json["failure"] = exit::to_json(why);
-                format!("no vote: {why:#}")
+                let unknown = exit::code(why) == exit::UNKNOWN;
+                format!("{}: {why:#}", if unknown { "no answer" } else { "no vote" })
             }
         };
         self.session.print(&json, || {
             format!("{} {committee} {} {text}", describe::time(now_ms()), short(id))
         })?;
-        result.map(drop)
+        result
     }
 
-    /// What was done, or nothing if the decision no longer needs this key.
-    async fn judge(&self, committee: Name, id: Id) -> Result<Option<&'static str>> {
+    async fn judge(&self, committee: Name, id: Id) -> Result<Verdict> {
         let certificate = self.session.decision(committee, id).await?;
         let key = self.signer.public_key();
         let voted = decision::votes(&certificate).iter().any(|cast| cast.key == key);
         if certificate.outcome != Outcome::Open || voted || certificate.epoch.weight_of(&key) == 0 {
-            return Ok(None);
+            return Ok(Verdict::Needless);
         }
+        let input =
+            decision::with_hindsight(&certificate, &self.session.live(committee).await?.epoch);
         let job = self.jobs.acquire().await?;
-        let Some(choice) = self.args.policy.ask(&decision::to_json(&certificate)).await? else {
-            return Ok(Some("abstain"));
+        let Some(choice) = self.args.policy.ask(&input).await? else {
+            return Ok(Verdict::Abstained);
         };
+        drop(job);
+        if choice == Choice::Approve
+            && let Some(held_back) = self.hold_back(&certificate).await?
+        {
+            return Ok(held_back);
+        }
         let mut item = Signable::new(
             certificate.epoch,
             Act::VoteOnDecision { choice, open: certificate.open },
         );
-        let signer = self.signer.clone();
+        let (signer, job) = (self.signer.clone(), self.jobs.acquire().await?);
         let item =
             tokio::task::spawn_blocking(move || item.sign(&*signer).map(|()| item)).await??;
         drop(job);
         match self.session.submit_one(&item).await {
-            Err(why)
-                if matches!(
-                    why.downcast_ref(),
-                    Some(Failure::Refused(Refusal::DecisionEnded { .. }))
-                ) =>
-            {
-                Ok(None)
+            Err(why) if matches!(refusal(&why), Some(Refusal::DecisionEnded { .. })) => {
+                Ok(Verdict::Needless)
             }
-            sent => sent.map(|_| Some(describe::verb(choice))),
+            sent => sent.map(|_| Verdict::Voted(choice)),
         }
     }
+
+    /// Reads the committee afresh, since a policy may take long.
+    async fn hold_back(&self, certificate: &Certificate) -> Result<Option<Verdict>> {
+        let (captured, open) = (&certificate.epoch, &certificate.open.body);
+        if self.args.trust_policy {
+            return Ok(None);
+        }
+        let live = self.session.live(open.committee).await?.epoch;
+        if live == *captured {
+            return Ok(None);
+        }
+        let certificate = self.session.decision(open.committee, open.id()).await?;
+        let (number, deadline_ms) = (live.number(), open.terms.deadline_ms);
+        let doubts = Hindsight::of(&certificate, live).doubts(captured, &open.opener);
+        Ok((!doubts.is_empty()).then_some(Verdict::HeldBack { doubts, live: number, deadline_ms }))
+    }
+}
+
+fn pauses() -> impl Iterator<Item = Duration> {
+    std::iter::successors(Some(FIRST_PAUSE), |pause| Some(LONGEST_PAUSE.min(*pause * 2)))
+}
+
+fn refusal(error: &anyhow::Error) -> Option<&Refusal> {
+    match error.downcast_ref()? {
+        Failure::Refused(refusal) => Some(refusal),
+        Failure::Unknown(_) => None,
+    }
+}
+
+/// Whether the fault is with this signer's cluster file, and not with one decision or cursor.
+fn is_turned_away(error: &anyhow::Error) -> bool {
+    matches!(refusal(error), Some(Refusal::Invalid { .. }))
+}
+
+fn is_final(error: &anyhow::Error) -> bool {
+    refusal(error).is_some_and(|why| !matches!(why, Refusal::LimitReached { .. }))
+        && !is_turned_away(error)
 }

@@ -1,23 +1,36 @@
 //! The policy program. A payload reaches it only as JSON on standard input, and no shell is involved.
+//!
+//! It parses what strangers wrote, so it gets none of the signer's environment that it was not
+//! promised: that is where PINs, the agent's socket and a key service's credentials are.
 
 use crate::edits;
 use anyhow::{Context, Result, bail, ensure};
 use quorate_rules::Choice;
 use serde_json::Value;
-use std::{ffi::OsString, process::Stdio, time::Duration};
+use std::{env, ffi::OsString, process::Stdio, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Command;
 
 const MAX_ANSWER_BYTES: u64 = 256;
+const HARMLESS_VARIABLES: [&str; 9] =
+    ["HOME", "LANG", "LC_ALL", "LC_CTYPE", "LOGNAME", "PATH", "TMPDIR", "TZ", "USER"];
 
 #[derive(clap::Args)]
 pub struct Policy {
     /// Stop the program after this long, and try again later
     #[arg(long, default_value = "30s", value_name = "DURATION", value_parser = edits::duration)]
     policy_timeout: Duration,
+    /// Pass this environment variable to the program, besides PATH, HOME and the like; may be repeated
+    #[arg(long, value_name = "NAME", value_parser = variable_name)]
+    policy_env: Vec<String>,
     /// Reads a decision as JSON, and prints `approve`, `reject` or `abstain`
     #[arg(last = true, required = true, value_name = "PROGRAM")]
     program: Vec<OsString>,
+}
+
+fn variable_name(text: &str) -> Result<String> {
+    ensure!(!text.is_empty() && !text.contains('='), "give the name alone, and export its value");
+    Ok(text.into())
 }
 
 impl Policy {
@@ -33,9 +46,11 @@ impl Policy {
     }
 
     async fn run(&self, decision: &Value) -> Result<String> {
+        let names = HARMLESS_VARIABLES.into_iter().chain(self.policy_env.iter().map(|it| &**it));
         let mut child = Command::new(&self.program[0])
             .args(&self.program[1..])
-            .env_remove("QUORATE_PASSPHRASE_FILE")
+            .env_clear()
+            .envs(names.filter_map(|name| Some((name, env::var_os(name)?))))
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .kill_on_drop(true)

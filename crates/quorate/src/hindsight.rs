@@ -1,0 +1,163 @@
+//! What has changed in a committee since a decision opened.
+//!
+//! A decision is judged by the epoch that it captured, so a thief's open and approval still count
+//! after the key is replaced, and under a name that now belongs to the honest key. The service must
+//! count them. Whoever is asked to finish the decision must be told.
+
+use crate::describe::{self, count, list, short};
+use crate::session::Session;
+use crate::terminal::{indent, table};
+use anyhow::{Context, Result};
+use quorate_crypto::PublicKey;
+use quorate_rules::proof::Certificate;
+use quorate_rules::reply::DecisionView;
+use quorate_rules::{Choice, Epoch, EpochNumber, Id, MAX_PAGE, Member, Topic};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// Open decisions that a review names for each key that leaves.
+const MOST_NAMED: usize = 20;
+
+/// It is no part of what is signed. A false one can hide a warning or add one, and nothing else.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hindsight {
+    pub live: Arc<Epoch>,
+    /// The keys that have approved the decision.
+    pub approvals: Vec<PublicKey>,
+}
+
+impl Hindsight {
+    pub fn of(certificate: &Certificate, live: Arc<Epoch>) -> Self {
+        Self { live, approvals: certificate.approvals.iter().map(|by| by.key).collect() }
+    }
+
+    /// Why a signer should think twice about approving, if there is any reason.
+    pub fn doubts(&self, captured: &Epoch, opener: &PublicKey) -> Vec<String> {
+        let (live, number) = (&*self.live, self.live.number());
+        let doubt = |deed: &str, key: &PublicKey, power: &str| {
+            let fate = match live.member(key) {
+                Some(_) => format!("may no longer {power}"),
+                None => "is RETIRED".into(),
+            };
+            let name = describe::holder(key, [captured]);
+            format!("it was {deed} by a key that {fate} in epoch {number}: {name}'s {key}")
+        };
+        let opened = (!may_open(live, opener)).then(|| doubt("opened", opener, "open"));
+        let approved = self.approvals.iter().filter(|key| live.weight_of(key) == 0);
+        let frozen =
+            live.config().frozen.then(|| format!("the committee is FROZEN in epoch {number}"));
+        let approved = approved.map(|key| doubt("approved", key, "vote"));
+        opened.into_iter().chain(approved).chain(frozen).collect()
+    }
+
+    pub fn warnings(&self, captured: &Epoch, opener: &PublicKey) -> String {
+        self.doubts(captured, opener).iter().map(|doubt| format!("WARNING: {doubt}\n")).collect()
+    }
+}
+
+pub fn may_open(epoch: &Epoch, key: &PublicKey) -> bool {
+    epoch.member(key).is_some_and(|member| member.may_open)
+}
+
+/// A listed decision's opener, whom the list gives only by name.
+pub fn opener<'a>(view: &DecisionView, captured: &'a Epoch) -> Option<&'a Member> {
+    captured.members().iter().find(|member| member.name == view.opener)
+}
+
+/// An open decision in which a key that is leaving has a part.
+#[derive(Serialize)]
+pub struct Lingering {
+    id: Id,
+    key: PublicKey,
+    opened: bool,
+    approved: bool,
+    may_vote: bool,
+    #[serde(skip)]
+    view: DecisionView,
+}
+
+impl Lingering {
+    fn of(view: &DecisionView, captured: &Epoch, key: PublicKey) -> Option<Self> {
+        let vote = view.votes.iter().find(|cast| cast.key == key).map(|cast| cast.choice);
+        let opened = opener(view, captured).is_some_and(|member| member.key == key);
+        let approved = vote == Some(Choice::Approve);
+        let may_vote = vote.is_none() && captured.weight_of(&key) > 0;
+        (opened || approved || may_vote).then(|| Self {
+            id: view.id,
+            key,
+            opened,
+            approved,
+            may_vote,
+            view: view.clone(),
+        })
+    }
+
+    fn row(&self) -> [String; 4] {
+        let parts =
+            [(self.opened, "opened"), (self.approved, "approved"), (self.may_vote, "can vote")];
+        [
+            short(self.id),
+            list(parts.iter().filter(|(has, _)| *has).map(|(_, part)| part)),
+            describe::tally(&self.view.tally),
+            format!("expires {}", describe::from_now(self.view.deadline_ms)),
+        ]
+    }
+
+    /// Those of `all` in which `member` has a part, or nothing if there are none.
+    pub fn warning(all: &[Self], member: &Member) -> Option<String> {
+        let own: Vec<_> = all.iter().filter(|it| it.key == member.key).collect();
+        let committee = own.first()?.view.committee;
+        let mut rows = table(own.iter().take(MOST_NAMED).map(|it| it.row()));
+        if own.len() > MOST_NAMED {
+            rows += &format!("... see `quorate decision list {committee}`");
+        }
+        Some(format!(
+            "WARNING: the key that {} holds now counts on {} of {committee}, also after the rotation:\n{}",
+            member.name,
+            count(own.len(), "open decision"),
+            indent(&rows),
+        ))
+    }
+}
+
+impl Session {
+    pub async fn hindsight(&self, certificate: &Certificate) -> Result<Hindsight> {
+        Ok(Hindsight::of(certificate, self.live(certificate.epoch.committee()).await?.epoch))
+    }
+
+    /// The open decisions that any of `keys` opened, approved or can vote on.
+    pub async fn lingering(&self, live: &Arc<Epoch>, keys: &[PublicKey]) -> Result<Vec<Lingering>> {
+        if keys.is_empty() {
+            return Ok(Vec::new());
+        }
+        let open = self.client()?.pending(Topic::Committee(live.committee())).await?.decisions;
+        let epochs = self.captured(live, &open).await?;
+        let parts = keys.iter().flat_map(|key| {
+            open.iter().filter_map(|view| Lingering::of(view, &epochs[&view.tally.epoch], *key))
+        });
+        Ok(parts.collect())
+    }
+
+    /// The epochs that `decisions` captured. Like the list itself, they are the server's word.
+    pub async fn captured(
+        &self,
+        live: &Arc<Epoch>,
+        decisions: &[DecisionView],
+    ) -> Result<BTreeMap<EpochNumber, Arc<Epoch>>> {
+        let committee = live.committee();
+        let mut epochs = BTreeMap::from([(live.number(), live.clone())]);
+        let wanted: BTreeSet<_> = decisions.iter().map(|view| view.tally.epoch).collect();
+        for &from in &wanted {
+            if epochs.contains_key(&from) {
+                continue;
+            }
+            let last = wanted.range(..from + u64::from(MAX_PAGE)).next_back().unwrap_or(&from);
+            let page = self.client()?.chain_page(committee, from, (last - from + 1) as u32).await?;
+            epochs.extend(page.links.iter().map(|it| (it.epoch().number(), it.epoch().clone())));
+            epochs.get(&from).with_context(|| format!("the chain lacks epoch {from}"))?;
+        }
+        Ok(epochs)
+    }
+}

@@ -1,0 +1,151 @@
+//! What became of a signed item, key by key.
+
+use super::{Act, Signable};
+use crate::describe::{self, short};
+use crate::exit::{self, Stop};
+use crate::session::Session;
+use crate::terminal::{indent, table};
+use anyhow::Result;
+use quorate_crypto::PublicKey;
+use quorate_rules::Reply;
+use quorate_rules::reply::{Opened, Outcome};
+use serde_json::{Value, json};
+use std::fmt;
+
+/// A signed item that took effect, wholly or in part, and the last reply to it.
+pub struct Done {
+    pub item: Signable,
+    pub reply: Reply,
+    /// Empty unless several keys voted.
+    pub votes: Votes,
+    /// A further step that failed.
+    pub setback: Option<anyhow::Error>,
+}
+
+/// One key's vote, which is a request of its own.
+#[derive(Debug)]
+pub struct KeyVote {
+    pub key: PublicKey,
+    pub voter: String,
+    /// Nothing if it was not sent, because the others had settled the matter.
+    pub result: Option<Result<()>>,
+}
+
+#[derive(Debug, Default)]
+pub struct Votes(pub Vec<KeyVote>);
+
+impl Votes {
+    pub fn codes(&self) -> impl Iterator<Item = u8> {
+        self.0.iter().filter_map(|vote| vote.result.as_ref().map(exit::code_of))
+    }
+
+    /// The failure that stands for them all, when no vote counted.
+    pub fn gravest(&self) -> &anyhow::Error {
+        let code = exit::overall(self.codes());
+        let mut failures = self.0.iter().filter_map(|vote| vote.result.as_ref()?.as_ref().err());
+        failures.find(|why| exit::code(why) == code).expect("every vote failed")
+    }
+
+    pub fn json(&self) -> Value {
+        let json = |KeyVote { key, voter, result }: &KeyVote| {
+            let mut json = json!({"key": key, "voter": voter, "result": "not_needed"});
+            match result {
+                Some(Ok(())) => json["result"] = "counted".into(),
+                Some(Err(why)) => {
+                    json["failure"] = exit::to_json(why);
+                    json["result"] = json["failure"]["error"].clone();
+                }
+                None => {}
+            }
+            json
+        };
+        self.0.iter().map(json).collect()
+    }
+}
+
+impl fmt::Display for Votes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let row = |KeyVote { voter, result, .. }: &KeyVote| {
+            let result = match result {
+                Some(Ok(())) => "counted".into(),
+                Some(Err(why)) => format!("{}: {why:#}", exit::label(why)),
+                None => "not needed".into(),
+            };
+            [voter.clone(), result]
+        };
+        f.write_str(&indent(&table(self.0.iter().map(row))))
+    }
+}
+
+impl Done {
+    pub fn json(&self) -> Value {
+        let mut json = match &self.reply {
+            Reply::Opened(Opened { tally, .. }) | Reply::Voted(tally) => json!(tally),
+            Reply::Proposal(view) => json!({
+                "epoch": view.proposal.body.next.number(), "outcome": view.outcome, "tally": view.tally,
+            }),
+            Reply::Ordered { roster_version } => json!({"roster_version": roster_version}),
+            _ => json!({"epoch": 1, "genesis": self.item.epoch.genesis()}),
+        };
+        json["committee"] = json!(self.item.epoch.committee());
+        if let Some((_, id)) = self.item.item() {
+            json["id"] = json!(id);
+        }
+        if let Act::Order { order, .. } = &self.item.act {
+            json["order"] = json!(order);
+        }
+        if !self.votes.0.is_empty() {
+            json["keys"] = self.votes.json();
+        }
+        if let Some(why) = &self.setback {
+            json["failure"] = exit::to_json(why);
+        }
+        json
+    }
+
+    /// Ends in a newline.
+    pub fn text(&self) -> String {
+        let committee = self.item.epoch.committee();
+        let id = self.item.item().map(|(_, id)| short(id)).unwrap_or_default();
+        let headline = match (&self.reply, &self.item.act) {
+            (Reply::Opened(Opened { tally, .. }) | Reply::Voted(tally), _) => {
+                format!("{committee} decision {id} is {}", describe::tally(tally))
+            }
+            (Reply::Proposal(view), _) => {
+                format!("{committee} proposal {id} is {}", describe::standing(view))
+            }
+            (_, Act::Order { order, .. }) => format!("accepted: {}", super::review::order(order)),
+            _ => format!("founded {committee} with genesis {}", self.item.epoch.genesis()),
+        };
+        let setback = self.setback.as_ref().map(|why| indent(&format!("but {why:#}")));
+        format!("{headline}\n{}{}", self.votes, setback.unwrap_or_default())
+    }
+
+    pub fn code(&self) -> u8 {
+        let setback = self.setback.as_ref().map(exit::code);
+        exit::overall([0].into_iter().chain(self.votes.codes()).chain(setback))
+    }
+
+    /// Prints the result, and fails if any part of it did.
+    pub fn print(&self, session: &Session) -> Result<()> {
+        session.print(&self.json(), || self.text())?;
+        let summary = match self.code() {
+            0 => return Ok(()),
+            exit::UNKNOWN => "part of this took effect, and the rest may have",
+            _ => "only part of this took effect",
+        };
+        Err(Stop::Partly { code: self.code(), summary: summary.into() }.into())
+    }
+
+    pub fn outcome(&self) -> Option<Outcome> {
+        outcome(&self.reply)
+    }
+}
+
+pub fn outcome(reply: &Reply) -> Option<Outcome> {
+    match reply {
+        Reply::Opened(Opened { tally, .. }) | Reply::Voted(tally) => Some(tally.outcome),
+        Reply::Proposal(view) => Some(view.outcome),
+        _ => None,
+    }
+}
