@@ -41,7 +41,7 @@ impl Decision {
         let weight = captured.weight_of(voter);
         let has_a_say =
             if choice == Choice::Withdraw { voter == self.item.terms.author } else { weight > 0 };
-        if has_a_say && vote.epoch.is_none_or(|hash| hash == captured.hash) {
+        if has_a_say && self.item.is_signed_for_it(vote) {
             self.item.ballots.send(vote.cast, weight, self.item.held.end.is_some());
         }
     }
@@ -60,6 +60,7 @@ impl Decision {
         require!(!epoch.frozen, P5, "it captured epoch {number}, which is frozen");
         self.item.check_life(epoch.max_life, moment)?;
         self.total_weight = epoch.weight_where(|_| true);
+        self.item.judged_by = Some(epoch.hash);
         self.captured = Some(epoch);
         std::mem::take(&mut self.early)
             .into_iter()
@@ -76,7 +77,7 @@ impl Decision {
     ) -> Checked {
         match (ask, answer) {
             (Ask::Vote(_, vote), &Answer::Voted(tally)) => {
-                let is_for_it = vote.epoch.is_none_or(|it| self.captured_hash() == Some(it));
+                let is_for_it = self.item.is_signed_for_it(vote);
                 require!(is_for_it, P4, "a vote counts that is signed for another epoch");
                 self.admit(vote.cast, chain)?;
                 self.item.ballots.count(vote.cast, moment.at)?;
@@ -129,7 +130,7 @@ impl Decision {
             (Refusal::NotAVoter { epoch } | Refusal::WrongEpoch { epoch }, Some(captured)) => {
                 require!(epoch == captured.number, P4, "it captured epoch {}", captured.number);
                 let is_right = match refusal {
-                    Refusal::WrongEpoch { .. } => vote.epoch.is_some_and(|it| it != captured.hash),
+                    Refusal::WrongEpoch { .. } => !self.item.is_signed_for_it(vote),
                     _ if choice == Choice::Withdraw => captured.member(voter).is_none(),
                     _ => captured.weight_of(voter) == 0,
                 };
@@ -161,10 +162,6 @@ impl Decision {
 
     fn captured(&self) -> Checked<&Epoch> {
         self.captured.as_deref().ok_or_else(|| breach!(Protocol, "its open was never answered"))
-    }
-
-    fn captured_hash(&self) -> Option<u64> {
-        self.captured.as_ref().map(|epoch| epoch.hash)
     }
 
     /// A vote counts, so it must come from the captured epoch.

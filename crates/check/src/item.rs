@@ -5,7 +5,7 @@
 
 use crate::ballots::{Ballots, opposite};
 use crate::moment::Moment;
-use crate::record::{Ask, Cast, Choice, Micros, Outcome, Refusal, Terms, Upset};
+use crate::record::{Ask, Cast, Choice, Digest, Micros, Outcome, Refusal, Terms, Upset, Vote};
 use crate::sends::Sends;
 use crate::violation::{Checked, breach, require};
 
@@ -21,6 +21,8 @@ pub(crate) struct Item {
     pub outcome: Option<Outcome>,
     pub held: Held,
     pub ballots: Ballots,
+    /// The epoch that votes must be signed for, once it is known.
+    pub judged_by: Option<Digest>,
 }
 
 /// What the shard has said since it last may have lost data.
@@ -45,6 +47,7 @@ impl Item {
             outcome: None,
             held: Held::default(),
             ballots: Ballots::default(),
+            judged_by: None,
         }
     }
 
@@ -165,6 +168,15 @@ impl Item {
         Ok(())
     }
 
+    pub fn is_signed_for_it(&self, vote: Vote) -> bool {
+        vote.epoch.is_none_or(|hash| Some(hash) == self.judged_by)
+    }
+
+    /// One send of a vote is refused. That says nothing of the voter's vote for another epoch.
+    pub fn refuse_vote(&mut self, vote: Vote, sent: Micros) -> Checked {
+        if self.is_signed_for_it(vote) { self.ballots.refuse_send(vote.cast, sent) } else { Ok(()) }
+    }
+
     /// Its user is told that it, or a vote on it, is refused.
     pub fn tell_refused(&mut self, ask: Ask, moment: &Moment) -> Checked {
         // The shard may then refuse what it once took.
@@ -172,7 +184,10 @@ impl Item {
             return Ok(());
         }
         if let Ask::Vote(_, vote) = ask {
-            return self.ballots.refuse_all_sends(vote.cast, moment.at);
+            return match self.is_signed_for_it(vote) {
+                true => self.ballots.refuse_all_sends(vote.cast, moment.at),
+                false => Ok(()),
+            };
         }
         self.sends.refuse_all(moment.at);
         require!(self.accepted_at.is_none(), R, "it is refused, yet it exists");
@@ -196,7 +211,7 @@ impl Item {
                 let accepted = self.accepted_by(moment.sent);
                 require!(!accepted, Durability, "it was acknowledged, and is said not to exist");
                 let Ask::Vote(_, vote) = ask else { return Ok(()) };
-                self.ballots.refuse_send(vote.cast, moment.sent)
+                self.refuse_vote(vote, moment.sent)
             }
             (_, Refusal::Interrupted) => {
                 require!(self.held.since.is_none(), Durability, "it was acknowledged, and is gone");

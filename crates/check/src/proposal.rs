@@ -19,7 +19,8 @@ pub(crate) struct Proposal {
 }
 
 impl Proposal {
-    pub fn new(item: Item, named: Option<Arc<Epoch>>, next: Epoch) -> Self {
+    pub fn new(mut item: Item, named: Option<Arc<Epoch>>, next: Epoch) -> Self {
+        item.judged_by = Some(next.parent);
         Self { item, named, next: Arc::new(next), is_out: false }
     }
 
@@ -54,12 +55,8 @@ impl Proposal {
         }
     }
 
-    fn is_signed_for_it(&self, vote: Vote) -> bool {
-        vote.epoch.is_none_or(|hash| hash == self.next.parent)
-    }
-
     pub fn handle_voting(&mut self, vote: Vote) {
-        if self.admits(vote.cast) && self.is_signed_for_it(vote) {
+        if self.admits(vote.cast) && self.item.is_signed_for_it(vote) {
             self.item.ballots.send(vote.cast, 1, self.item.held.end.is_some());
         }
     }
@@ -102,7 +99,11 @@ impl Proposal {
             (_, Answer::Proposal { next, outcome, tally, votes }) => {
                 require!(*next == self.next.hash, P2, "it is not the epoch that was proposed");
                 if let Ask::Vote(_, vote) = ask {
-                    require!(self.is_signed_for_it(vote), P3, "a vote for another epoch counts");
+                    require!(
+                        self.item.is_signed_for_it(vote),
+                        P3,
+                        "a vote for another epoch counts"
+                    );
                     self.item.ballots.count(vote.cast, moment.at)?;
                     require!(
                         votes.contains(&vote.cast),
@@ -157,7 +158,7 @@ impl Proposal {
                 Ok(())
             }
             (Ask::Vote(_, vote), Refusal::WrongEpoch { epoch }) => {
-                let is_right = epoch == named && !self.is_signed_for_it(vote);
+                let is_right = epoch == named && !self.item.is_signed_for_it(vote);
                 require!(is_right, Justification, "the vote is signed for the epoch named");
                 Ok(())
             }

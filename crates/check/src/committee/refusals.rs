@@ -33,7 +33,7 @@ impl Committee {
         }
         let proposal = self.proposals.get_mut(&id).map(|proposal| &mut proposal.item);
         match (self.decisions.get_mut(&id).map(|decision| &mut decision.item).or(proposal), ask) {
-            (Some(item), Ask::Vote(_, vote)) => item.ballots.refuse_send(vote.cast, moment.sent),
+            (Some(item), Ask::Vote(_, vote)) => item.refuse_vote(vote, moment.sent),
             (Some(item), _) => item.refuse(false, moment.sent),
             (None, _) => Ok(()),
         }

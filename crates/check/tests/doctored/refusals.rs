@@ -69,6 +69,16 @@ fn a_final_refusal_bars_every_copy() {
 }
 
 #[test]
+fn a_refused_vote_for_another_epoch_says_nothing_of_the_right_one() {
+    let [right, wrong] = [one().hash, 99].map(|hash| Vote { epoch: Some(hash), ..approve(1) });
+    let mut story = accepted();
+    story.vote("", ITEM, wrong, Refused(WrongEpoch { epoch: 1 }));
+    story.vote("", ITEM, right, voted(&one(), Open, 1));
+    story.add(Fact::Told(Ask::Vote(ITEM, wrong))).passes();
+    story.add(Fact::Told(Ask::Vote(ITEM, right))).breaks(R);
+}
+
+#[test]
 fn a_refused_vote_or_proposal_takes_no_effect() {
     let (one, two) = (one(), epoch(2, &[1, 2], 2, 2));
     let mut story = Story::founded(&one);
