@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::raft::{Raft, State};
-use crate::{Index, Membership, NodeId, Term};
+use crate::{Index, Membership, NodeId, Position, Term};
 
 /// What a replica is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +87,13 @@ impl Raft {
     /// The end of its log.
     pub fn last_index(&self) -> Index {
         self.local.log.last().index
+    }
+
+    /// The entry at `index`, unless that is past the end or so old that its term is forgotten.
+    pub fn position(&self, index: Index) -> Option<Position> {
+        (index <= self.last_index())
+            .then(|| self.local.log.position(index))
+            .filter(|it| it.term > 0)
     }
 
     /// The last entry that it knows to be committed.

@@ -37,6 +37,16 @@ impl Summary {
         Position { term: self.terms.last().map_or(0, |first| first.term), index: self.index }
     }
 
+    /// Makes it stand for one more entry.
+    pub fn extend(&mut self, entry: &Entry) {
+        if entry.term > self.last().term {
+            self.terms.push(entry.position());
+            self.terms.drain(..self.terms.len().saturating_sub(Self::MAX_TERMS));
+        }
+        self.index = entry.index;
+        self.membership = entry.membership().cloned().or(self.membership.take());
+    }
+
     /// Whether it could describe a prefix that is not empty.
     pub(crate) fn is_valid(&self) -> bool {
         self.terms.len() <= Self::MAX_TERMS

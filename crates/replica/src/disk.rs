@@ -1,7 +1,9 @@
 //! The disk work that a replica hands out, and what it knows of the room left.
 
+use crate::repair::Reply;
 use crate::{Output, Stop};
-use quorate_store::{Error, Store};
+use quorate_rules::NodeId;
+use quorate_store::{Error, Loan, Store, Supply};
 
 /// The store of the shards' logs, within the data directory.
 pub(crate) const LOG_DIR: &str = "log";
@@ -17,24 +19,45 @@ pub enum Lane {
 }
 
 pub struct Job {
-    pub(crate) lane: Lane,
-    pub(crate) job: quorate_store::Job,
+    lane: Lane,
+    work: Work,
+}
+
+enum Work {
+    Store(quorate_store::Job),
+    Loan(NodeId, Reply, Loan),
 }
 
 /// The result of a [`Job`], for [`Replica::handle_done`](crate::Replica::handle_done).
-pub struct Done {
-    pub(crate) lane: Lane,
-    pub(crate) done: quorate_store::Done,
+pub struct Done(pub(crate) Outcome);
+
+pub(crate) enum Outcome {
+    Log(quorate_store::Done),
+    Witness(quorate_store::Done),
+    Loan(NodeId, Reply, Supply),
 }
 
 impl Job {
+    /// The witness's store has the witness's lane, and the store of the logs the other two.
+    pub(crate) fn of_store(lane: Lane, job: quorate_store::Job) -> Self {
+        Self { lane, work: Work::Store(job) }
+    }
+
+    pub(crate) fn of_loan(to: NodeId, reply: Reply, loan: Loan) -> Self {
+        Self { lane: Lane::Background, work: Work::Loan(to, reply, loan) }
+    }
+
     pub fn lane(&self) -> Lane {
         self.lane
     }
 
     /// Blocks until the work is durable.
     pub fn run(self) -> Done {
-        Done { lane: self.lane, done: self.job.run() }
+        Done(match self.work {
+            Work::Store(job) if self.lane == Lane::Witness => Outcome::Witness(job.run()),
+            Work::Store(job) => Outcome::Log(job.run()),
+            Work::Loan(to, reply, loan) => Outcome::Loan(to, reply, loan.run()),
+        })
     }
 }
 
@@ -62,9 +85,9 @@ impl LogDisk {
 
     pub fn hand_out(&mut self, now: u64, output: &mut Output) {
         if now >= self.retry_at {
-            output.jobs.extend(self.store.take_write().map(|job| Job { lane: Lane::Log, job }));
+            output.jobs.extend(self.store.take_write().map(|job| Job::of_store(Lane::Log, job)));
             output.jobs.extend(
-                self.store.take_background().map(|job| Job { lane: Lane::Background, job }),
+                self.store.take_background().map(|job| Job::of_store(Lane::Background, job)),
             );
         }
     }

@@ -1,5 +1,6 @@
 //! What nodes say to each other. The transport states the wire version when it connects.
 
+use crate::repair::RepairMessage;
 use crate::shard::{EntryId, Group};
 use bytes::Bytes;
 use quorate_rules::{Answer, Millis, NodeId, Unknown, Verified};
@@ -61,6 +62,7 @@ pub(crate) enum Message {
     },
     Ping,
     Pong,
+    Repair(Box<RepairMessage>),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

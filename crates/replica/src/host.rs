@@ -9,6 +9,7 @@ use quorate_crypto::{BulkVerifier, Hash};
 use quorate_rules::fleet::Roster;
 use quorate_rules::proof::Receipt;
 use quorate_rules::{Answer, NodeId, Response, Verified};
+use quorate_store::Health;
 use quorate_witness::Witness;
 use rand::rngs::SmallRng;
 use std::sync::Arc;
@@ -37,6 +38,8 @@ pub(crate) struct Host {
     pub elections_won: u64,
     /// Set before a planned stop.
     pub handing_over: bool,
+    /// Set while a base is damaged that no peer has. Only another leader can refill a follower then.
+    pub lacks_a_base: bool,
 }
 
 /// Who waits for an answer, and until when.
@@ -118,11 +121,16 @@ impl Host {
         (0..self.settings.charter.shards).all(|shard| self.witness.is_sure(shard))
     }
 
+    /// Damage, repairs and the scrubber's progress, in both stores.
+    pub fn health(&self) -> Health {
+        self.disk.store.health().and(self.witness.store().health())
+    }
+
     pub fn vitals(&self) -> Vitals {
         Vitals {
             wall_ms: self.now.wall_ms,
             disk_low: self.disk.is_low,
-            stopping: self.handing_over,
+            stopping: self.handing_over || self.lacks_a_base,
         }
     }
 

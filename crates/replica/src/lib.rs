@@ -15,7 +15,7 @@
 //! into a batch, waits until that is committed and applied, and asks the book for the answer.
 //! `shard::gate` holds the answer until the fleet has witnessed every epoch that it reveals, and
 //! `outbox` sends it back. `fleet` answers what concerns no single shard, and reads epochs from the
-//! witnesses when a shard cannot.
+//! witnesses when a shard cannot. `repair` fetches damaged records from other nodes.
 
 mod disk;
 mod fleet;
@@ -27,6 +27,7 @@ mod metrics;
 mod outbox;
 mod pace;
 mod peers;
+mod repair;
 mod replica;
 mod router;
 mod settings;

@@ -5,6 +5,7 @@ use crate::host::Host;
 use crate::router::Shards;
 use crate::shard::Shard;
 use quorate_rules::NodeId;
+use quorate_store::Health;
 
 /// Gauges. Each counts this node's replicas only.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -35,6 +36,8 @@ pub struct Metrics {
     pub forwarded: usize,
     pub unwritten_bytes: usize,
     pub disk_low: bool,
+    /// Damage, repairs and the scrubber's progress.
+    pub health: Health,
     pub roster_version: u64,
     /// The lowest number that its roster has not given out.
     pub next_node: NodeId,
@@ -62,6 +65,7 @@ impl Metrics {
             forwarded,
             unwritten_bytes: host.disk.store.unwritten_bytes(),
             disk_low: host.disk.is_low,
+            health: host.health(),
             roster_version: host.witness.roster().version(),
             next_node: host.witness.roster().next_id(),
         }

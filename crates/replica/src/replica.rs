@@ -1,13 +1,15 @@
 //! The loop of a node: inputs in, one step, outputs out.
 
-use crate::disk::{LOG_DIR, LogDisk};
+use crate::disk::{LOG_DIR, LogDisk, Outcome};
 use crate::fleet::{self, Fleet};
 use crate::frame::{Call, Message};
 use crate::host::{Host, Origin, Pending};
 use crate::map::Acquaintance;
 use crate::pace::Pace;
+use crate::repair::Repairs;
 use crate::router::{Router, Shards};
 use crate::shard::{Group, Shard};
+use crate::stop::unless_damaged;
 use crate::{Done, Frame, Job, Lane, Metrics, Now, Output, Settings, Stop, Ticket};
 use quorate_crypto::BulkVerifier;
 use quorate_rules::ledger::Placement;
@@ -16,6 +18,7 @@ use quorate_store::{Disk, Options, Store, quarantine};
 use quorate_witness::{Effect, Event, Setup, Witness};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// Timeouts, moves and status are seen to this often, on the same beat as consensus's heartbeats.
@@ -33,7 +36,7 @@ pub struct Replica {
     router: Router,
     fleet: Fleet,
     acquaintance: Acquaintance,
-    disk: Arc<dyn Disk>,
+    repairs: Repairs,
     pace: Pace,
     has_input: bool,
     map_changed: bool,
@@ -45,7 +48,8 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Starts from whatever the disk holds, which may be old or nothing. A damaged store is set aside.
+    /// Starts from whatever the disk holds, which may be old, damaged or nothing. A store that has
+    /// lost its catalog is set aside.
     pub fn open(
         settings: Settings,
         disk: Arc<dyn Disk>,
@@ -87,7 +91,7 @@ impl Replica {
             router: Router::new(rng.random()),
             pace: Pace::new(tuning.pace_ms),
             host: Host {
-                witness: Witness::open(setup, disk.clone(), now.monotonic_ms)?,
+                witness: Witness::open(setup, disk, now.monotonic_ms)?,
                 network: charter.network(),
                 settings,
                 first_roster,
@@ -101,11 +105,12 @@ impl Replica {
                 effort_left: 0,
                 elections_won: 0,
                 handing_over: false,
+                lacks_a_base: false,
             },
             shards: Shards::new(),
             fleet: Fleet::default(),
             acquaintance: Acquaintance::default(),
-            disk,
+            repairs: Repairs::default(),
             has_input: true,
             map_changed: true,
             housekeeping_at: 0,
@@ -113,13 +118,17 @@ impl Replica {
             steps: 0,
             stop: None,
         };
+        if let Some(copy) = &recovered.set_aside {
+            tracing::error!(copy, "the end of the log is past repair; starting without it");
+        }
         // Later lineages have higher ids. What a rebuild left behind stays on disk, unopened.
-        for (&id, found) in recovered.groups.iter().rev() {
-            let group = Group::from_id(id);
-            if !replica.shards.contains_key(&group.shard) {
-                replica
-                    .shards
-                    .insert(group.shard, Shard::open(&mut replica.host, group, Some(found))?);
+        let groups = replica.host.disk.store.groups().map(Group::from_id);
+        for (shard, group) in BTreeMap::from_iter(groups.map(|group| (group.shard, group))) {
+            let found = recovered.groups.get(&group.id());
+            let opened = found.map(|it| Shard::open(&mut replica.host, group, Some(it)));
+            match unless_damaged(opened.transpose())?.flatten() {
+                Some(opened) => drop(replica.shards.insert(shard, opened)),
+                None => replica.repairs.open_later(group),
             }
         }
         replica.obey_orders()?;
@@ -153,12 +162,17 @@ impl Replica {
         });
     }
 
-    pub fn handle_done(&mut self, now: Now, Done { lane, done }: Done) {
+    pub fn handle_done(&mut self, now: Now, Done(outcome): Done) {
         self.jobs_out -= 1;
         self.pace.count_input(1);
-        self.handle(now, |Self { host, .. }| match lane {
-            Lane::Witness => Ok(host.witness.handle_disk(host.clock(), done)?),
-            Lane::Log | Lane::Background => host.disk.finish(host.clock(), done),
+        self.handle(now, |Self { host, repairs, .. }| {
+            match outcome {
+                Outcome::Witness(done) => host.witness.handle_disk(host.clock(), done)?,
+                Outcome::Log(done) => host.disk.finish(host.clock(), done)?,
+                Outcome::Loan(to, reply, supply) => repairs.handle_loan(host, to, reply, supply),
+            }
+            repairs.has_news |= host.health().damaged > 0;
+            Ok(())
         });
     }
 
@@ -217,6 +231,7 @@ impl Replica {
                             "the shard lost what this replica holds; copying it anew"
                         );
                         self.close(group.shard);
+                        self.host.disk.store.set_aside(group.id())?;
                         self.host.disk.store.drop_group(group.id());
                         self.host_group(group)?;
                     }
@@ -232,6 +247,7 @@ impl Replica {
             }
             Message::Ping => self.host.outbox.send(from, Message::Pong),
             Message::Pong => {}
+            Message::Repair(message) => self.repairs.handle_message(&mut self.host, from, *message),
         }
         Ok(())
     }
@@ -300,14 +316,7 @@ impl Replica {
             self.jobs_out += output.jobs.len();
             return Ok(output);
         }
-        // A store can be set aside only once no job is writing to it.
-        match self.stop.take_if(|_| self.jobs_out == 0) {
-            Some(stop @ Stop::Damaged { store, .. }) => {
-                quarantine(&*self.disk, store).map_err(Stop::from).and(Err(stop))
-            }
-            Some(stop) => Err(stop),
-            None => Ok(Output::default()),
-        }
+        self.stop.take_if(|_| self.jobs_out == 0).map_or(Ok(Output::default()), Err)
     }
 
     fn work(&mut self) -> Result<(), Stop> {
@@ -333,6 +342,7 @@ impl Replica {
             .for_each(|pending| self.dispatch(pending));
         self.router.advance(&mut self.host, &mut self.shards);
         self.fleet.advance(&mut self.host);
+        self.has_input |= self.repairs.advance(&mut self.host, &mut self.shards)?;
         self.has_input |= self.drain_witness()?;
         self.host.disk.hand_out(self.host.clock(), &mut self.host.outbox.output);
         Ok(())
@@ -347,7 +357,7 @@ impl Replica {
                     self.host.outbox.send(to, Message::Witness(Box::new(message)))
                 }
                 Effect::Disk(job) => {
-                    self.host.outbox.output.jobs.push(Job { lane: Lane::Witness, job })
+                    self.host.outbox.output.jobs.push(Job::of_store(Lane::Witness, job))
                 }
                 Effect::Event(event) => {
                     any = true;
@@ -384,7 +394,8 @@ impl Replica {
     }
 
     fn keep_house(&mut self) -> Result<(), Stop> {
-        let Self { host, shards, router, fleet, .. } = self;
+        let Self { host, shards, router, fleet, repairs, .. } = self;
+        repairs.keep_house(host, shards)?;
         self.housekeeping_at = (host.clock() + 1).next_multiple_of(HOUSEKEEPING_MS);
         host.disk.measure(host.clock(), host.settings.tuning.disk_reserve_bytes)?;
         let is_copying = |shard: &&Shard| {
@@ -409,7 +420,7 @@ impl Replica {
         {
             self.acquaintance.update(host, shards);
         }
-        fleet::publish_status(host, shards)
+        unless_damaged(fleet::publish_status(host, shards)).map(drop)
     }
 
     /// Before this time a step does nothing, so the caller may sleep through any input until then.

@@ -8,7 +8,7 @@ use quorate_witness::STORE_DIR as WITNESS_DIR;
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Stop {
-    /// The damaged data has been set aside. Open the replica again, and it refills from its peers.
+    /// A read met damage. The store repairs it, so callers within the replica wait and go on.
     #[error("the store `{store}` is damaged: {problem}")]
     Damaged { store: &'static str, problem: String },
     /// A record passes its checksum and does not decode. A peer's copy would be no better.
@@ -27,6 +27,14 @@ pub enum Stop {
     NewerFormat(u8),
     #[error(transparent)]
     Disk(Error),
+}
+
+/// Turns damage into `None`, for a caller that will come to the same work again.
+pub(crate) fn unless_damaged<T>(result: Result<T, Stop>) -> Result<Option<T>, Stop> {
+    match result {
+        Err(Stop::Damaged { .. }) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 impl Stop {

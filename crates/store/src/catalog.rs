@@ -38,6 +38,15 @@ pub enum Change {
     },
     InstallBase(CheckpointFile),
     Drop,
+    /// Puts a repaired file in place of a damaged one, or only removes that.
+    ReplaceCheckpoint {
+        number: u64,
+        with: Option<CheckpointFile>,
+    },
+    ReplaceVolume {
+        number: u64,
+        with: Option<Volume>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -120,9 +129,10 @@ impl Group {
         })
     }
 
-    fn needs_segment(&self, segment: u64) -> bool {
+    /// The position of the span that includes a segment.
+    pub fn span_with(&self, segment: u64) -> Option<usize> {
         let later = self.spans.partition_point(|span| *span.segments.end() < segment);
-        self.spans.get(later).is_some_and(|span| span.segments.contains(&segment))
+        self.spans.get(later).is_some_and(|span| span.segments.contains(&segment)).then_some(later)
     }
 
     fn release_segments_before(&mut self, segment: u64, released: &mut Vec<Name>) {
@@ -222,6 +232,22 @@ impl Catalog {
                 self.tail.remove(&id);
                 self.groups.remove(&id);
             }
+            Change::ReplaceCheckpoint { number, with } => {
+                if let Some(base) = group.base.as_mut().filter(|base| base.number == number) {
+                    *base = with.ok_or("the base would be lost")?;
+                } else {
+                    let at = group.checkpoints.iter().position(|file| file.number == number);
+                    let at = at.ok_or("a replaced checkpoint does not exist")?;
+                    group.checkpoints.splice(at..=at, with);
+                }
+                self.released.push(Name::Checkpoint(number));
+            }
+            Change::ReplaceVolume { number, ref with } => {
+                let at = group.volumes.iter().position(|volume| volume.number == number);
+                let at = at.ok_or("a replaced volume does not exist")?;
+                group.volumes.splice(at..=at, with.clone());
+                self.released.push(Name::Volume(number));
+            }
         }
         Ok(())
     }
@@ -249,11 +275,31 @@ impl Catalog {
         extents
     }
 
+    pub fn needs_segment(&self, segment: u64) -> bool {
+        self.groups.values().any(|group| group.span_with(segment).is_some())
+    }
+
+    /// The checkpoint with this file number, and its group.
+    pub fn checkpoint(&self, number: u64) -> Option<(GroupId, CheckpointFile)> {
+        self.groups.iter().find_map(|(&id, group)| {
+            let mut kept = group.base.iter().chain(&group.checkpoints);
+            Some((id, *kept.find(|file| file.number == number)?))
+        })
+    }
+
+    /// The group of the volume with this number, the index at which the one before it ends, and itself.
+    pub fn volume(&self, number: u64) -> Option<(GroupId, u64, &Volume)> {
+        self.groups.iter().find_map(|(&id, group)| {
+            let at = group.volumes.iter().position(|volume| volume.number == number)?;
+            Some((id, group.volumes[..at].last().map_or(0, |it| it.last_index), &group.volumes[at]))
+        })
+    }
+
     /// The files that no group needs since the last call.
     pub fn take_garbage(&mut self) -> Vec<Name> {
         let mut garbage = std::mem::take(&mut self.released);
         garbage.retain(|name| match *name {
-            Name::Segment(segment) => !self.groups.values().any(|g| g.needs_segment(segment)),
+            Name::Segment(segment) => !self.needs_segment(segment),
             _ => true,
         });
         garbage

@@ -3,13 +3,39 @@
 //! Equal frames let any part be read and verified alone, which is how a base is sent to a peer.
 
 use crate::Error;
-use crate::files::{Dir, FRAME_HEADER_BYTES, Name, PREAMBLE_BYTES, preamble};
+use crate::files::{Dir, FRAME_HEADER_BYTES, Name, PREAMBLE_BYTES, checksum, preamble};
 use std::{io, ops::Range};
 
-const CHUNK_BYTES: u64 = 1 << 20;
+pub const CHUNK_BYTES: u64 = 1 << 20;
 
 fn chunk_offset(chunk: u64) -> u64 {
     chunk.saturating_mul(FRAME_HEADER_BYTES + CHUNK_BYTES).saturating_add(PREAMBLE_BYTES)
+}
+
+/// The chunk whose frame starts at `offset`.
+pub fn chunk_at(offset: u64) -> u64 {
+    (offset - PREAMBLE_BYTES) / (FRAME_HEADER_BYTES + CHUNK_BYTES)
+}
+
+/// The part of a state of `size` bytes that a chunk holds.
+pub fn part(size: u64, chunk: u64) -> Range<u64> {
+    let start = chunk.saturating_mul(CHUNK_BYTES).min(size);
+    start..start.saturating_add(CHUNK_BYTES).min(size)
+}
+
+/// Where the last frame ends, for a state of `size` bytes.
+pub fn file_size(size: u64) -> u64 {
+    PREAMBLE_BYTES + size.div_ceil(CHUNK_BYTES).max(1) * FRAME_HEADER_BYTES + size
+}
+
+pub fn chunk_checksum(number: u64, chunk: u64, bytes: &[u8]) -> u64 {
+    checksum(bytes, (number, chunk_offset(chunk)))
+}
+
+pub fn overwrite_chunk(dir: &Dir, number: u64, chunk: u64, bytes: &[u8]) -> Result<(), Error> {
+    let (name, mut frame) = (Name::Checkpoint(number), Vec::new());
+    name.put_frame(&mut frame, chunk_offset(chunk), bytes);
+    dir.open(name)?.overwrite(chunk_offset(chunk), &frame)
 }
 
 /// Writes and syncs the file. The caller syncs the directory.

@@ -6,7 +6,8 @@ use std::io;
 /// A failure of the store.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// Stored data is missing or fails its checksum. Quarantine the store and refill it.
+    /// Stored data is missing or fails its checksum. After a read, the store sees to its repair, so try
+    /// again later. From [`Store::open`](crate::Store::open) it means that no catalog is left.
     #[error("{path} is damaged: {problem}")]
     Damaged { path: String, problem: String },
     /// Stored data passes its checksum and yet makes no sense. That is a bug or another release's
@@ -33,5 +34,13 @@ impl From<io::Error> for Error {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::Full,
             _ => Self::Io(error),
         }
+    }
+}
+
+/// Turns damage into `None`, for a caller that can do without or try again later.
+pub fn unless_damaged<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+    match result {
+        Err(Error::Damaged { .. }) => Ok(None),
+        result => result.map(Some),
     }
 }

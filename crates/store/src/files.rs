@@ -7,13 +7,17 @@
 //!
 //! A frame's checksum is seeded with its file and offset, so good bytes in the wrong place fail too.
 
-use crate::{Disk, Error, File};
+use crate::{Disk, Error, File, correct, unless_damaged};
+use rustix::io::Errno;
 use serde::{Serialize, de::DeserializeOwned};
-use std::{fmt, io, sync::Arc};
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::{fmt, io};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const MAGIC: &[u8; 4] = b"QRTS";
-const FORMAT: u32 = 1;
+/// Format 2 added rewritten segments, and changes that replace a checkpoint or a volume.
+const FORMAT: u32 = 2;
 pub const PREAMBLE_BYTES: u64 = 16;
 pub const FRAME_HEADER_BYTES: u64 = 12;
 
@@ -38,7 +42,11 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 }
 
 pub fn preamble() -> Vec<u8> {
-    let mut bytes = [*MAGIC, FORMAT.to_le_bytes()].concat();
+    preamble_of(FORMAT)
+}
+
+fn preamble_of(format: u32) -> Vec<u8> {
+    let mut bytes = [*MAGIC, format.to_le_bytes()].concat();
     bytes.extend(checksum(&bytes, (0, 0)).to_le_bytes());
     bytes
 }
@@ -90,14 +98,30 @@ impl fmt::Display for Name {
 pub struct Dir {
     pub disk: Arc<dyn Disk>,
     pub path: Arc<str>,
+    suspects: Arc<Mutex<BTreeSet<Name>>>,
 }
 
 impl Dir {
+    pub fn new(disk: Arc<dyn Disk>, path: Arc<str>) -> Self {
+        Self { disk, path, suspects: Arc::default() }
+    }
+
+    /// The files in which a read through this handle or a clone of it has met damage.
+    pub fn suspects(&self) -> MutexGuard<'_, BTreeSet<Name>> {
+        self.suspects.lock().expect("no thread panics while it holds the suspects")
+    }
+
+    /// A handle for those who expect damage, and deal with it themselves.
+    pub fn unsuspecting(&self) -> Self {
+        Self::new(self.disk.clone(), self.path.clone())
+    }
+
     pub fn path_of(&self, name: Name) -> String {
         format!("{}/{name}", self.path)
     }
 
     pub fn damaged(&self, name: Name, problem: impl fmt::Display) -> Error {
+        self.suspects().insert(name);
         Error::Damaged { path: self.path_of(name), problem: problem.to_string() }
     }
 
@@ -119,22 +143,31 @@ impl Dir {
 
     /// Opens a file that must exist, and checks its preamble.
     pub fn open(&self, name: Name) -> Result<OpenFile, Error> {
-        let path = self.path_of(name);
-        let file = self.disk.open(&path).map_err(|error| match error.kind() {
+        let file = self.open_unchecked(name)?;
+        file.check_preamble()?;
+        Ok(file)
+    }
+
+    /// Like [`Dir::open`], and says whether the preamble first had to be written anew.
+    pub fn open_or_correct(&self, name: Name) -> Result<(OpenFile, bool), Error> {
+        let file = self.open_unchecked(name)?;
+        let was_corrected = file.check_or_correct_preamble()?;
+        Ok((file, was_corrected))
+    }
+
+    pub fn open_unchecked(&self, name: Name) -> Result<OpenFile, Error> {
+        let file = self.disk.open(&self.path_of(name)).map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => self.damaged(name, "it is missing"),
             _ => error.into(),
         })?;
-        let file = OpenFile { dir: self.clone(), name, file };
-        let bytes = file.read(0, PREAMBLE_BYTES)?;
-        // The version has its own checksum, so a flipped bit is never taken for a newer format.
-        if !bytes.starts_with(MAGIC) || checksum(&bytes[..8], (0, 0)) != u64_at(&bytes, 8) {
-            return Err(file.damaged("its preamble is wrong"));
-        }
-        match u32_at(&bytes, 4) {
-            found if found > FORMAT => Err(Error::NewerFormat { path, found, supported: FORMAT }),
-            _ => Ok(file),
-        }
+        Ok(OpenFile { dir: self.clone(), name, file })
     }
+}
+
+/// Where a frame ends that is now known to be right.
+pub struct Checked {
+    pub end: u64,
+    pub was_corrected: bool,
 }
 
 /// A file whose reads report anything missing or altered as damage.
@@ -154,6 +187,37 @@ impl OpenFile {
         self.dir.unreadable(self.name, problem)
     }
 
+    fn check_preamble(&self) -> Result<(), Error> {
+        let bytes = self.read(0, PREAMBLE_BYTES)?;
+        // The version has its own checksum, so a flipped bit is never taken for a newer format.
+        if !bytes.starts_with(MAGIC) || checksum(&bytes[..8], (0, 0)) != u64_at(&bytes, 8) {
+            return Err(self.damaged("its preamble is wrong"));
+        }
+        let (path, found) = (|| self.dir.path_of(self.name), u32_at(&bytes, 4));
+        if found > FORMAT {
+            return Err(Error::NewerFormat { path: path(), found, supported: FORMAT });
+        }
+        Ok(())
+    }
+
+    /// Replaces a wrong preamble by the known one that is most like it, and says whether it had to.
+    pub fn check_or_correct_preamble(&self) -> Result<bool, Error> {
+        if unless_damaged(self.check_preamble())?.is_some() {
+            return Ok(false);
+        }
+        let found = self.read(0, PREAMBLE_BYTES)?;
+        let likeness = |known: &Vec<u8>| known.iter().zip(&found).filter(|(a, b)| a == b).count();
+        let nearest = (1..=FORMAT).map(preamble_of).max_by_key(likeness);
+        self.overwrite(0, &nearest.expect("there is a format"))?;
+        Ok(true)
+    }
+
+    /// Durably writes bytes in place.
+    pub fn overwrite(&self, offset: u64, bytes: &[u8]) -> Result<(), Error> {
+        self.file.write_at(offset, bytes)?;
+        Ok(self.file.sync()?)
+    }
+
     pub fn read(&self, offset: u64, len: u64) -> Result<Vec<u8>, Error> {
         let too_short = || self.damaged(format_args!("it lacks {len} bytes at offset {offset}"));
         let end = offset.saturating_add(len);
@@ -164,6 +228,10 @@ impl OpenFile {
         match self.file.read_at(offset, &mut bytes) {
             Ok(()) => Ok(bytes),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(too_short()),
+            // This is how a drive reports a sector that it cannot read.
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+                Err(self.damaged(error))
+            }
             Err(error) => Err(error.into()),
         }
     }
@@ -177,6 +245,21 @@ impl OpenFile {
             return Err(self.damaged(format_args!("the frame at offset {offset} is corrupt")));
         }
         Ok((payload, start + len))
+    }
+
+    /// Verifies the frame at `offset`, after correcting it in place if one byte is wrong.
+    pub fn frame_or_correct(&self, offset: u64) -> Result<Checked, Error> {
+        match self.frame(offset) {
+            Err(Error::Damaged { .. }) if correct::frame(self, offset)? => {
+                Ok(Checked { end: self.frame(offset)?.1, was_corrected: true })
+            }
+            frame => Ok(Checked { end: frame?.1, was_corrected: false }),
+        }
+    }
+
+    /// The checksum that the frame at `offset` claims.
+    pub fn stored_checksum(&self, offset: u64) -> Result<u64, Error> {
+        Ok(u64_at(&self.read(offset, FRAME_HEADER_BYTES)?, 4))
     }
 
     /// The value in the frame at `offset`, and the offset that follows it.

@@ -4,6 +4,7 @@ use crate::archive::{self, Volume};
 use crate::catalog::CheckpointFile;
 use crate::files::{Dir, Name};
 use crate::log::Write;
+use crate::repair::{Finding, Inspection, Repair, Repaired, Tally};
 use crate::{Error, File, Run, checkpoint};
 use bytes::Bytes;
 use std::{fmt, io, sync::Arc};
@@ -23,12 +24,16 @@ pub(crate) enum Work {
     Write(Arc<Write>),
     Checkpoint { file: CheckpointFile, state: Bytes, run: Arc<Run>, volume: Option<Volume> },
     Delete(Vec<Name>),
+    Inspect(Box<Inspection>),
+    Repair { name: Name, repair: Box<Repair>, tail: Option<Arc<dyn File>> },
 }
 
 pub(crate) enum Outcome {
     Write(io::Result<Arc<dyn File>>),
     Checkpoint(Result<Option<Volume>, Error>),
     Delete(io::Result<()>),
+    Inspect(Box<Inspection>, Tally, Result<Option<Finding>, Error>),
+    Repair(Box<Repair>, Result<Option<Repaired>, Error>),
 }
 
 impl Job {
@@ -41,6 +46,15 @@ impl Job {
                 Outcome::Checkpoint(write_checkpoint(dir, file, &state, &run, volume))
             }
             Work::Delete(names) => Outcome::Delete(delete(dir, &names)),
+            Work::Inspect(mut inspection) => {
+                let mut tally = Tally::default();
+                let result = inspection.step(&dir.unsuspecting(), &mut tally);
+                Outcome::Inspect(inspection, tally, result)
+            }
+            Work::Repair { name, mut repair, tail } => {
+                let result = repair.step(&dir.unsuspecting(), name, tail);
+                Outcome::Repair(repair, result)
+            }
         })
     }
 }

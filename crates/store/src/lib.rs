@@ -11,8 +11,9 @@
 //!    hand each result to [`Store::finish`]. Ask both again after every `finish`.
 //! 3. Acknowledge nothing until [`Store::durable`] reaches the number noted in step 1.
 //! 4. On [`Error::Full`], wait a little and carry on: the same work is handed out again.
-//!    On [`Error::Damaged`], drop the store, call [`quarantine`] and refill from peers.
-//!    On [`Error::Io`], stop.
+//!    On [`Error::Damaged`] from a read, try again later. On any other error, stop.
+//! 5. Call [`Store::tick`], which paces the scrubber. Take each of [`Store::wants`] to a peer's
+//!    [`Store::lend`], and bring the answer to [`Store::supply`].
 //!
 //! ```
 //! use quorate_store::{Options, SimDisk, Store};
@@ -37,23 +38,29 @@
 //!
 //! The log is the only manifest. A checkpoint or a run exists once a log record names its file, and
 //! a file is deleted once the record that lets it go is durable. So every change of any kind is one
-//! atomic batch, and there is one recovery procedure. Nothing is ever rewritten or compacted.
+//! atomic batch, and there is one recovery procedure. Nothing is compacted, and only a repair
+//! rewrites anything.
 
 mod archive;
+mod aside;
 mod catalog;
 mod checkpoint;
+mod correct;
 mod disk;
 mod error;
 mod files;
 mod job;
 mod log;
+mod repair;
 mod store;
 
 pub use archive::{KEY_BYTES, Key, Run, key};
+pub use aside::quarantine;
 pub use disk::{Disk, File, RealDisk, SimDisk, SimImage, Unsynced};
-pub use error::Error;
+pub use error::{Error, unless_damaged};
 pub use job::{Done, Job};
-pub use store::{Base, Checkpoint, Options, Recovered, RecoveredGroup, Store, quarantine};
+pub use repair::{Health, Loan, Lost, Scrub, Supply, Want};
+pub use store::{Base, Checkpoint, Options, Recovered, RecoveredGroup, Store};
 
 /// Names one of the logs in a store.
 pub type GroupId = u64;

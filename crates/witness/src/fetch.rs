@@ -56,10 +56,11 @@ pub(crate) fn handle_piece(cx: &mut Context, from: NodeId, offer: &Offer) -> Res
     if fetch.asked.take_if(|asked| *asked == from).is_none() {
         return Ok(());
     }
-    if let Some(after) = resume {
+    // A holder whose copy is damaged there gives no records, and must not be asked for ever.
+    if let Some(after) = resume.filter(|after| *after != fetch.after || !offer.records.is_empty()) {
         (fetch.after, fetch.holder, fetch.failures, fetch.due) = (after, Some(from), 0, 0);
     } else {
-        fetch.after = cx.ledgers.get(offer.shard).accepted.head.length;
+        fetch.after = resume.unwrap_or(cx.ledgers.get(offer.shard).accepted.head.length);
         fetch.due = cx.now + (RETRY_MS << fetch.failures.min(MAX_RETRY_DOUBLINGS));
         fetch.failures += 1;
     }

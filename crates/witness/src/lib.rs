@@ -26,6 +26,7 @@
 //!    [`Event::Witnessed`]. A new leader publishes again what it finds unwitnessed.
 //! 4. Answer [`Event::ConfirmHead`] after a ReadIndex round, having published the whole tail.
 //! 5. Append `Record::Witnesses(v)` only once [`Witness::roster`] has reached version `v`.
+//! 6. Call [`Witness::tend_store`], and get what [`Witness::store`] wants from other nodes.
 //!
 //! Peers may crash, stall and lose or roll back their disks, but they do not lie: nothing here
 //! checks a signature.

@@ -1,6 +1,7 @@
 //! The host's side of a witness. How inputs become effects is in `drive`.
 
 mod drive;
+mod repair;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -64,11 +65,12 @@ pub struct Witness {
 }
 
 impl Witness {
-    /// Opens the store in [`crate::STORE_DIR`] and starts to catch up. On [`Error::Damaged`], from
-    /// this or any later call, quarantine that directory and open again under a new start id.
+    /// Opens the store in [`crate::STORE_DIR`] and starts to catch up. On [`Error::Damaged`],
+    /// quarantine that directory and open again. From a later read, that error passes with the repair.
     pub fn open(setup: Setup, disk: Arc<dyn Disk>, now: u64) -> Result<Self, Error> {
         let Setup { id, start, seed, shards, founding, contacts } = setup;
-        let ledgers = Ledgers::open(disk, shards)?;
+        let mut ledgers = Ledgers::open(disk, shards)?;
+        repair::shed_damaged_orders(&mut ledgers.store, shards)?;
         let fleet_shard = Name::fleet().shard(shards);
         let mut fleet = Fleet::open(id, founding, &ledgers.store)?;
         fleet.follow(ledgers.get(fleet_shard));
@@ -216,6 +218,11 @@ impl Witness {
     /// a hint; only [`Witness::refresh`] or the shard can say what is current.
     pub fn witnessed(&self, shard: ShardId) -> View<'_> {
         self.cx.ledgers.view_of_held(shard, self.cx.ledgers.get(shard).witnessed.head)
+    }
+
+    /// All that this node holds of the shard's ledger. Its end may yet turn out to be an orphan.
+    pub fn accepted(&self, shard: ShardId) -> View<'_> {
+        self.cx.ledgers.view_of_held(shard, self.cx.ledgers.get(shard).accepted.head)
     }
 
     /// Where the shard lives, by its witnessed ledger, the rebuild orders and the charter. A hint.

@@ -1,8 +1,11 @@
 //! One group's part of the node's shared store, as consensus sees it.
 
 use super::Group;
+use crate::host::Host;
+use crate::router::Shards;
+use crate::stop::unless_damaged;
 use crate::{Stop, format};
-use quorate_consensus::{Chunk, Entry, History, Index, Restored, Summary, Write};
+use quorate_consensus::{Chunk, Entry, History, Index, Position, Restored, Summary, Write};
 use quorate_store::{RecoveredGroup, Store};
 use std::io;
 
@@ -54,6 +57,35 @@ impl Log<'_> {
             offset,
             data: self.store.read_base(id, base.index, offset, max_bytes)?,
         })
+    }
+}
+
+impl Group {
+    /// An entry at or after `index` in this node's log, whether or not its replica has started.
+    pub fn position_reaching(
+        self,
+        host: &Host,
+        shards: &Shards,
+        index: Index,
+    ) -> Result<Option<Position>, Stop> {
+        let last = host.disk.store.last_index(self.id());
+        let mut places = [index, index + 1, last].into_iter().filter(|at| *at >= index);
+        places.find_map(|at| self.position(host, shards, at).transpose()).transpose()
+    }
+
+    pub fn holds(self, host: &Host, shards: &Shards, entry: Position) -> Result<bool, Stop> {
+        Ok(self.position(host, shards, entry.index)? == Some(entry))
+    }
+
+    fn position(self, host: &Host, shards: &Shards, at: Index) -> Result<Option<Position>, Stop> {
+        let local = shards.get(&self.shard).filter(|it| it.core.group == self);
+        let (known, store) = (local.and_then(|it| it.core.raft.position(at)), &host.disk.store);
+        let kept = store.first_index(self.id())..=store.last_index(self.id());
+        if known.is_some() || !kept.contains(&at) {
+            return Ok(known);
+        }
+        let entries = unless_damaged(Log { store, group: self }.read(at, 0))?;
+        Ok(entries.map(|entries| entries[0].position()))
     }
 }
 

@@ -6,11 +6,13 @@ mod leader;
 mod log;
 mod mover;
 mod past;
+mod replay;
 mod tenure;
 mod waiters;
 
 use crate::frame::Message;
 use crate::host::{Host, Pending};
+use crate::stop::unless_damaged;
 use crate::{Stop, format};
 pub(crate) use agreement::EntryId;
 use agreement::{Agreement, Verdict};
@@ -28,6 +30,7 @@ use quorate_rules::{Millis, NodeId, ShardId, Unknown};
 use quorate_store::{GroupId, RecoveredGroup, Run};
 use quorate_witness::Event;
 use rand::Rng;
+pub(crate) use replay::Replay;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use xxhash_rust::xxh3::xxh3_64;
@@ -36,9 +39,11 @@ use xxhash_rust::xxh3::xxh3_64;
 const LOG_PER_CHECKPOINT: u64 = 8;
 /// How long a replica that is in no placement must go unaddressed before its data is dropped.
 const RETIRE_AFTER_MS: u64 = 15_000;
+/// How soon work that met damage is tried again, if nothing else wakes the node.
+const DAMAGE_RETRY_MS: u64 = 20;
 
 /// A consensus group. A rebuild gives a shard a new one.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Group {
     pub shard: ShardId,
     pub lineage: u32,
@@ -77,6 +82,8 @@ pub(crate) struct Shard {
     writing: VecDeque<(u64, u64)>,
     agreement: Agreement,
     addressed_at: u64,
+    /// Keeps it from spinning on work that waits for a repair.
+    rests_until: u64,
     scratch: Vec<u8>,
 }
 
@@ -119,6 +126,26 @@ fn placement_of(group: Group, membership: &Membership) -> Placement {
     }
 }
 
+fn new_book(host: &Host, group: Group) -> Book {
+    Book::new(&host.settings.charter, &host.first_roster, group.shard, host.verifier.clone())
+}
+
+/// Returns the entry's id if it asks for a checkpoint.
+fn apply_to(book: &mut Book, group: Group, entry: &Entry) -> Result<Option<EntryId>, Stop> {
+    match &entry.payload {
+        Payload::Data(data) => {
+            let batch: Batch = format::decode(data)?.0;
+            let checkpoint = batch.checkpoint;
+            book.apply(entry.index, batch);
+            return Ok(checkpoint.then(|| (entry.index, xxh3_64(data) ^ entry.term)));
+        }
+        Payload::Elected { unanimous: true, .. } => book.ledger_mut().require_sweep(),
+        Payload::Membership(membership) => book.ledger_mut().place(placement_of(group, membership)),
+        Payload::Elected { .. } | Payload::Marker => {}
+    }
+    Ok(None)
+}
+
 impl Shard {
     /// Starts the replica, unsure, from what the disk holds of it.
     pub fn open(
@@ -129,12 +156,7 @@ impl Shard {
         let log = Log { store: &host.disk.store, group };
         let (restored, saved) =
             found.map(|found| log.restore(found)).transpose()?.unwrap_or_default();
-        let mut book = Book::new(
-            &host.settings.charter,
-            &host.first_roster,
-            group.shard,
-            host.verifier.clone(),
-        );
+        let mut book = new_book(host, group);
         saved.map(|bytes| book.restore(bytes)).transpose().map_err(Stop::unreadable_log)?;
         let checkpointed = Checkpointed {
             bytes: saved.map_or(0, |it| it.len() as u64),
@@ -151,6 +173,7 @@ impl Shard {
             writing: VecDeque::new(),
             agreement: Agreement::default(),
             addressed_at: host.clock(),
+            rests_until: 0,
             scratch: Vec::new(),
         };
         shard.learn_placement(&host.witness.placement(group.shard));
@@ -185,9 +208,21 @@ impl Shard {
 
     pub fn handle_witness(&mut self, host: &mut Host, event: Event) -> Result<(), Stop> {
         self.follow_role(host);
-        self.leader
-            .as_mut()
-            .map_or(Ok(()), |leader| leader.handle_witness(host, &mut self.core, event))
+        self.lead(host, |leader, host, core| leader.handle_witness(host, core, event))
+    }
+
+    /// Does a leader's work, if it leads. Damage may end that halfway, so the leader then starts afresh.
+    fn lead(
+        &mut self,
+        host: &mut Host,
+        work: impl FnOnce(&mut Leader, &mut Host, &mut Core) -> Result<(), Stop>,
+    ) -> Result<(), Stop> {
+        if let Some(leader) = &mut self.leader
+            && unless_damaged(work(leader, host, &mut self.core))?.is_none()
+        {
+            self.resign(host);
+        }
+        Ok(())
     }
 
     pub fn handle_state_hash(
@@ -249,21 +284,19 @@ impl Shard {
         self.core.raft.tick(host.clock());
         self.follow_role(host);
         while (*budget > 0 || self.leads())
-            && let Some(committed) = self
-                .core
-                .raft
-                .take_committed(&Log { store: &host.disk.store, group: self.core.group })?
+            && let Some(committed) = self.take_committed(host)?
         {
             *budget = budget.saturating_sub(self.apply(host, committed)?);
             if *budget == 0 {
                 break;
             }
         }
-        if let Some(leader) = &mut self.leader {
-            leader.advance(host, &mut self.core)?;
-        }
+        self.lead(host, Leader::advance)?;
         let group = self.core.group;
-        self.core.raft.flush(host.clock(), &Log { store: &host.disk.store, group })?;
+        let flushed = self.core.raft.flush(host.clock(), &Log { store: &host.disk.store, group });
+        if unless_damaged(flushed.map_err(Stop::from))?.is_none() && host.lacks_a_base {
+            self.make_way(host);
+        }
         while let Some(effect) = self.core.raft.poll_effect() {
             match effect {
                 Effect::Send { to, message } => {
@@ -280,6 +313,21 @@ impl Shard {
             }
         }
         Ok(())
+    }
+
+    fn take_committed(&mut self, host: &Host) -> Result<Option<Committed>, Stop> {
+        let log = Log { store: &host.disk.store, group: self.core.group };
+        let taken = unless_damaged(self.core.raft.take_committed(&log).map_err(Stop::from))?;
+        if taken.is_none() {
+            self.rests_until = host.clock() + DAMAGE_RETRY_MS;
+        }
+        Ok(taken.flatten())
+    }
+
+    /// Hands the shard to a replica that can refill a follower, since this one cannot.
+    fn make_way(&mut self, host: &Host) {
+        let mut fit = self.core.raft.status().followers.into_iter().map(|it| it.id);
+        fit.any(|to| host.peers.would_lead(to) && self.core.raft.transfer_leadership(to).is_ok());
     }
 
     /// A leader's pending work belongs to its term, so none of it can be answered in a later one.
@@ -318,23 +366,9 @@ impl Shard {
         let core = &mut self.core;
         assert_eq!(entry.index, core.applied + 1, "entries apply in order");
         core.applied = entry.index;
-        match &entry.payload {
-            Payload::Data(data) => {
-                let batch: Batch = format::decode(data)?.0;
-                let checkpoint = batch.checkpoint;
-                core.book.apply(entry.index, batch);
-                core.checkpointed.logged_since += entry.size() as u64;
-                if checkpoint {
-                    self.checkpoint(host, (entry.index, xxh3_64(data) ^ entry.term))?;
-                }
-            }
-            Payload::Elected { unanimous: true, .. } => core.book.ledger_mut().require_sweep(),
-            Payload::Membership(membership) => {
-                core.book.ledger_mut().place(placement_of(core.group, membership))
-            }
-            Payload::Elected { .. } | Payload::Marker => {}
-        }
-        Ok(())
+        core.checkpointed.logged_since += entry.size() as u64;
+        let checkpoint = apply_to(&mut core.book, core.group, entry)?;
+        checkpoint.map_or(Ok(()), |id| self.checkpoint(host, id))
     }
 
     fn checkpoint(&mut self, host: &mut Host, entry: EntryId) -> Result<(), Stop> {
@@ -386,9 +420,12 @@ impl Shard {
     /// Whether the shard has left this node, so that its data may go.
     ///
     /// The local copy of the placement may lag, so a replica whose own log has made it a voter since
-    /// then stays: dropping it would be one more lost disk.
+    /// then stays: dropping it would be one more lost disk. So does one whose witness has not caught
+    /// up, since log and placement may both be old.
     pub fn is_retired(&self, host: &Host) -> bool {
-        if host.clock() < self.addressed_at + RETIRE_AFTER_MS {
+        if host.clock() < self.addressed_at + RETIRE_AFTER_MS
+            || !host.witness.is_sure(self.core.group.shard)
+        {
             return false;
         }
         let placement = host.witness.placement(self.core.group.shard);
@@ -399,7 +436,7 @@ impl Shard {
 
     pub fn next_deadline(&self) -> u64 {
         let leader = self.leader.as_ref().map_or(u64::MAX, |leader| leader.next_deadline());
-        leader.min(self.core.raft.next_deadline())
+        leader.min(self.core.raft.next_deadline().max(self.rests_until))
     }
 
     /// False for a replica that the shard has left behind, and that only waits to be dropped.

@@ -3,6 +3,7 @@
 use super::Group;
 use super::log::Log;
 use crate::host::Host;
+use crate::stop::unless_damaged;
 use crate::{Stop, format};
 use quorate_consensus::Payload;
 use quorate_crypto::Hash;
@@ -29,14 +30,17 @@ impl<'a> Stored<'a> {
         Self { host, group, witnessed, fault: OnceCell::new() }
     }
 
-    /// A disk error is no answer. The caller is told to retry, and this stops the replica.
+    /// A disk error is no answer. The caller is told to retry, and unless it is damage, which is
+    /// repaired meanwhile, this stops the replica.
     pub fn finish(self) -> Result<(), Stop> {
         self.fault.into_inner().map_or(Ok(()), Err)
     }
 
     fn check<T>(&self, result: Result<T, impl Into<Stop>>) -> Result<T, Failure> {
         result.map_err(|error| {
-            self.fault.get_or_init(|| error.into());
+            if let Err(stop) = unless_damaged::<()>(Err(error.into())) {
+                self.fault.get_or_init(|| stop);
+            }
             Unknown::Busy.into()
         })
     }

@@ -3,14 +3,16 @@
 //! Runs are never merged. Keys carry a stamp that roughly follows time, so a search skips every
 //! volume and run whose stamps it cannot want. Memory holds one summary per volume.
 
+mod rebuild;
 mod run;
 mod stamps;
 mod volume;
 
+pub use rebuild::{Gap, Rebuild};
 pub use run::Run;
+pub use stamps::Stamps;
 pub use volume::{Volume, append_run, search_volume};
 
-use stamps::Stamps;
 use std::collections::BTreeMap;
 
 /// The length of a [`Key`].
@@ -28,7 +30,7 @@ pub fn key(committee: u32, stamp: u64, hash: &[u8; 32]) -> Key {
     key
 }
 
-fn stamp(key: &Key) -> u64 {
+pub fn stamp(key: &Key) -> u64 {
     u64::from_be_bytes(key[4..12].try_into().expect("eight bytes"))
 }
 
@@ -37,12 +39,18 @@ pub struct Search {
     low: Key,
     high: Key,
     limit: usize,
+    stamps: Option<Stamps>,
     found: BTreeMap<Key, Vec<u8>>,
 }
 
 impl Search {
     pub fn new(low: Key, high: Key, limit: usize) -> Self {
-        Self { low, high, limit, found: BTreeMap::new() }
+        Self { low, high, limit, stamps: None, found: BTreeMap::new() }
+    }
+
+    /// Takes only records with these stamps.
+    pub fn among(self, stamps: Stamps) -> Self {
+        Self { stamps: Some(stamps), ..self }
     }
 
     pub fn into_records(self) -> Vec<(Key, Vec<u8>)> {
@@ -54,7 +62,8 @@ impl Search {
     }
 
     fn offer(&mut self, key: &Key, value: &[u8]) {
-        if *key < self.low || *key > self.high {
+        let is_among = self.stamps.as_ref().is_none_or(|it| it.overlap(stamp(key), stamp(key)));
+        if *key < self.low || *key > self.high || !is_among {
             return;
         }
         self.found.entry(*key).or_insert_with(|| value.to_vec());
@@ -71,6 +80,8 @@ impl Search {
     fn may_want(&self, stamps: &Stamps) -> bool {
         let settled = self.low == self.high && self.found.len() == self.limit;
         let one_committee = self.low[..4] == self.high[..4];
-        !settled && (!one_committee || stamps.overlap(stamp(&self.low), stamp(&self.high)))
+        !settled
+            && self.stamps.as_ref().is_none_or(|wanted| wanted.meet(stamps))
+            && (!one_committee || stamps.overlap(stamp(&self.low), stamp(&self.high)))
     }
 }

@@ -1,6 +1,7 @@
 //! Records packed into one buffer, as `key length:u32 value`, in memory and on disk alike.
 
 use super::{KEY_BYTES, Key};
+use bytes::Bytes;
 
 /// The records that one checkpoint moves to the archive, in any order.
 ///
@@ -21,6 +22,14 @@ impl Run {
         self.0.extend_from_slice(key);
         self.0.extend_from_slice(&len.to_le_bytes());
         self.0.extend_from_slice(value);
+    }
+
+    pub(crate) fn from_bytes(bytes: Bytes) -> Self {
+        Self(bytes.into())
+    }
+
+    pub(crate) fn into_bytes(self) -> Bytes {
+        self.0.into()
     }
 
     /// Whether the run has no records.

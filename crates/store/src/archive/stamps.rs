@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 const MAX_RANGES: usize = 8;
 
 /// Disjoint inclusive ranges, in order, that cover a set of stamps.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stamps(Vec<(u64, u64)>);
 
 impl Stamps {
@@ -23,6 +23,10 @@ impl Stamps {
 
     pub fn overlap(&self, low: u64, high: u64) -> bool {
         self.0.iter().any(|&(first, last)| first <= high && low <= last)
+    }
+
+    pub fn meet(&self, other: &Self) -> bool {
+        other.0.iter().any(|&(first, last)| self.overlap(first, last))
     }
 
     fn from_ranges(mut ranges: Vec<(u64, u64)>) -> Self {

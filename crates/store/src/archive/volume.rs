@@ -8,7 +8,7 @@
 //! key, and its offset after the fences. Only the length that the log vouches for is ever read, so a
 //! crash while a run is added leaves nothing to repair.
 
-use super::{Run, Search, Stamps, stamp};
+use super::{Key, Run, Search, Stamps, stamp};
 use crate::Error;
 use crate::files::{Dir, FRAME_HEADER_BYTES, Name, OpenFile, PREAMBLE_BYTES, encode, preamble};
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,7 @@ pub struct Volume {
     /// The index of the checkpoint that added the newest run.
     pub last_index: u64,
     runs: u32,
-    stamps: Stamps,
+    pub(super) stamps: Stamps,
     directory_offset: Option<u64>,
 }
 
@@ -52,6 +52,22 @@ impl Volume {
 
 /// Sorts `run`, adds it to `volume` and syncs the file. The caller syncs the directory.
 pub fn append_run(dir: &Dir, volume: &Volume, index: u64, run: &Run) -> Result<Volume, Error> {
+    add_run(dir, volume, index, run, Closing::WhenFull)
+}
+
+#[derive(PartialEq)]
+pub(super) enum Closing {
+    WhenFull,
+    Never,
+}
+
+pub(super) fn add_run(
+    dir: &Dir,
+    volume: &Volume,
+    index: u64,
+    run: &Run,
+    closing: Closing,
+) -> Result<Volume, Error> {
     let mut records: Vec<_> = run.records().collect();
     records.sort_by_key(|(key, _)| *key);
     records.dedup_by_key(|(key, _)| *key);
@@ -85,7 +101,8 @@ pub fn append_run(dir: &Dir, volume: &Volume, index: u64, run: &Run) -> Result<V
     }
 
     let (runs, stamps) = (volume.runs.saturating_add(1), volume.stamps.union(&header.stamps));
-    let is_full = runs >= MAX_VOLUME_RUNS || end(&buffer) >= MAX_VOLUME_BYTES;
+    let is_full = closing == Closing::WhenFull
+        && (runs >= MAX_VOLUME_RUNS || end(&buffer) >= MAX_VOLUME_BYTES);
     let directory_offset = is_full.then(|| end(&buffer));
     if is_full {
         let mut directory = read_directory(&file, volume)?;
@@ -98,18 +115,47 @@ pub fn append_run(dir: &Dir, volume: &Volume, index: u64, run: &Run) -> Result<V
     Ok(Volume { number, size, last_index: index, runs, stamps, directory_offset })
 }
 
+/// Ends a volume with its directory, full or not.
+pub(super) fn close(dir: &Dir, volume: &Volume) -> Result<Volume, Error> {
+    let (file, mut frame) = (dir.open(Name::Volume(volume.number))?, Vec::new());
+    file.name.put_frame(&mut frame, volume.size, &encode(&read_directory(&file, volume)?));
+    file.overwrite(volume.size, &frame)?;
+    let (size, directory_offset) = (volume.size + frame.len() as u64, Some(volume.size));
+    Ok(Volume { size, directory_offset, ..volume.clone() })
+}
+
 /// One read for a full volume; one for each run otherwise.
-fn read_directory(file: &OpenFile, volume: &Volume) -> Result<Directory, Error> {
+pub(super) fn read_directory(file: &OpenFile, volume: &Volume) -> Result<Directory, Error> {
     if let Some(offset) = volume.directory_offset {
         return Ok(file.decode(offset)?.0);
     }
-    let (mut directory, mut offset) = (Directory::new(), PREAMBLE_BYTES);
-    while offset < volume.size {
+    let mut directory = Directory::new();
+    walk_runs(file, volume, &mut directory).map(|()| directory)
+}
+
+/// Lists the runs by their headers. After a failure, `found` holds those before it.
+pub(super) fn walk_runs(
+    file: &OpenFile,
+    volume: &Volume,
+    found: &mut Directory,
+) -> Result<(), Error> {
+    let mut offset = PREAMBLE_BYTES;
+    while offset < volume.directory_offset.unwrap_or(volume.size) {
         let (header, fences_offset): (RunHeader, _) = file.decode(offset)?;
         offset = fences_offset.saturating_add(header.size);
-        directory.push((header.stamps, fences_offset));
+        found.push((header.stamps, fences_offset));
     }
-    Ok(directory)
+    Ok(())
+}
+
+/// The first key and the offset of each block of a run.
+pub(super) fn read_fences(file: &OpenFile, fences_offset: u64) -> Result<Vec<(Key, u64)>, Error> {
+    let (fences, blocks_offset) = file.frame(fences_offset)?;
+    let parse = |(key, offset): (&Key, &[u8])| {
+        let offset = offset.try_into().map_err(|_| file.unreadable("a fence is malformed"))?;
+        Ok((*key, blocks_offset.saturating_add(u64::from_le_bytes(offset))))
+    };
+    Run(fences).records().map(parse).collect()
 }
 
 pub fn search_volume(dir: &Dir, volume: &Volume, search: &mut Search) -> Result<(), Error> {
@@ -126,17 +172,13 @@ pub fn search_volume(dir: &Dir, volume: &Volume, search: &mut Search) -> Result<
 }
 
 fn search_run(file: &OpenFile, fences_offset: u64, search: &mut Search) -> Result<(), Error> {
-    let (fences, blocks_offset) = file.frame(fences_offset)?;
-    let fences = Run(fences);
-    let fences: Vec<_> = fences.records().collect();
-    let first = fences.partition_point(|(key, _)| **key <= search.low).saturating_sub(1);
+    let fences = read_fences(file, fences_offset)?;
+    let first = fences.partition_point(|(key, _)| *key <= search.low).saturating_sub(1);
     for &(key, offset) in &fences[first..] {
-        if *key > search.high {
+        if key > search.high {
             break;
         }
-        let offset = offset.try_into().map_err(|_| file.damaged("a fence is malformed"))?;
-        let (block, _) = file.frame(blocks_offset.saturating_add(u64::from_le_bytes(offset)))?;
-        search.offer_run(&Run(block));
+        search.offer_run(&Run(file.frame(offset)?.0));
     }
     Ok(())
 }

@@ -25,8 +25,10 @@ pub trait Disk: Send + Sync {
     fn list(&self, dir: &str) -> io::Result<Vec<String>>;
     /// Makes the names in a directory durable.
     fn sync_dir(&self, dir: &str) -> io::Result<()>;
-    /// Durably moves the directory `from` to `to`, deleting what was there.
-    fn replace_dir(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Gives a file a second name, in a directory that exists.
+    fn link(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Durably moves the directory `from` to `to`, which must be missing or empty.
+    fn move_dir(&self, from: &str, to: &str) -> io::Result<()>;
     /// The space left. Cheap enough to ask many times a second.
     fn free_bytes(&self) -> io::Result<u64>;
 }
@@ -44,6 +46,8 @@ pub trait File: Send + Sync {
     fn append(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Cuts the file to `size` bytes.
     fn truncate(&self, size: u64) -> io::Result<()>;
+    /// Drops the file from the page cache, so that the next read of it reaches the medium.
+    fn evict(&self) -> io::Result<()>;
     /// Makes earlier writes durable. After a failure they may be readable yet never reach the disk.
     fn sync(&self) -> io::Result<()>;
 }

@@ -70,8 +70,11 @@ impl Disk for RealDisk {
         fs::File::open(self.root.join(dir))?.sync_all()
     }
 
-    fn replace_dir(&self, from: &str, to: &str) -> io::Result<()> {
-        unless_missing(fs::remove_dir_all(self.root.join(to)))?;
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::hard_link(self.root.join(from), self.root.join(to))
+    }
+
+    fn move_dir(&self, from: &str, to: &str) -> io::Result<()> {
         self.rename(from, to)?;
         self.locked_root.sync_all()
     }

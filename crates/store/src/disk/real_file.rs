@@ -61,7 +61,9 @@ impl File for RealFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.last_append().take();
+        // A repair writes from another thread, and must not overlap an append to the same block.
+        let mut last_append = self.last_append();
+        *last_append = None;
         self.cached.write_all_at(bytes, offset)
     }
 
@@ -91,6 +93,16 @@ impl File for RealFile {
     fn truncate(&self, size: u64) -> io::Result<()> {
         self.last_append().take();
         self.cached.set_len(size)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn evict(&self) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(&self.cached, 0, None, rustix::fs::Advice::DontNeed)?)
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn evict(&self) -> io::Result<()> {
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -138,7 +138,8 @@ impl SimImage {
     }
 
     fn used_bytes(&self) -> u64 {
-        self.names.values().map(|inode| self.inodes[inode].cached.size as u64).sum()
+        let named: BTreeSet<_> = self.names.values().collect();
+        named.into_iter().map(|inode| self.inodes[inode].cached.size as u64).sum()
     }
 }
 
@@ -335,18 +336,32 @@ impl Disk for SimDisk {
         Ok(())
     }
 
-    fn replace_dir(&self, from: &str, to: &str) -> io::Result<()> {
+    fn link(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut sim = self.sim();
+        sim.begin_write()?;
+        let inode = sim.image.lookup(from)?;
+        if sim.image.names.contains_key(to) {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        sim.image.change_names(vec![(to.into(), Some(inode))]);
+        Ok(())
+    }
+
+    fn move_dir(&self, from: &str, to: &str) -> io::Result<()> {
         let mut sim = self.sim();
         sim.begin_write()?;
         let image = &mut sim.image;
+        if image.names.keys().any(|path| name_in(path, to).is_some()) {
+            return Err(ErrorKind::DirectoryNotEmpty.into());
+        }
         image.sync_names(from);
         image.sync_names(to);
         let moved = |(path, inode): (String, u64)| match name_in(&path, from) {
-            Some(name) => Some((format!("{to}/{name}"), inode)),
-            None => name_in(&path, to).is_none().then_some((path, inode)),
+            Some(name) => (format!("{to}/{name}"), inode),
+            None => (path, inode),
         };
         for names in [&mut image.names, &mut image.durable_names] {
-            *names = std::mem::take(names).into_iter().filter_map(moved).collect();
+            *names = std::mem::take(names).into_iter().map(moved).collect();
         }
         image.forget_nameless_inodes();
         Ok(())
@@ -424,6 +439,10 @@ impl File for SimFile {
         let inode = sim.image.inode_mut(self.inode)?;
         inode.dirty.extend(size as usize / SECTOR..inode.cached.sectors.len());
         inode.cached.resize(size as usize);
+        Ok(())
+    }
+
+    fn evict(&self) -> io::Result<()> {
         Ok(())
     }
 

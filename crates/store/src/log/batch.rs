@@ -9,7 +9,7 @@
 
 use crate::catalog::Change;
 use crate::files::{Name, OpenFile, checksum, encode, u32_at, u64_at};
-use crate::{Error, GroupId};
+use crate::{Error, GroupId, correct, unless_damaged};
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 4] = b"QRTB";
@@ -28,6 +28,10 @@ pub struct Location {
 }
 
 impl Location {
+    pub fn of(group: GroupId, index: u64, entry: &[u8], offset: u64) -> Self {
+        Self { offset, len: entry.len() as u32, checksum: checksum(entry, (group, index)) as u32 }
+    }
+
     pub fn holds(&self, group: GroupId, index: u64, bytes: &[u8]) -> bool {
         checksum(bytes, (group, index)) as u32 == self.checksum
     }
@@ -67,11 +71,7 @@ impl Batch {
     pub fn push_entry(&mut self, group: GroupId, index: u64, entry: &[u8]) -> Location {
         let offset = self.end();
         self.bytes.extend_from_slice(entry);
-        Location {
-            offset,
-            len: entry.len() as u32,
-            checksum: checksum(entry, (group, index)) as u32,
-        }
+        Location::of(group, index, entry, offset)
     }
 
     /// The entry at `location`, if it lies in this batch.
@@ -102,21 +102,61 @@ fn parse_header(bytes: &[u8], segment: u64, offset: u64) -> Option<u64> {
     (u32_at(&header(segment, offset, size), 12) == u32_at(bytes, 12)).then_some(size)
 }
 
-/// Verifies the whole batch at `offset`. Returns its changes and the offset that follows it.
-pub fn read(file: &OpenFile, offset: u64) -> Result<(Changes, u64), Error> {
+/// A batch whose header and changes are sound.
+pub struct Found {
+    pub changes: Changes,
+    /// The offset that follows it.
+    pub end: u64,
+    /// The entries that fail their checksums.
+    pub spoilt: Vec<Spoilt>,
+}
+
+/// An entry whose place and checksum are known, and whose bytes are wrong.
+#[derive(Clone, Copy, Debug)]
+pub struct Spoilt {
+    pub group: GroupId,
+    pub index: u64,
+    pub location: Location,
+}
+
+/// Verifies the whole batch at `offset`.
+pub fn read(file: &OpenFile, offset: u64) -> Result<Found, Error> {
     let corrupt = || file.damaged(format_args!("the batch at offset {offset} is corrupt"));
     let header = file.read(offset, HEADER_BYTES as u64)?;
     let size = parse_header(&header, file.name.number(), offset).ok_or_else(corrupt)?;
     let start = offset + HEADER_BYTES as u64;
     let entries = Batch { segment: 0, offset: start, bytes: file.read(start, size)? };
     let (changes, end): (Changes, _) = file.decode(entries.end())?;
-    for (group, change) in &changes {
-        if let Change::Append { index, location } = *change {
-            let entry = entries.entry(0, location);
-            entry.filter(|entry| location.holds(*group, index, entry)).ok_or_else(corrupt)?;
+    let mut spoilt = Vec::new();
+    for &(group, ref change) in &changes {
+        if let Change::Append { index, location } = *change
+            && !entries.entry(0, location).is_some_and(|it| location.holds(group, index, it))
+        {
+            spoilt.push(Spoilt { group, index, location });
         }
     }
-    Ok((changes, end))
+    Ok(Found { changes, end, spoilt })
+}
+
+/// Corrects one wrong byte in the header of the batch at `offset`, and one in its changes.
+/// Returns the batch if that was enough.
+pub fn correct(file: &OpenFile, offset: u64) -> Result<Option<Found>, Error> {
+    let attempt = || {
+        let parse = |header: &[u8]| parse_header(header, file.name.number(), offset);
+        let mut header = file.read(offset, HEADER_BYTES as u64)?;
+        let wrong = match parse(&header) {
+            Some(_) => None,
+            None => correct::one_byte(&mut header, |header| parse(header).is_some()),
+        };
+        let Some(size) = parse(&header) else { return Ok(None) };
+        file.frame_or_correct((offset + HEADER_BYTES as u64).saturating_add(size))?;
+        // The header's own checksum is short. That it leads to a frame is the proof.
+        if let Some(at) = wrong {
+            file.overwrite(offset + at as u64, &header[at..=at])?;
+        }
+        read(file, offset).map(Some)
+    };
+    Ok(unless_damaged(attempt())?.flatten())
 }
 
 /// Whether any batch was begun after `offset`. That proves that the one at `offset` had been synced.

@@ -8,12 +8,17 @@
 //! staged batch, the batch being written, the tail or a sealed segment, whichever holds it.
 
 mod batch;
+mod inspect;
+mod ranges;
 mod recover;
+mod rewrite;
 mod sealed;
 mod write;
 
-pub use batch::Location;
+pub use batch::{Location, Spoilt};
+pub use inspect::Walk;
 pub use recover::{Tail, find_tail};
+pub use rewrite::Rewrite;
 pub use write::Write;
 
 use crate::catalog::{Catalog, Change, Extent, Group, Groups};
@@ -29,6 +34,9 @@ use write::{Rollover, encode_head};
 const MAX_SPARE_BYTES: usize = 512 << 10;
 /// How many locations one step of a read fetches.
 const LOCATIONS_PER_STEP: u64 = 256;
+/// After this long without a write, an empty batch is added. Recovery takes a bad last batch for a
+/// torn one and drops it, so the last batch should hold nothing that could be lost that way.
+const CAP_AFTER_MS: u64 = 300;
 
 pub struct Log {
     dir: Dir,
@@ -44,6 +52,14 @@ pub struct Log {
     writing: Option<Arc<Write>>,
     spare: Vec<u8>,
     durable: u64,
+    /// Where to keep the store as it is before the staged batch.
+    pub aside: Option<String>,
+    /// Whether the staged batch is to be written even if it is empty, and whether it ends its segment.
+    must_write: bool,
+    must_roll_over: bool,
+    is_capped: bool,
+    /// The number of the last batch that the clock has seen, and since when.
+    idle_since: (u64, u64),
 }
 
 impl Log {
@@ -53,7 +69,9 @@ impl Log {
             None => (0, encode_head(0, &Groups::new()).len() as u64),
         };
         let tail_appends = tail.as_ref().map_or(0, |tail| tail.appends);
-        let (tail, catalog) = tail.map(|tail| (tail.file, tail.catalog)).unzip();
+        let is_capped = tail.as_ref().is_none_or(|tail| tail.is_capped);
+        let open = |tail: Tail| (OpenFile { dir: dir.clone(), ..tail.file }, tail.catalog);
+        let (tail, catalog) = tail.map(open).unzip();
         Self {
             sealed: SealedCache::new(dir.clone()),
             dir,
@@ -66,7 +84,30 @@ impl Log {
             writing: None,
             spare: Vec::new(),
             durable: 0,
+            aside: None,
+            must_write: false,
+            must_roll_over: false,
+            is_capped,
+            idle_since: (u64::MAX, 0),
         }
+    }
+
+    pub fn tick(&mut self, now_ms: u64) {
+        if self.idle_since.0 != self.staged() {
+            self.idle_since = (self.staged(), now_ms);
+        }
+        self.must_write |= !self.is_capped && now_ms >= self.idle_since.1 + CAP_AFTER_MS;
+    }
+
+    /// Ends the segment with the staged batch.
+    pub fn roll_over(&mut self) {
+        (self.must_write, self.must_roll_over) = (true, true);
+    }
+
+    /// The segment that has no seal on disk, its file, and where its durable batches end.
+    pub fn tail(&self) -> Option<(Name, Arc<dyn File>, u64)> {
+        let next = self.writing.as_ref().map_or(&self.staged, |write| &write.batch);
+        self.tail.as_ref().map(|tail| (tail.name, tail.file.clone(), next.offset))
     }
 
     pub fn durable(&self) -> u64 {
@@ -107,7 +148,7 @@ impl Log {
 
     /// The oldest batch that is not durable, closing the staged one if that is it.
     pub fn next_write(&mut self, options: &Options) -> Option<Arc<Write>> {
-        if self.writing.is_none() && !self.changes.is_empty() {
+        if self.writing.is_none() && (self.must_write || !self.changes.is_empty()) {
             self.writing = Some(Arc::new(self.close_batch(options)));
         }
         self.writing.clone()
@@ -115,9 +156,12 @@ impl Log {
 
     fn close_batch(&mut self, options: &Options) -> Write {
         self.staged.close(&self.changes);
+        (self.is_capped, self.must_write) = (self.changes.is_empty(), false);
         self.changes.clear();
         let (mut segment, mut offset) = (self.staged.segment, self.staged.end());
-        let full = offset >= options.segment_bytes || self.tail_appends >= options.segment_entries;
+        let full = std::mem::take(&mut self.must_roll_over)
+            || offset >= options.segment_bytes
+            || self.tail_appends >= options.segment_entries;
         let rollover = full.then(|| {
             let extents = self.catalog.seal(segment);
             let next_head = encode_head(segment + 1, &self.catalog.groups);
@@ -128,6 +172,7 @@ impl Log {
         Write {
             tail: self.tail.as_ref().map(|tail| tail.file.clone()),
             bases: std::mem::take(&mut self.bases),
+            aside: self.aside.take(),
             batch: std::mem::replace(&mut self.staged, next),
             rollover,
         }
@@ -166,12 +211,13 @@ impl Log {
         let tail = self.tail.as_ref().map_or(0, |tail| tail.name.number());
         let later = group.spans.partition_point(|span| span.first_index <= index);
         let span = group.spans[..later].last().ok_or_else(|| {
-            self.dir.damaged(Name::Segment(tail), format_args!("no segment holds entry {index}"))
+            self.dir.unreadable(Name::Segment(tail), format_args!("no segment holds entry {index}"))
         })?;
         let end = group.spans.get(later).map_or(end, |next| end.min(next.first_index));
         Ok((self.sealed.find(span, tail.saturating_sub(1), id, index)?, end))
     }
 
+    /// Stops short of a damaged entry, unless that is the first.
     pub fn read(
         &self,
         id: GroupId,
@@ -179,12 +225,27 @@ impl Log {
         max_bytes: usize,
         max_entries: u64,
     ) -> Result<Vec<Bytes>, Error> {
+        let mut entries = Vec::new();
+        match self.read_into(&mut entries, id, from, max_bytes, max_entries) {
+            Err(Error::Damaged { .. }) if !entries.is_empty() => Ok(entries),
+            result => result.map(|()| entries),
+        }
+    }
+
+    fn read_into(
+        &self,
+        entries: &mut Vec<Bytes>,
+        id: GroupId,
+        from: u64,
+        max_bytes: usize,
+        max_entries: u64,
+    ) -> Result<(), Error> {
         let none = Group::default();
         let group = self.catalog.groups.get(&id).unwrap_or(&none);
         if from < group.first_index() {
             return Err(Error::NotKept { group: id, index: from });
         }
-        let (mut entries, mut total, mut index) = (Vec::new(), 0, from);
+        let (mut total, mut index) = (0, from);
         while index <= group.last_index && index - from < max_entries {
             let (segment, end) = self.find(id, group, index)?;
             let limit = (end - index).min(LOCATIONS_PER_STEP).min(max_entries - (index - from));
@@ -192,7 +253,7 @@ impl Log {
             for location in locations {
                 total += location.len as usize;
                 if total > max_bytes && !entries.is_empty() {
-                    return Ok(entries);
+                    return Ok(());
                 }
                 let entry = match (self.unwritten_entry(segment, location), &file) {
                     (Some(entry), _) => entry.to_vec(),
@@ -202,11 +263,11 @@ impl Log {
                 entries.push(entry.into());
                 index += 1;
                 if total >= max_bytes {
-                    return Ok(entries);
+                    return Ok(());
                 }
             }
         }
-        Ok(entries)
+        Ok(())
     }
 
     fn locations(

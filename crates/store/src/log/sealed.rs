@@ -10,10 +10,11 @@
 use super::Location;
 use crate::catalog::{Extents, Span};
 use crate::files::{Dir, Name, OpenFile, encode, u32_at, u64_at};
-use crate::{Error, GroupId};
+use crate::{Error, GroupId, unless_damaged};
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 const LOCATION_BYTES: u64 = 16;
@@ -24,6 +25,12 @@ struct Table {
     first_index: u64,
     count: u32,
     offset: u64,
+}
+
+impl Table {
+    fn indexes(self) -> Range<u64> {
+        self.first_index..self.first_index + u64::from(self.count)
+    }
 }
 
 type Directory = BTreeMap<GroupId, Table>;
@@ -49,6 +56,7 @@ pub fn encode_seal(segment: u64, start: u64, extents: &Extents) -> Vec<u8> {
 pub struct Sealed {
     pub file: OpenFile,
     directory: Directory,
+    directory_offset: u64,
 }
 
 impl Sealed {
@@ -60,7 +68,21 @@ impl Sealed {
         if end != trailer_offset {
             return Err(file.damaged("it does not end with its index"));
         }
-        Ok(Self { directory: file.parse(offset, &directory)?, file })
+        Ok(Self { directory: file.parse(offset, &directory)?, directory_offset: offset, file })
+    }
+
+    /// Where the batches end and the seal begins.
+    pub fn start(&self) -> u64 {
+        self.directory.values().map(|table| table.offset).fold(self.directory_offset, u64::min)
+    }
+
+    /// The entries that it holds of each group.
+    pub fn ranges(&self) -> impl Iterator<Item = (GroupId, Range<u64>)> {
+        self.directory.iter().map(|(group, table)| (*group, table.indexes()))
+    }
+
+    pub fn entry(&self, group: GroupId, index: u64) -> Result<Vec<u8>, Error> {
+        self.locations(group, index, 1)?[0].read(&self.file, group, index)
     }
 
     fn table(&self, group: GroupId) -> Result<Table, Error> {
@@ -114,17 +136,43 @@ impl SealedCache {
         self.recent.get_mut().clear();
     }
 
+    /// A group's entries in a segment, unless its seal is damaged.
+    pub fn indexes(&self, segment: u64, group: GroupId) -> Result<Option<Range<u64>>, Error> {
+        Ok(unless_damaged(self.get(segment).and_then(|it| it.table(group)))?.map(Table::indexes))
+    }
+
     /// The last segment of `span`, up to `newest`, whose entries start at or before `index`.
+    ///
+    /// The search steps around damaged seals, so that they hide only their own entries.
     pub fn find(&self, span: &Span, newest: u64, group: GroupId, index: u64) -> Result<u64, Error> {
         let (mut low, mut high) = (*span.segments.start(), newest.min(*span.segments.end()));
+        let mut damaged = None;
         while low < high {
             let middle = high - (high - low) / 2;
-            if self.get(middle)?.table(group)?.first_index <= index {
+            let mut probe = middle;
+            let indexes = loop {
+                match self.indexes(probe, group)? {
+                    Some(indexes) => break indexes,
+                    None => damaged = Some(probe),
+                }
+                if probe == low {
+                    break 0..0;
+                }
+                probe -= 1;
+            };
+            if indexes.contains(&index) {
+                return Ok(probe);
+            } else if indexes.start <= index {
                 low = middle;
             } else {
-                high = middle - 1;
+                high = probe.saturating_sub(1).max(low);
             }
         }
-        Ok(low)
+        match damaged {
+            Some(segment) if !self.indexes(low, group)?.is_some_and(|it| it.contains(&index)) => {
+                Err(self.dir.damaged(Name::Segment(segment), "its seal cannot be read"))
+            }
+            _ => Ok(low),
+        }
     }
 }

@@ -3,7 +3,7 @@
 use super::{Batch, sealed::encode_seal};
 use crate::catalog::{Extents, Groups};
 use crate::files::{Dir, Name, encode, preamble};
-use crate::{File, checkpoint};
+use crate::{File, aside, checkpoint};
 use bytes::Bytes;
 use std::{io, sync::Arc};
 
@@ -20,6 +20,8 @@ pub struct Write {
     pub tail: Option<Arc<dyn File>>,
     /// Received checkpoints, by file number, that the batch names.
     pub bases: Vec<(u64, Bytes)>,
+    /// Where to keep the store as it is before the batch.
+    pub aside: Option<String>,
     pub batch: Batch,
     pub rollover: Option<Rollover>,
 }
@@ -38,6 +40,9 @@ impl Write {
             Some(tail) => tail.clone(),
             None => create_segment(dir, segment, &encode_head(segment, &Groups::new()))?,
         };
+        if let Some(to) = &self.aside {
+            aside::keep(dir, &*tail, Name::Segment(segment), offset, to)?;
+        }
         for (number, state) in &self.bases {
             checkpoint::write(dir, *number, state)?;
             dir.sync()?;

@@ -9,7 +9,7 @@ use crate::archive::{Search, Volume, search_volume};
 use crate::catalog::{Change, CheckpointFile};
 use crate::files::Name;
 use crate::job::Work;
-use crate::{Error, GroupId, Key, Run, checkpoint};
+use crate::{Error, GroupId, Key, Run, checkpoint, unless_damaged};
 use bytes::Bytes;
 use std::sync::Arc;
 
@@ -134,7 +134,8 @@ impl Store {
         let unneeded = |index| index < cut.oldest_needed_index && index <= cut.index;
         let base = match group.checkpoints.iter().rfind(|file| unneeded(file.index)) {
             Some(base) if base.index == group.last_index => Some((base.index, u64::MAX)),
-            Some(base) => Some((base.index, self.log.find(id, group, base.index + 1)?.0)),
+            Some(base) => unless_damaged(self.log.find(id, group, base.index + 1))?
+                .map(|(segment, _)| (base.index, segment)),
             None => None,
         };
         let runs_through = cut.index;
@@ -181,7 +182,7 @@ impl Store {
         self.stage(group, Change::InstallBase(file));
     }
 
-    fn new_file_number(&mut self) -> u64 {
+    pub(super) fn new_file_number(&mut self) -> u64 {
         self.next_file += 1;
         self.next_file - 1
     }
@@ -204,6 +205,7 @@ impl Store {
         let kept_index = group.checkpoints[..keep].last().map_or(0, |kept| kept.index);
         let open_volume =
             group.volumes.last().filter(|v| v.has_room() && v.last_index > kept_index);
+        let open_volume = open_volume.filter(|v| !self.is_suspect(Name::Volume(v.number)));
         let volume = match open_volume.cloned() {
             _ if run.is_empty() => None,
             Some(volume) => Some(volume),
@@ -233,7 +235,8 @@ impl Store {
             (result, _) => {
                 self.garbage.push((0, Name::Checkpoint(number)));
                 self.garbage.extend(new_volume.map(|number| (0, Name::Volume(number))));
-                result.map(drop)
+                // A damaged volume is now a suspect, so the next try starts a new one.
+                unless_damaged(result).map(drop)
             }
         }
     }

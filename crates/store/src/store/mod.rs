@@ -1,19 +1,25 @@
 //! The store's entries, states and write lane. Opening and checkpoints have their own files.
 
 mod checkpoints;
+mod lend;
 mod open;
+mod repairs;
 
 pub use checkpoints::Base;
-pub use open::{Checkpoint, Recovered, RecoveredGroup, quarantine};
+pub use open::{Checkpoint, Recovered, RecoveredGroup};
 
 use crate::catalog::{Change, Group};
 use crate::files::{Dir, Name};
 use crate::job::{Outcome, Work};
 use crate::log::Log;
-use crate::{Done, Error, GroupId, Job, MAX_ENTRY_BYTES};
+use crate::{Done, Error, GroupId, Job, MAX_ENTRY_BYTES, Scrub, aside};
 use bytes::Bytes;
 use checkpoints::{Placement, Queued};
-use std::collections::VecDeque;
+use repairs::{Mending, Repairs};
+use std::collections::{BTreeMap, VecDeque};
+
+/// Each entry is a separate wait for the disk, since it lies among those of other groups.
+const BRIEF_READ_ENTRIES: u64 = 32;
 
 /// Settings that may differ from one opening of a store to the next.
 #[derive(Clone, Debug)]
@@ -22,6 +28,7 @@ pub struct Options {
     pub segment_bytes: u64,
     /// A segment is sealed at this many entries, which bounds its index in memory (16 bytes each).
     pub segment_entries: usize,
+    pub scrub: Scrub,
     /// How far back the caller will [`Store::trim`], if at all. With a retention, checkpoints a
     /// sixteenth of it apart are kept as future bases. Without, only the newest is.
     pub retention_ms: Option<u64>,
@@ -29,7 +36,12 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Self {
-        Self { segment_bytes: 256 << 20, segment_entries: 1 << 15, retention_ms: None }
+        Self {
+            segment_bytes: 256 << 20,
+            segment_entries: 1 << 15,
+            scrub: Scrub::default(),
+            retention_ms: None,
+        }
     }
 }
 
@@ -48,12 +60,16 @@ pub struct Store {
     garbage: Vec<(u64, Name)>,
     next_file: u64,
     failed: bool,
+    repairs: Repairs,
+    /// The last index of each group that the latest copy set aside still stands for.
+    kept_aside: BTreeMap<GroupId, u64>,
 }
 
 /// What the background lane is doing.
 enum Background {
     Deleting,
     Checkpointing(Placement),
+    Mending(Mending),
 }
 
 impl Store {
@@ -93,6 +109,19 @@ impl Store {
         self.stage(group, Change::Drop);
     }
 
+    /// Has the store kept as it is, in `<dir>.aside-N`, before any change that is staged from now on is
+    /// written. Call it before dropping or cutting a group that may hold the last copy of something.
+    ///
+    /// One copy serves all the groups that have not grown since.
+    pub fn set_aside(&mut self, group: GroupId) -> Result<(), Error> {
+        if self.kept_aside.get(&group) != Some(&self.last_index(group)) {
+            self.log.aside = Some(aside::unused_name(&*self.dir.disk, &self.dir.path)?);
+            self.kept_aside = self.groups().map(|id| (id, self.last_index(id))).collect();
+        }
+        self.kept_aside.remove(&group);
+        Ok(())
+    }
+
     /// The groups that exist, in order.
     pub fn groups(&self) -> impl Iterator<Item = GroupId> {
         self.log.catalog.groups.keys().copied()
@@ -121,14 +150,13 @@ impl Store {
     }
 
     /// Like [`Store::read`], for a caller that must not wait long: it stops after a few dozen entries.
-    /// Each is a separate wait for the disk, since it lies among those of other groups.
     pub fn read_briefly(
         &self,
         group: GroupId,
         from: u64,
         max_bytes: usize,
     ) -> Result<Vec<Bytes>, Error> {
-        self.log.read(group, from, max_bytes, 32)
+        self.log.read(group, from, max_bytes, BRIEF_READ_ENTRIES)
     }
 
     /// Reads one entry, durable or not.
@@ -170,7 +198,7 @@ impl Store {
         Some(Job { dir: self.dir.clone(), work: Work::Write(write) })
     }
 
-    /// A job that deletes files or writes a checkpoint, unless one is already out.
+    /// A job that deletes, repairs or scrubs files or writes a checkpoint, unless one is already out.
     pub fn take_background(&mut self) -> Option<Job> {
         if self.background.is_some() || self.failed {
             return None;
@@ -180,7 +208,9 @@ impl Store {
         let due = self.garbage.extract_if(.., |(batch, _)| *batch <= durable);
         let names: Vec<_> = due.map(|(_, name)| name).collect();
         let (background, work) = if names.is_empty() {
-            self.place_checkpoint()?
+            self.place_repair()
+                .or_else(|| self.place_checkpoint())
+                .or_else(|| self.place_scrub())?
         } else {
             if names.iter().any(|name| matches!(name, Name::Segment(_))) {
                 self.log.close_sealed_segments();
@@ -205,6 +235,10 @@ impl Store {
                 result.map(|tail| self.log.finish_write(tail)).map_err(Error::from)
             }
             Outcome::Checkpoint(result) => self.finish_checkpoint(result),
+            Outcome::Inspect(inspection, tally, result) => {
+                self.finish_inspection(*inspection, tally, result)
+            }
+            Outcome::Repair(repair, result) => self.finish_repair(*repair, result),
             Outcome::Delete(result) => {
                 self.background = None;
                 result.map_err(Error::from)
@@ -229,6 +263,7 @@ impl Store {
     fn stage(&mut self, group: GroupId, change: Change) {
         self.log.stage(group, change);
         self.collect_garbage();
+        self.prune_repairs();
     }
 
     /// A file may go only when the change that let it go can no longer be lost.

@@ -1,10 +1,10 @@
-//! Opening a store, and setting a damaged one aside.
+//! Opening a store, and reading back what a group restarts from.
 
-use super::{Options, Store};
-use crate::catalog::Group;
-use crate::files::{Dir, Name};
+use super::{Options, Repairs, Store};
+use crate::catalog::{CheckpointFile, Group};
+use crate::files::{Dir, Name, OpenFile};
 use crate::log::{Log, find_tail};
-use crate::{Disk, Error, GroupId, checkpoint};
+use crate::{Disk, Error, GroupId, aside, checkpoint, unless_damaged};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -13,6 +13,10 @@ use std::sync::Arc;
 #[derive(Debug, Default)]
 pub struct Recovered {
     pub groups: BTreeMap<GroupId, RecoveredGroup>,
+    /// The groups whose newest checkpoint is damaged. Ask [`Store::recover`] once it is repaired.
+    pub awaiting_repair: Vec<GroupId>,
+    /// Where the store was set aside, if the end of its log was past repair. It opened without that end.
+    pub set_aside: Option<String>,
     /// The size of a half-written last batch that was dropped.
     pub torn_bytes: u64,
 }
@@ -39,30 +43,40 @@ pub struct Checkpoint {
 impl Store {
     /// Opens the store in the subdirectory `dir`, or an empty one if there is none.
     ///
-    /// This needs no free space. It verifies the tail segment and each newest checkpoint, and that
-    /// every other file exists. Damage inside those is found when they are read.
+    /// It verifies the tail segment and each newest checkpoint, and that every other file exists.
+    /// Damage elsewhere is found by the scrubber or by a read. After a mere crash it needs no free space.
     pub fn open(
         disk: Arc<dyn Disk>,
         dir: &str,
         options: Options,
     ) -> Result<(Self, Recovered), Error> {
-        let names: BTreeSet<_> = disk.list(dir)?.iter().filter_map(|n| Name::parse(n)).collect();
-        let dir = Dir { disk, path: dir.into() };
-        let mut tail = find_tail(&dir, &names)?;
+        let mut names: BTreeSet<_> =
+            disk.list(dir)?.iter().filter_map(|n| Name::parse(n)).collect();
+        let dir = Dir::new(disk, dir.into());
+        let mut tail = find_tail(&dir.unsuspecting(), &names)?;
         let mut recovered = Recovered::default();
-        let mut garbage = Vec::new();
+        let (mut garbage, mut repairs) = (Vec::new(), Repairs::default());
         if let Some(tail) = &mut tail {
             let mut needed = BTreeSet::from([tail.file.name]);
             for (&id, group) in &tail.catalog.groups {
-                for name in group.files() {
-                    if needed.insert(name) && !names.contains(&name) {
-                        return Err(dir.damaged(name, "it is missing"));
-                    }
+                needed.extend(group.files());
+                match unless_damaged(recover_group(&dir, group))? {
+                    Some(found) => drop(recovered.groups.insert(id, found)),
+                    None => recovered.awaiting_repair.push(id),
                 }
-                recovered.groups.insert(id, recover_group(&dir, group)?);
+            }
+            dir.suspects().extend(needed.difference(&names).chain(&tail.suspects));
+            repairs.repaired = tail.corrected;
+            if tail.is_cut_short {
+                let to = aside::unused_name(&*dir.disk, &dir.path)?;
+                let OpenFile { file, name, .. } = &tail.file;
+                aside::keep(&dir, &**file, *name, file.size()?, &to)?;
+                recovered.set_aside = Some(to);
             }
             recovered.torn_bytes = tail.settle()?;
             tail.catalog.take_garbage();
+            // A missing file's number must not be given to a new one.
+            names.extend(&needed);
             // The next rollover uses these two names again, perhaps before a deletion could run.
             let next = tail.file.name.number() + 1;
             needed.extend([Name::Segment(next), Name::Draft(next)]);
@@ -78,29 +92,42 @@ impl Store {
             garbage,
             next_file: names.iter().map(|name| name.number() + 1).max().unwrap_or(0),
             failed: false,
+            repairs,
+            kept_aside: BTreeMap::new(),
         };
         Ok((store, recovered))
     }
+
+    /// What [`Store::open`] would find of a group that has not been checkpointed since.
+    pub fn recover(&self, group: GroupId) -> Result<RecoveredGroup, Error> {
+        recover_group(&self.dir, self.group(group).unwrap_or(&Group::default()))
+    }
+
+    /// A state to replay the log from: the newest readable one at or before `index`, or else the base.
+    pub fn checkpoint_up_to(&self, id: GroupId, index: u64) -> Result<Option<Checkpoint>, Error> {
+        let Some(group) = self.group(id) else { return Ok(None) };
+        for file in group.checkpoints.iter().rev().filter(|file| file.index <= index) {
+            if let Some(found) = unless_damaged(read_checkpoint(&self.dir, *file))? {
+                return Ok(Some(found));
+            }
+        }
+        group.base.map(|base| read_checkpoint(&self.dir, base)).transpose()
+    }
+}
+
+fn read_checkpoint(dir: &Dir, file: CheckpointFile) -> Result<Checkpoint, Error> {
+    Ok(Checkpoint {
+        index: file.index,
+        bytes: checkpoint::read(dir, file.number, 0..file.size)?.into(),
+    })
 }
 
 fn recover_group(dir: &Dir, group: &Group) -> Result<RecoveredGroup, Error> {
-    let checkpoint = group.newest_checkpoint().map(|file| {
-        let bytes = checkpoint::read(dir, file.number, 0..file.size)?.into();
-        Ok::<_, Error>(Checkpoint { index: file.index, bytes })
-    });
+    let checkpoint = group.newest_checkpoint().map(|file| read_checkpoint(dir, file));
     Ok(RecoveredGroup {
         state: group.state.clone(),
         checkpoint: checkpoint.transpose()?,
         first_index: group.first_index(),
         last_index: group.last_index,
     })
-}
-
-/// Moves the store in `dir` to `<dir>.damaged`, replacing an earlier such copy, so that the next
-/// [`Store::open`] starts empty. No job of the old store may still run.
-pub fn quarantine(disk: &dyn Disk, dir: &str) -> Result<(), Error> {
-    if !disk.list(dir)?.is_empty() {
-        disk.replace_dir(dir, &format!("{dir}.damaged"))?;
-    }
-    Ok(())
 }

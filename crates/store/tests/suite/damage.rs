@@ -1,68 +1,23 @@
-//! Damage is reported as damage: never a silent loss, wrong bytes or a deletion.
+//! What opening a store makes of damage: never a silent loss or a deletion.
 
-use crate::model::{Player, View, view};
-use crate::{DIR, entry, files_ending, fill, open, remove_durably, run_of, try_open};
-use quorate_store::{Disk, Error, SimDisk, quarantine};
-use xxhash_rust::xxh3::xxh3_64;
+use crate::{DIR, entry, files_ending, fill, open, remove_durably, run_of, tiny, try_open};
+use quorate_store::{Disk, Error, SimDisk, Store, quarantine};
+use std::sync::Arc;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-fn read_everything(disk: &SimDisk) -> Result<Vec<View>, Error> {
-    let (store, _) = try_open(disk)?;
-    (0..3).map(|group| view(&store, group)).collect()
+fn contents(disk: &SimDisk, path: &str) -> Vec<u8> {
+    let file = disk.open(path).unwrap();
+    let mut bytes = vec![0; file.size().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    bytes
 }
 
-/// A disk with every kind of file, whose last batch changes nothing that is read back.
-fn used_disk(seed: u64) -> (SimDisk, Vec<View>) {
-    let mut player = Player::new(seed);
-    player.play(300).unwrap();
-    player.flush().unwrap();
-    player.store.set_state(9, b"last");
-    player.flush().unwrap();
-    let expected = read_everything(&player.disk).unwrap();
-    (player.disk, expected)
+pub fn offset_of(disk: &SimDisk, path: &str, bytes: &[u8]) -> Option<u64> {
+    contents(disk, path).windows(bytes.len()).position(|it| it == bytes).map(|at| at as u64)
 }
 
-fn assert_intact_or_damaged(disk: &SimDisk, expected: &[View], what: &str) {
-    match read_everything(disk) {
-        Ok(found) => assert!(found == expected, "{what} changed what is read"),
-        Err(error) => assert!(matches!(error, Error::Damaged { .. }), "{what}: {error}"),
-    }
-}
-
-#[test]
-fn a_flipped_bit_is_harmless_or_reported() {
-    for seed in 0..3 {
-        let (disk, expected) = used_disk(seed);
-        let image = disk.snapshot();
-        for (path, size) in disk.files() {
-            for byte in 0..size {
-                disk.restore(&image);
-                disk.flip_bit(&path, byte * 8 + byte % 8).unwrap();
-                assert_intact_or_damaged(&disk, &expected, &format!("{seed}: {path} at {byte}"));
-            }
-        }
-    }
-}
-
-#[test]
-fn a_lost_cut_or_zeroed_file_is_harmless_or_reported() {
-    for seed in 0..30 {
-        let (disk, expected) = used_disk(seed);
-        let (image, tail) = (disk.snapshot(), files_ending(&disk, ".log").pop().unwrap());
-        for (path, size) in disk.files() {
-            disk.restore(&image);
-            remove_durably(&disk, &path);
-            assert_intact_or_damaged(&disk, &expected, &format!("{seed}: losing {path}"));
-            // A tail that lost its end looks like an older copy of the disk.
-            for keep in (0..size).step_by(97).filter(|_| path != tail) {
-                disk.restore(&image);
-                let file = disk.open(&path).unwrap();
-                file.write_at(keep, &vec![0; (size - keep).min(512) as usize]).unwrap();
-                assert_intact_or_damaged(&disk, &expected, &format!("{seed}: zeroing {path}"));
-                file.truncate(keep).unwrap();
-                assert_intact_or_damaged(&disk, &expected, &format!("{seed}: cutting {path}"));
-            }
-        }
-    }
+fn last_index_in(disk: &SimDisk, dir: &str, group: u64) -> u64 {
+    Store::open(Arc::new(disk.clone()), dir, tiny()).unwrap().0.last_index(group)
 }
 
 #[test]
@@ -71,12 +26,9 @@ fn a_bad_last_batch_is_torn_but_a_bad_earlier_one_is_damage() {
     let mut store = open(&disk);
     fill(&mut store, 1, 4);
     let (image, tail) = (disk.snapshot(), &files_ending(&disk, ".log")[0]);
-    let mut bytes = vec![0; disk.used_bytes() as usize];
-    disk.open(tail).unwrap().read_at(0, &mut bytes).unwrap();
     let spoil = |index| {
-        let at = bytes.windows(entry(index).len()).position(|found| found == entry(index));
         disk.restore(&image);
-        disk.flip_bit(tail, at.unwrap() as u64 * 8).unwrap();
+        disk.flip_bit(tail, offset_of(&disk, tail, &entry(index)).unwrap() * 8).unwrap();
     };
 
     spoil(4);
@@ -84,7 +36,87 @@ fn a_bad_last_batch_is_torn_but_a_bad_earlier_one_is_damage() {
     assert!(recovered.groups[&1].last_index == 3 && recovered.torn_bytes > 0);
 
     spoil(3);
-    assert!(matches!(try_open(&disk), Err(Error::Damaged { .. })));
+    let store = open(&disk);
+    assert!(matches!(store.entry(1, 3), Err(Error::Damaged { .. })));
+    assert_eq!(store.entry(1, 4).unwrap(), entry(4));
+}
+
+#[test]
+fn the_last_entry_of_an_idle_store_is_not_taken_for_torn() {
+    let disk = SimDisk::new(1);
+    let mut store = open(&disk);
+    fill(&mut store, 1, 4);
+    for now in (0..1000).step_by(100) {
+        store.tick(now);
+        store.flush().unwrap();
+    }
+    assert_eq!(store.durable(), 5, "one empty batch is enough");
+    let tail = &files_ending(&disk, ".log")[0];
+    disk.flip_bit(tail, offset_of(&disk, tail, &entry(4)).unwrap() * 8).unwrap();
+    assert_eq!(open(&disk).last_index(1), 4);
+}
+
+#[test]
+fn a_log_whose_changes_are_past_repair_opens_shorter_and_is_kept_aside() {
+    let disk = SimDisk::new(1);
+    fill(&mut open(&disk), 1, 14);
+    let tail = &files_ending(&disk, ".log").pop().unwrap();
+    let at = offset_of(&disk, tail, &entry(11)).unwrap();
+    disk.open(tail).unwrap().write_at(at, &[0; 100]).unwrap();
+    let before = contents(&disk, tail);
+
+    let (store, recovered) = try_open(&disk).unwrap();
+    assert_eq!((store.last_index(1), store.entry(1, 1).unwrap().to_vec()), (10, entry(1)));
+    disk.power_loss();
+    let copy = recovered.set_aside.unwrap();
+    assert_eq!(contents(&disk, &tail.replace(DIR, &copy)), before);
+    assert_eq!(try_open(&disk).unwrap().1.set_aside, None);
+}
+
+#[test]
+fn a_lost_tail_is_noticed_and_what_came_before_is_kept() {
+    let disk = SimDisk::new(1);
+    fill(&mut open(&disk), 1, 14);
+    remove_durably(&disk, &files_ending(&disk, ".log").pop().unwrap());
+    let (store, recovered) = try_open(&disk).unwrap();
+    assert!(store.last_index(1) == 8 && recovered.set_aside.is_some());
+}
+
+#[test]
+fn a_group_that_is_set_aside_outlives_its_dropping() {
+    let disk = SimDisk::new(1);
+    let mut store = open(&disk);
+    for (last, copy) in [(30, "store.aside-1"), (20, "store.aside-2")] {
+        for group in [1, 2] {
+            fill(&mut store, group, last);
+        }
+        for group in [1, 2] {
+            store.set_aside(group).unwrap();
+            store.drop_group(group);
+            store.flush().unwrap();
+        }
+        let (kept, _) = Store::open(Arc::new(disk.clone()), copy, tiny()).unwrap();
+        assert_eq!(kept.read(2, 1, usize::MAX).unwrap().len() as u64, last);
+    }
+    assert_eq!(last_index_in(&disk, "store.aside-1", 1), 30);
+    assert_eq!(disk.list("store.aside-3").unwrap(), [""; 0]);
+}
+
+#[test]
+fn a_frame_that_is_intact_but_does_not_decode_changes_nothing() {
+    let disk = SimDisk::new(1);
+    fill(&mut open(&disk), 1, 1);
+    let tail = &files_ending(&disk, ".log")[0];
+    // The last batch gets a kind of change that does not exist, under a checksum that fits.
+    let at = offset_of(&disk, tail, &entry(1)).unwrap() + entry(1).len() as u64;
+    let changes = [1, 1, 99];
+    let frame = [&3u32.to_le_bytes()[..], &xxh3_64_with_seed(&changes, at).to_le_bytes(), &changes];
+    disk.open(tail).unwrap().write_at(at, &frame.concat()).unwrap();
+    let before = (disk.files(), contents(&disk, tail));
+
+    let refusal = try_open(&disk).err().expect("the store does not open").to_string();
+    assert!(refusal.contains("intact but cannot be read"), "{refusal}");
+    assert_eq!((disk.files(), contents(&disk, tail)), before);
 }
 
 /// A seal ends with the offset of a frame, and 16 is where the first frame of every file lies.
@@ -96,7 +128,8 @@ fn a_tail_whose_last_bytes_point_at_a_frame_is_not_sealed() {
     store.flush().unwrap();
     // The first restart removes the padding after the batch.
     for _ in 0..2 {
-        assert_eq!(open(&disk).state(1), 16u64.to_le_bytes());
+        let (store, recovered) = try_open(&disk).unwrap();
+        assert_eq!((store.state(1), recovered.set_aside), (&16u64.to_le_bytes()[..], None));
     }
 }
 
@@ -116,25 +149,24 @@ fn a_missing_log_never_turns_checkpoints_into_garbage() {
 }
 
 #[test]
-fn quarantine_leaves_an_empty_store_and_one_copy() {
+fn a_quarantine_never_overwrites_an_earlier_one() {
     let disk = SimDisk::new(3);
     for last in [30, 2] {
         fill(&mut open(&disk), 1, last);
-        let size = disk.list(DIR).unwrap().len();
         quarantine(&disk, DIR).unwrap();
         quarantine(&disk, DIR).unwrap();
         disk.power_loss();
         assert_eq!(open(&disk).groups().count(), 0);
-        assert_eq!(disk.list("store.damaged").unwrap().len(), size);
     }
+    assert_eq!(["store.aside-1", "store.aside-2"].map(|dir| last_index_in(&disk, dir, 1)), [30, 2]);
 }
 
 #[test]
 fn a_newer_format_is_refused_by_name() {
     let disk = SimDisk::new(4);
     fill(&mut open(&disk), 1, 1);
-    let mut preamble = b"QRTS\x02\0\0\0".to_vec();
+    let mut preamble = b"QRTS\x03\0\0\0".to_vec();
     preamble.extend(xxh3_64(&preamble).to_le_bytes());
     disk.open(&files_ending(&disk, ".log")[0]).unwrap().write_at(0, &preamble).unwrap();
-    assert!(matches!(try_open(&disk), Err(Error::NewerFormat { found: 2, supported: 1, .. })));
+    assert!(matches!(try_open(&disk), Err(Error::NewerFormat { found: 3, supported: 2, .. })));
 }

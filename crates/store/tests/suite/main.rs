@@ -5,6 +5,7 @@ mod damage;
 mod faults;
 mod log;
 mod model;
+mod repair;
 mod retention;
 mod sim_disk;
 
@@ -15,7 +16,12 @@ const DIR: &str = "store";
 
 /// Segments of a few entries, so that short tests cross many.
 fn tiny() -> Options {
-    Options { segment_bytes: 2000, segment_entries: 8, retention_ms: Some(160) }
+    Options {
+        segment_bytes: 2000,
+        segment_entries: 8,
+        retention_ms: Some(160),
+        ..Options::default()
+    }
 }
 
 fn try_open(disk: &SimDisk) -> Result<(Store, Recovered), Error> {

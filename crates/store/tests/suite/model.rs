@@ -21,7 +21,10 @@ pub fn view(store: &Store, group: u64) -> Result<View, Error> {
         Some(base) => Some((base.index, store.read_base(group, base.index, 0, 1 << 20)?.to_vec())),
         None => None,
     };
-    let entries = store.read(group, store.first_index(group), usize::MAX)?;
+    let (first, mut entries) = (store.first_index(group), Vec::new());
+    while first + entries.len() as u64 <= store.last_index(group) {
+        entries.extend(store.read(group, first + entries.len() as u64, usize::MAX)?);
+    }
     Ok(View {
         state: store.state(group).to_vec(),
         base,

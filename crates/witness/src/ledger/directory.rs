@@ -72,13 +72,16 @@ impl Directory {
     }
 
     /// Forgets the records after the first `length`, which must still be in the store.
+    /// If a read fails, nothing is forgotten.
     pub fn truncate(&mut self, store: &Store, shard: ShardId, length: u64) -> Result<(), Error> {
+        let shorten = |(name, chain): (&Name, &Chain)| {
+            let newest = chain.newest.within(store, shard, length)?.unwrap_or(chain.newest);
+            Ok((*name, Chain { newest, ..*chain }))
+        };
+        let founded = self.chains.iter().filter(|(_, chain)| chain.founded_at <= length);
+        self.chains = founded.map(shorten).collect::<Result<_, Error>>()?;
         self.landmarks.retain(|&(position, _)| position <= length);
         self.enrolments.retain(|_, position| *position <= length);
-        self.chains.retain(|_, chain| chain.founded_at <= length);
-        for chain in self.chains.values_mut() {
-            chain.newest = chain.newest.within(store, shard, length)?.unwrap_or(chain.newest);
-        }
         Ok(())
     }
 

@@ -9,6 +9,7 @@
 
 mod directory;
 pub(crate) mod format;
+mod stalled;
 mod stamp;
 mod view;
 
@@ -18,7 +19,7 @@ use std::sync::Arc;
 use quorate_rules::ShardId;
 use quorate_rules::fleet::SignedOrder;
 use quorate_rules::ledger::{Ballot, Head, Placement, Record};
-use quorate_store::{Disk, Options, Run, Store};
+use quorate_store::{Disk, Options, Run, Store, unless_damaged};
 
 use crate::message::Offer;
 use crate::{Error, STORE_DIR};
@@ -57,6 +58,8 @@ pub(crate) struct Ledger {
     end: Head,
     standing: Standing,
     directory: Directory,
+    /// What the store says of the copy, while a damaged record keeps it from being loaded.
+    stalled: Option<State>,
 }
 
 impl Ledger {
@@ -106,21 +109,24 @@ impl Ledger {
         orders(accepted).take(known).collect()
     }
 
-    fn new(State { promised, accepted, witnessed }: State) -> Self {
+    fn new(promised: Ballot) -> Self {
         let (end, directory) = (Head::EMPTY, Directory::default());
         Self {
             promised,
-            accepted,
-            witnessed,
+            accepted: Stamp::default(),
+            witnessed: Stamp::default(),
             written: 0,
             end,
             standing: Standing::Unsure,
             directory,
+            stalled: None,
         }
     }
 
     fn check_standing(&mut self) {
-        if matches!(self.standing, Standing::CatchingUp(goal) if self.accepted >= goal) {
+        if matches!(self.standing, Standing::CatchingUp(goal) if self.accepted >= goal)
+            && self.stalled.is_none()
+        {
             self.standing = Standing::Sure;
         }
     }
@@ -137,26 +143,28 @@ impl Ledgers {
     pub fn open(disk: Arc<dyn Disk>, shards: u32) -> Result<Self, Error> {
         let options = Options { segment_bytes: SEGMENT_BYTES, ..Options::default() };
         let (store, mut recovered) = Store::open(disk, STORE_DIR, options)?;
-        let mut ledgers = Vec::with_capacity(shards as usize);
-        for shard in 0..shards {
-            let Some(group) = recovered.groups.remove(&shard.into()) else {
-                ledgers.push(Ledger::new(State::default()));
-                continue;
-            };
-            let state =
-                if group.state.is_empty() { State::default() } else { decode(&group.state)? };
-            let mut ledger = Ledger::new(state);
-            if let Some(checkpoint) = group.checkpoint {
-                (ledger.end, ledger.directory) = decode(&checkpoint.bytes)?;
-            }
-            for length in ledger.end.length + 1..=group.last_index {
-                let entry = Entry::read(&store, shard, length)?;
-                ledger.directory.add(length, &entry.record);
-                ledger.end = Head { length, digest: entry.header.digest };
-            }
-            ledgers.push(ledger);
+        if let Some(copy) = &recovered.set_aside {
+            tracing::error!(
+                copy,
+                "the end of the witness's log is past repair; starting without it"
+            );
         }
-        Ok(Self { store, ledgers, changed: BTreeSet::new() })
+        let mut this = Self { store, ledgers: Vec::new(), changed: BTreeSet::new() };
+        for shard in 0..shards {
+            let state = match this.store.state(shard.into()) {
+                [] => State::default(),
+                bytes => decode(bytes)?,
+            };
+            let mut ledger = Ledger::new(state.promised);
+            // Without its checkpoint, a ledger is read from its first record.
+            if let Some(saved) = recovered.groups.remove(&shard.into()).and_then(|it| it.checkpoint)
+            {
+                (ledger.end, ledger.directory) = decode(&saved.bytes)?;
+            }
+            this.ledgers.push(ledger);
+            this.load(shard, state)?;
+        }
+        Ok(this)
     }
 
     pub fn shards(&self) -> std::ops::Range<ShardId> {
@@ -179,11 +187,14 @@ impl Ledgers {
         View { store: &self.store, directory: &self.get(shard).directory, shard, head }
     }
 
-    /// Describes the accepted prefix, with some of its records that follow the first `after`.
+    /// Describes the accepted prefix, with some of its records that follow the first `after`,
+    /// or with none if they are damaged.
     pub fn offer(&self, shard: ShardId, after: u64) -> Result<Offer, Error> {
         let &Ledger { accepted, witnessed, .. } = self.get(shard);
-        let base = self.head_at(shard, after.min(accepted.head.length))?;
-        let records = self.view_of_held(shard, accepted.head).records(after, MAX_OFFER_BYTES)?;
+        let piece = self.head_at(shard, after.min(accepted.head.length)).and_then(|base| {
+            Ok((base, self.view_of_held(shard, accepted.head).records(after, MAX_OFFER_BYTES)?))
+        });
+        let (base, records) = unless_damaged(piece)?.unwrap_or((accepted.head, Vec::new()));
         Ok(Offer { shard, accepted, witnessed, base, records })
     }
 
@@ -209,10 +220,11 @@ impl Ledgers {
         let shard = offer.shard;
         // Before the new records too: a checkpoint needs a moment with nothing unwitnessed.
         self.mark_witnessed(shard, offer.witnessed)?;
-        if offer.accepted <= self.get(shard).accepted {
+        if offer.accepted <= self.get(shard).accepted || self.get(shard).stalled.is_some() {
             return Ok(None);
         }
-        let resume = self.extend(offer)?;
+        // Damage ends the work between two records, as if the rest of the offer had been lost.
+        let Some(resume) = unless_damaged(self.extend(offer))? else { return Ok(None) };
         if resume.is_none() {
             let ledger = self.get_mut(shard);
             ledger.accepted = offer.accepted;
@@ -231,7 +243,9 @@ impl Ledgers {
         let ledger = self.get(shard);
         let lengths = ledger.witnessed.head.length..=ledger.accepted.head.length;
         let is_next = ledger.witnessed < stamp && stamp <= ledger.accepted;
-        if !(is_next && lengths.contains(&stamp.head.length) && self.holds(shard, stamp.head)?) {
+        // A higher stamp contains whatever was witnessed, so a damaged record there is taken on trust.
+        let differs = || unless_damaged(self.holds(shard, stamp.head)).map(|it| it == Some(false));
+        if !is_next || !lengths.contains(&stamp.head.length) || differs()? {
             return Ok(());
         }
         let must_save = ledger.reshapes_fleet_up_to(stamp.head.length);
@@ -259,7 +273,7 @@ impl Ledgers {
         let shard = offer.shard;
         let witnessed = self.get(shard).witnessed.head.length;
         if offer.accepted.head.length < witnessed {
-            self.start_over(shard, offer.accepted);
+            self.start_over(shard, offer.accepted)?;
             return self.extend(offer);
         }
         if offer.base.length > self.get(shard).end.length {
@@ -267,7 +281,7 @@ impl Ledgers {
         }
         if !self.holds(shard, offer.base)? {
             if offer.base.length <= witnessed {
-                self.start_over(shard, offer.accepted);
+                self.start_over(shard, offer.accepted)?;
             }
             return Ok(Some(self.get(shard).witnessed.head.length));
         }
@@ -276,7 +290,7 @@ impl Ledgers {
             let next = head.after(record);
             if !self.holds(shard, next)? {
                 if head.length < witnessed {
-                    self.start_over(shard, offer.accepted);
+                    self.start_over(shard, offer.accepted)?;
                     return Ok(Some(0));
                 }
                 self.truncate(shard, head)?;
@@ -316,15 +330,17 @@ impl Ledgers {
     }
 
     /// A higher ballot lacks a witnessed record, so more disks were lost than a sweep allows for.
-    /// The shard serves that ballot's history, and this copy has to follow it.
-    fn start_over(&mut self, shard: ShardId, goal: Stamp) {
+    /// The shard serves that ballot's history, and this copy has to follow it. It may be the last that
+    /// holds those records, so it is set aside.
+    fn start_over(&mut self, shard: ShardId, goal: Stamp) -> Result<(), Error> {
+        self.store.set_aside(shard.into())?;
         let old = self.get(shard);
         tracing::error!(
             shard,
             witnessed = old.witnessed.head.length,
             "a sweep missed witnessed records, so too many disks were lost; copying the ledger anew"
         );
-        let mut fresh = Ledger::new(State { promised: old.promised(), ..State::default() });
+        let mut fresh = Ledger::new(old.promised());
         if old.standing != Standing::Unsure {
             fresh.standing = Standing::CatchingUp(goal);
         }
@@ -332,6 +348,7 @@ impl Ledgers {
         self.store.drop_group(shard.into());
         self.save(shard);
         self.changed.insert(shard);
+        Ok(())
     }
 
     fn holds(&self, shard: ShardId, head: Head) -> Result<bool, Error> {

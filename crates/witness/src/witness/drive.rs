@@ -7,6 +7,7 @@ use quorate_rules::{NodeId, ShardId};
 use quorate_store::Done;
 
 use super::Witness;
+use super::repair::UnlessStalled;
 use crate::context::Context;
 use crate::ledger::Stamp;
 use crate::message::{Ask, Body, Delegation, Offer, Topic};
@@ -185,8 +186,8 @@ impl Witness {
         let cx = &mut self.cx;
         cx.waves.reroute(&changes);
         let (me, status) = (cx.peers.me, &self.status);
-        let mut responder = Responder { me, ledgers: &mut cx.ledgers, fleet: &cx.fleet, status };
-        cx.waves.advance(cx.now, &mut cx.peers, &mut responder);
+        let responder = Responder { me, ledgers: &mut cx.ledgers, fleet: &cx.fleet, status };
+        cx.waves.advance(cx.now, &mut cx.peers, &mut UnlessStalled(responder));
 
         for (shard, serial, stamp) in self.reader.advance(&mut self.cx, &self.questions)? {
             self.finish_read(shard, serial, stamp);

@@ -1,0 +1,319 @@
+//! Damaged files on many nodes at once, with the shipped replica and its shipped scrubber.
+
+#[path = "scripts/script.rs"]
+mod script;
+
+use quorate_replica::Stop;
+use quorate_rules::{Id, NodeId, Reply, Request};
+use quorate_sim::Scenario;
+use quorate_store::{Disk, Options, Scrub, SimDisk, Store};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use script::Script;
+use std::sync::Arc;
+
+const ALL: [NodeId; 5] = [0, 1, 2, 3, 4];
+
+/// Five nodes with one shard, whose history fills sealed segments, a checkpoint and an archive.
+struct Aged {
+    script: Script,
+    approved: Vec<Id>,
+}
+
+impl Aged {
+    fn new(seed: u64) -> Self {
+        let mut scenario = Scenario::calm(5, 5, 1);
+        scenario.tuning.segment_bytes = 16 << 10;
+        scenario.tuning.checkpoint_bytes = 4 << 10;
+        scenario.tuning.consensus.tail_bytes = 0;
+        let mut this = Self { script: Script::seeded(scenario, seed), approved: Vec::new() };
+        for _ in 0..6 {
+            this.script.rotate(0);
+            (0..30).for_each(|_| this.decide());
+        }
+        this.script.world.sleep(200_000);
+        this
+    }
+
+    fn decide(&mut self) {
+        let (open, vote) = self.script.decision(0);
+        let Request::Open(signed) = &open else { panic!("not an open") };
+        self.approved.push(signed.body.id());
+        self.script.insist(0, open).unwrap();
+        self.script.insist(0, vote).unwrap();
+    }
+
+    fn disk(&mut self, node: NodeId) -> SimDisk {
+        self.script.world.machine(node).disk.clone()
+    }
+
+    fn files(&mut self, node: NodeId, dir: &str, ending: &str) -> Vec<(String, u64)> {
+        let is_wanted = |path: &str| path.starts_with(&format!("{dir}/")) && path.ends_with(ending);
+        self.disk(node).files().into_iter().filter(|(path, _)| is_wanted(path)).collect()
+    }
+
+    fn contents(&mut self, node: NodeId, path: &str) -> Vec<u8> {
+        let file = self.disk(node).open(path).unwrap();
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        bytes
+    }
+
+    /// Too much to be corrected without another copy.
+    fn smash(&mut self, node: NodeId, path: &str, offset: u64) {
+        let file = self.disk(node).open(path).unwrap();
+        file.write_at(offset, b"smashed").unwrap();
+        file.sync().unwrap();
+    }
+
+    /// Flips a bit in the last entry of a node's log that holds these bytes.
+    fn spoil(&mut self, node: NodeId, bytes: &[u8]) {
+        let place = self.files(node, "log", ".log").into_iter().rev().find_map(|(path, _)| {
+            let at = self.contents(node, &path).windows(bytes.len()).rposition(|it| it == bytes)?;
+            Some((path, at as u64))
+        });
+        let (path, at) = place.expect("the log holds those bytes");
+        self.disk(node).flip_bit(&path, at * 8).unwrap();
+    }
+
+    fn restart_all(&mut self) {
+        self.script.cut_power(&ALL);
+        self.script.start(&ALL);
+    }
+
+    fn certificate(&self, id: Id) -> Request {
+        Request::Certificate { committee: self.script.name, id }
+    }
+
+    fn damaged(&self) -> [u32; 5] {
+        ALL.map(|node| self.script.world.metrics(node).expect("it is up").health.damaged)
+    }
+
+    fn copies_aside(&mut self) -> Vec<NodeId> {
+        let has_one = |disk: SimDisk| disk.files().iter().any(|(path, _)| path.contains(".aside"));
+        ALL.into_iter().filter(|node| has_one(self.disk(*node))).collect()
+    }
+
+    fn wait_for_the_scrubber(&mut self) {
+        self.script.world.sleep(Scrub::default().every_ms + 10_000);
+    }
+
+    fn assert_all_reads(&mut self) {
+        for id in self.approved.clone() {
+            let reply = self.script.insist(0, self.certificate(id));
+            assert!(matches!(reply, Ok(Reply::Certificate(_))), "{id}: {reply:?}");
+        }
+        let chain = Request::Chain { committee: self.script.name, from: 1, limit: 100 };
+        let Ok(Reply::Chain(chain)) = self.script.insist(0, chain) else { panic!("no chain") };
+        assert_eq!(chain.links.len() as u64, self.script.epoch.number());
+    }
+
+    /// Everything reads, and then no disk has any damage left or has set anything aside.
+    fn assert_heals(&mut self) {
+        self.assert_all_reads();
+        self.wait_for_the_scrubber();
+        assert_eq!((self.damaged(), self.copies_aside()), ([0; 5], vec![]));
+        self.assert_disks_are_sound();
+        self.script.rotate(0);
+        self.decide();
+    }
+
+    fn assert_disks_are_sound(&mut self) {
+        for (node, dir) in ALL.into_iter().flat_map(|node| [(node, "log"), (node, "witness")]) {
+            let copy = SimDisk::new(0);
+            copy.restore(&self.disk(node).snapshot());
+            let (mut store, _) = Store::open(Arc::new(copy), dir, Options::default()).unwrap();
+            for now in (0..10_000).step_by(100) {
+                store.tick(now);
+                store.flush().unwrap();
+            }
+            let health = store.health();
+            let found = (health.scrub_passes, health.damaged, health.repaired);
+            assert_eq!(found, (1, 0, 0), "`{dir}` of node {node}");
+        }
+    }
+}
+
+/// A refill reads every entry, so each leader in turn meets its own damage.
+#[test]
+fn one_old_flipped_bit_on_each_replica_loses_nothing() {
+    let mut aged = Aged::new(1);
+    for node in 0..4 {
+        let (path, _) = &aged.files(node, "log", ".log")[1 + node as usize];
+        aged.disk(node).flip_bit(path, 8 * 4000).unwrap();
+    }
+    aged.script.world.kill(4);
+    aged.disk(4).wipe();
+    aged.script.start(&[4]);
+    aged.script.world.sleep(3000);
+    assert!(aged.script.world.metrics(4).unwrap().ready, "the refill waited for the scrubber");
+    aged.assert_heals();
+}
+
+#[test]
+fn the_scrubber_restores_every_old_file_of_every_node_under_load() {
+    let (mut aged, mut rng) = (Aged::new(1), SmallRng::seed_from_u64(1));
+    let mut originals = Vec::new();
+    for node in ALL {
+        let mut old = aged.files(node, "log", ".log");
+        old.pop();
+        old.extend(aged.files(node, "log", ".archive"));
+        old.extend(aged.files(node, "witness", ".log"));
+        for (path, size) in old {
+            // The start of a file stays as it is while the file grows.
+            let start = aged.contents(node, &path)[..size as usize / 2].to_vec();
+            aged.disk(node).flip_bit(&path, rng.random_range(0..start.len() as u64 * 8)).unwrap();
+            originals.push((node, path, start));
+        }
+    }
+    let until = aged.script.world.now() + Scrub::default().every_ms + 2000;
+    while aged.script.world.now() < until {
+        aged.decide();
+        aged.script.world.sleep(200);
+        assert!(ALL.iter().all(|it| aged.script.world.metrics(*it).unwrap().unsure == 0));
+    }
+    for (node, path, start) in originals {
+        assert!(aged.contents(node, &path).starts_with(&start), "{path} of node {node}");
+    }
+    aged.assert_heals();
+}
+
+#[test]
+fn flipped_bits_in_the_open_segments_of_every_node_survive_a_restart() {
+    for seed in 0..8 {
+        let (mut aged, mut rng) = (Aged::new(seed), SmallRng::seed_from_u64(seed));
+        aged.script.rotate(0);
+        (0..5).for_each(|_| aged.decide());
+        aged.script.world.sleep(1000);
+        aged.script.cut_power(&ALL);
+        for (node, dir) in ALL.into_iter().flat_map(|node| [(node, "log"), (node, "witness")]) {
+            let (path, size) = aged.files(node, dir, ".log").pop().unwrap();
+            for _ in 0..2 {
+                aged.disk(node).flip_bit(&path, rng.random_range(0..size * 8)).unwrap();
+            }
+        }
+        aged.script.start(&ALL);
+        aged.assert_heals();
+    }
+}
+
+#[test]
+fn every_node_may_lose_other_files() {
+    for restarts in [false, true] {
+        let mut aged = Aged::new(1);
+        for node in ALL {
+            let mut sealed = aged.files(node, "log", ".log");
+            sealed.pop();
+            let mut lost = Vec::from_iter(sealed.into_iter().skip(node as usize).step_by(5));
+            let ending = [".checkpoint", ".archive"][node as usize % 2];
+            lost.extend(aged.files(node, "log", ending));
+            lost.iter().for_each(|(path, _)| aged.disk(node).remove(path).unwrap());
+            aged.disk(node).sync_dir("log").unwrap();
+        }
+        if restarts {
+            aged.restart_all();
+        }
+        aged.assert_heals();
+    }
+}
+
+#[test]
+fn a_checkpoint_and_an_archive_with_no_good_copy_are_computed_again() {
+    for restarts in [false, true] {
+        let mut aged = Aged::new(1);
+        let (path, _) = aged.files(0, "log", ".checkpoint").pop().unwrap();
+        let state = aged.contents(0, &path)[28..].to_vec();
+        for (node, ending) in ALL.into_iter().flat_map(|it| [(it, ".checkpoint"), (it, ".archive")])
+        {
+            let (path, _) = aged.files(node, "log", ending).pop().unwrap();
+            aged.smash(node, &path, if ending == ".archive" { 1000 } else { 40 });
+        }
+        if restarts {
+            aged.restart_all();
+        }
+        aged.assert_all_reads();
+        if !restarts {
+            aged.wait_for_the_scrubber();
+            let (path, _) = aged.files(0, "log", ".checkpoint").pop().unwrap();
+            assert_eq!(aged.contents(0, &path)[28..], state);
+        }
+        aged.assert_heals();
+    }
+}
+
+#[test]
+fn a_wrecked_ledger_is_copied_from_other_witnesses() {
+    let mut aged = Aged::new(1);
+    for node in ALL {
+        let (path, size) = aged.files(node, "witness", ".log").pop().unwrap();
+        let part = size / 5;
+        let file = aged.disk(node).open(&path).unwrap();
+        file.write_at(u64::from(node) * part, &vec![0; part as usize / 2]).unwrap();
+    }
+    aged.assert_heals();
+    aged.restart_all();
+    aged.assert_heals();
+}
+
+#[test]
+fn an_entry_with_no_good_copy_costs_only_its_own_certificate() {
+    let mut aged = Aged::new(1);
+    let (open, vote) = aged.script.decision(0);
+    let (Request::Open(signed), Request::Vote(cast)) = (&open, &vote) else { panic!() };
+    let (lost, signature) = (signed.body.id(), cast.signature);
+    [open, vote].into_iter().for_each(|request| drop(aged.script.insist(0, request).unwrap()));
+    aged.script.world.sleep(200_000);
+    ALL.into_iter().for_each(|node| aged.spoil(node, &signature.0));
+    aged.wait_for_the_scrubber();
+    aged.restart_all();
+    aged.wait_for_the_scrubber();
+
+    aged.assert_all_reads();
+    let answer = aged.script.world.call(0, aged.certificate(lost));
+    assert!(matches!(answer, Err(quorate_rules::Failure::Unknown(_))), "{answer:?}");
+    assert_eq!((aged.damaged(), aged.copies_aside()), ([1; 5], vec![]));
+}
+
+/// The leader logs an open that nobody else hears of, and that entry then rots.
+#[test]
+fn a_damaged_entry_that_was_never_committed_is_given_up_only_on_the_word_of_others() {
+    let mut aged = Aged::new(1);
+    let leader = aged.script.replicas(0)[0];
+    let (open, _) = aged.script.decision(leader);
+    let Request::Open(signed) = open.clone() else { panic!() };
+    aged.script.world.isolate(&[leader]);
+    aged.script.world.call(leader, open).unwrap_err();
+    aged.script.cut_power(&[leader]);
+    aged.spoil(leader, &signed.signature.0);
+    aged.script.start(&[leader]);
+    aged.script.world.sleep(20_000);
+    assert_eq!((aged.damaged()[leader as usize], aged.copies_aside()), (1, vec![]));
+
+    aged.script.world.cuts.clear();
+    aged.script.world.sleep(10_000);
+    assert!(aged.script.world.metrics(leader).unwrap().ready);
+    assert_eq!((aged.damaged(), aged.copies_aside()), ([0; 5], vec![leader]));
+    aged.assert_all_reads();
+}
+
+#[test]
+fn a_record_that_is_intact_but_does_not_decode_stops_the_node_and_is_kept() {
+    for dir in ["log", "witness"] {
+        let mut aged = Aged::new(1);
+        aged.script.world.kill(0);
+        let disk = aged.disk(0);
+        let open = || Store::open(Arc::new(disk.clone()), dir, Options::default()).unwrap().0;
+        let (mut store, index) = (open(), open().last_index(0) + 1);
+        store.append(0, index, &[1, 0xff]);
+        store.flush().unwrap();
+
+        for _ in 0..2 {
+            aged.script.start(&[0]);
+            let stop = aged.script.world.machine(0).stopped.take();
+            assert!(
+                matches!(stop, Some(Stop::Unreadable { store, .. }) if store == dir),
+                "{stop:?}"
+            );
+        }
+        assert_eq!((open().last_index(0), aged.copies_aside()), (index, vec![]));
+    }
+}

@@ -1,0 +1,50 @@
+//! Keeping what a node is about to give up, where only an operator will delete it.
+
+use crate::files::{Dir, Name};
+use crate::{Disk, Error, File};
+use std::io::{self, ErrorKind};
+
+const COPY_BYTES: u64 = 1 << 20;
+
+/// `<dir>.aside-N`, for the least N that holds nothing.
+pub fn unused_name(disk: &dyn Disk, dir: &str) -> io::Result<String> {
+    let mut number = 1;
+    loop {
+        let name = format!("{dir}.aside-{number}");
+        if disk.list(&name)?.is_empty() {
+            return Ok(name);
+        }
+        number += 1;
+    }
+}
+
+/// Moves the store in `dir` to `<dir>.aside-N`, so that the next [`Store::open`](crate::Store::open)
+/// starts empty. No earlier copy is touched. No job of the old store may still run.
+pub fn quarantine(disk: &dyn Disk, dir: &str) -> Result<(), Error> {
+    if !disk.list(dir)?.is_empty() {
+        disk.move_dir(dir, &unused_name(disk, dir)?)?;
+    }
+    Ok(())
+}
+
+/// Makes `to` a store like this one. The first `size` bytes of the tail segment are copied, and the
+/// other files are shared by hard links. Running it again after a failure is harmless.
+pub fn keep(dir: &Dir, original: &dyn File, tail: Name, size: u64, to: &str) -> io::Result<()> {
+    let disk = &dir.disk;
+    let copy = disk.create(&format!("{to}/{tail}"))?;
+    for offset in (0..size).step_by(COPY_BYTES as usize) {
+        let mut bytes = vec![0; COPY_BYTES.min(size - offset) as usize];
+        original.read_at(offset, &mut bytes)?;
+        copy.write_at(offset, &bytes)?;
+    }
+    copy.sync()?;
+    for name in disk.list(&dir.path)?.iter().filter_map(|name| Name::parse(name)) {
+        match disk.link(&dir.path_of(name), &format!("{to}/{name}")) {
+            // The other lane may have deleted a file that nothing needs.
+            Err(error)
+                if [ErrorKind::AlreadyExists, ErrorKind::NotFound].contains(&error.kind()) => {}
+            result => result?,
+        }
+    }
+    disk.sync_dir(to)
+}

@@ -1,0 +1,63 @@
+//! Which entries a segment is relied on for, as far as can be told without trusting it.
+
+use super::{Location, Log, Spoilt};
+use crate::{Error, GroupId};
+use std::ops::Range;
+
+impl Log {
+    /// Includes every entry of the group that is read from this segment. It reads nothing.
+    pub fn kept_in(&self, segment: u64, id: GroupId) -> Range<u64> {
+        let Some(group) = self.catalog.groups.get(&id) else { return 0..0 };
+        let mut end = group.last_index + 1;
+        for (newer, extent) in self.unsealed_extents(id) {
+            if newer == segment {
+                return extent.first_index.max(group.first_index())..end;
+            }
+            end = end.min(extent.first_index);
+        }
+        let Some(at) = group.span_with(segment) else { return 0..0 };
+        let end = group.spans.get(at + 1).map_or(end, |next| end.min(next.first_index));
+        group.spans[at].first_index.max(group.first_index())..end
+    }
+
+    /// False if the entry is known to have been trimmed or replaced.
+    pub fn may_keep_at(&self, segment: u64, &Spoilt { group, index, location }: &Spoilt) -> bool {
+        let is_past_seal =
+            |sealed: Option<Range<u64>>| sealed.is_some_and(|it| !it.contains(&index));
+        let is_elsewhere = |(_, found): (_, Vec<Location>)| found[0].offset != location.offset;
+        let is_sealed = self.tail.as_ref().is_some_and(|tail| segment < tail.name.number());
+        self.kept_in(segment, group).contains(&index)
+            && !(is_sealed && self.sealed.indexes(segment, group).is_ok_and(is_past_seal))
+            && !self.locations(segment, group, index, 1).is_ok_and(is_elsewhere)
+    }
+
+    /// The entries of each group that a sealed segment must hold: those between its neighbours'.
+    ///
+    /// If a neighbour is unreadable too, its entries are included, and either may end up with them.
+    pub fn ranges_in(&self, segment: u64) -> Result<Vec<(GroupId, Range<u64>)>, Error> {
+        let sealed_before = self.tail.as_ref().map_or(0, |tail| tail.name.number());
+        let mut ranges = Vec::new();
+        for (&id, group) in &self.catalog.groups {
+            let Some(at) = group.span_with(segment) else { continue };
+            let (first, last) = group.spans[at].segments.clone().into_inner();
+            let nearest = |segments: &mut dyn Iterator<Item = u64>| {
+                segments
+                    .map(|it| self.sealed.indexes(it, id))
+                    .find_map(Result::transpose)
+                    .transpose()
+            };
+            let kept = self.kept_in(segment, id);
+            let Range { start, end } = match self.sealed.indexes(segment, id)? {
+                Some(own) => own,
+                None => {
+                    let before = nearest(&mut (first..segment).rev())?;
+                    let after = nearest(&mut (segment + 1..(last + 1).min(sealed_before)))?;
+                    before.map_or(0, |it| it.end)..after.map_or(u64::MAX, |it| it.start)
+                }
+            };
+            let end = end.min(kept.end);
+            ranges.push((id, start.max(kept.start).min(end)..end));
+        }
+        Ok(ranges)
+    }
+}

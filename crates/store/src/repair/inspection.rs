@@ -1,0 +1,91 @@
+//! The check of one whole file, a step at a time.
+
+use super::{STEP_BYTES, Tally};
+use crate::files::{Dir, Name, OpenFile, PREAMBLE_BYTES};
+use crate::log::{Spoilt, Walk};
+use crate::{Error, File, unless_damaged};
+use std::sync::Arc;
+
+pub struct Inspection {
+    pub name: Name,
+    /// The tail is read and corrected through the handle that appends to it.
+    tail: Option<(Arc<dyn File>, u64)>,
+    progress: Progress,
+    has_started: bool,
+}
+
+enum Progress {
+    Segment(Walk),
+    /// Checkpoints and volumes are frames from end to end.
+    Frames {
+        offset: u64,
+        end: u64,
+    },
+}
+
+/// What is still wrong with a file.
+pub enum Finding {
+    Nothing,
+    /// These entries, and nothing else.
+    Entries(Vec<Spoilt>),
+    /// The frame at this offset, and perhaps later ones.
+    Frame(u64),
+    /// The segment is missing, or its batches cannot be followed.
+    Wreck,
+}
+
+impl Inspection {
+    /// `tail` gives the file and the end of its durable batches, if the segment has no seal yet.
+    pub fn of_segment(name: Name, tail: Option<(Arc<dyn File>, u64)>) -> Self {
+        Self { name, tail, progress: Progress::Segment(Walk::default()), has_started: false }
+    }
+
+    pub fn of_frames(name: Name, end: u64) -> Self {
+        let progress = Progress::Frames { offset: PREAMBLE_BYTES, end };
+        Self { name, tail: None, progress, has_started: false }
+    }
+
+    /// Returns a finding once it has reached the end.
+    pub fn step(&mut self, dir: &Dir, tally: &mut Tally) -> Result<Option<Finding>, Error> {
+        let found = unless_damaged(self.check_more(dir, tally))?;
+        Ok(found.unwrap_or(Some(match self.progress {
+            Progress::Segment(_) => Finding::Wreck,
+            Progress::Frames { offset, .. } => Finding::Frame(offset),
+        })))
+    }
+
+    fn check_more(&mut self, dir: &Dir, tally: &mut Tally) -> Result<Option<Finding>, Error> {
+        let mut file = dir.open_unchecked(self.name)?;
+        if let Some((tail, _)) = &self.tail {
+            file.file = tail.clone();
+        }
+        if !std::mem::replace(&mut self.has_started, true) {
+            // The cache may hold good bytes that the medium has lost.
+            file.file.evict()?;
+            tally.corrected += u64::from(file.check_or_correct_preamble()?);
+        }
+        match &mut self.progress {
+            Progress::Segment(walk) => {
+                let spoilt = walk.step(&file, self.tail.as_ref().map(|(_, end)| *end), tally)?;
+                Ok(spoilt
+                    .map(|it| if it.is_empty() { Finding::Nothing } else { Finding::Entries(it) }))
+            }
+            Progress::Frames { offset, end } => check_frames(&file, offset, *end, tally),
+        }
+    }
+}
+
+fn check_frames(
+    file: &OpenFile,
+    offset: &mut u64,
+    end: u64,
+    tally: &mut Tally,
+) -> Result<Option<Finding>, Error> {
+    while *offset < end && tally.bytes < STEP_BYTES {
+        let frame = file.frame_or_correct(*offset)?;
+        tally.corrected += u64::from(frame.was_corrected);
+        tally.bytes += frame.end - *offset;
+        *offset = frame.end;
+    }
+    Ok((*offset >= end).then_some(Finding::Nothing))
+}

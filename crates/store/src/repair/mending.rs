@@ -1,0 +1,251 @@
+//! The repair of one file: what it wants, what it does with a supply, and its disk work.
+
+use super::{Lost, Supply, Want};
+use crate::archive::{Rebuild, Volume};
+use crate::catalog::CheckpointFile;
+use crate::files::{Dir, Name};
+use crate::log::{Rewrite, Spoilt};
+use crate::{Error, File, GroupId, Run, checkpoint};
+use bytes::Bytes;
+use std::sync::Arc;
+
+pub enum Repair {
+    /// Entries to overwrite where they lie, each with its good bytes once they have come.
+    Entries(Vec<(Spoilt, Option<Bytes>)>),
+    /// `after` is the batch that must be durable before the old file goes.
+    Segment {
+        rewrite: Rewrite,
+        after: u64,
+    },
+    Checkpoint(CheckpointRepair),
+    /// `after` is the index of the checkpoint that ended the volume before.
+    Volume {
+        group: GroupId,
+        after: u64,
+        rebuild: Rebuild,
+    },
+}
+
+pub struct CheckpointRepair {
+    pub group: GroupId,
+    pub file: CheckpointFile,
+    /// The number of the file that replaces it, if it comes to that.
+    pub spare_number: u64,
+    stage: Stage,
+}
+
+enum Stage {
+    /// This chunk is bad. If its checksum is still there, a supply that fits it goes in place.
+    Chunk {
+        chunk: u64,
+        checksum: Option<u64>,
+        good: Option<Bytes>,
+    },
+    /// Otherwise all of one edition is copied.
+    Copying {
+        edition: (u64, u64),
+        state: Vec<u8>,
+    },
+    Whole(Bytes),
+    Forsaken,
+}
+
+/// What a step has finished.
+pub enum Repaired {
+    /// So many records were overwritten. The file may hold more damage.
+    InPlace(u64),
+    Segment,
+    Checkpoint {
+        group: GroupId,
+        with: Option<CheckpointFile>,
+    },
+    Volume {
+        group: GroupId,
+        with: Option<Volume>,
+    },
+}
+
+impl CheckpointRepair {
+    pub fn new(
+        (group, file): (GroupId, CheckpointFile),
+        spare_number: u64,
+        chunk: u64,
+        checksum: Option<u64>,
+    ) -> Self {
+        Self { group, file, spare_number, stage: Stage::Chunk { chunk, checksum, good: None } }
+    }
+
+    pub fn forsake(&mut self) {
+        self.stage = Stage::Forsaken;
+    }
+
+    fn wanted_chunk(&self) -> Option<u64> {
+        match &self.stage {
+            Stage::Chunk { chunk, good: None, .. } => Some(*chunk),
+            Stage::Copying { state, .. } => Some(state.len() as u64 / checkpoint::CHUNK_BYTES),
+            Stage::Chunk { .. } | Stage::Whole(_) | Stage::Forsaken => None,
+        }
+    }
+
+    fn take_chunk(&mut self, at: u64, edition: u64, size: u64, bytes: Bytes) -> bool {
+        let part = checkpoint::part(size, at);
+        if bytes.len() as u64 != part.end - part.start {
+            return false;
+        }
+        match &mut self.stage {
+            Stage::Chunk { checksum, good, .. }
+                if *checksum == Some(checkpoint::chunk_checksum(self.file.number, at, &bytes)) =>
+            {
+                *good = Some(bytes);
+                return true;
+            }
+            _ if edition == 0 => return false,
+            Stage::Copying { edition: copied, state } if *copied == (edition, size) => {
+                state.extend(bytes);
+            }
+            stage => {
+                let state = if at == 0 { bytes.into() } else { Vec::new() };
+                *stage = Stage::Copying { edition: (edition, size), state };
+            }
+        }
+        if let Stage::Copying { state, .. } = &mut self.stage
+            && state.len() as u64 >= size
+        {
+            self.stage = Stage::Whole(std::mem::take(state).into());
+        }
+        true
+    }
+
+    fn step(&self, dir: &Dir) -> Result<Option<Repaired>, Error> {
+        let (group, number) = (self.group, self.spare_number);
+        Ok(match &self.stage {
+            Stage::Chunk { chunk, good: Some(bytes), .. } => {
+                checkpoint::overwrite_chunk(dir, self.file.number, *chunk, bytes)?;
+                Some(Repaired::InPlace(1))
+            }
+            Stage::Whole(state) => {
+                checkpoint::write(dir, number, state)?;
+                dir.sync()?;
+                let with = Some(CheckpointFile { number, size: state.len() as u64, ..self.file });
+                Some(Repaired::Checkpoint { group, with })
+            }
+            Stage::Forsaken => Some(Repaired::Checkpoint { group, with: None }),
+            Stage::Chunk { .. } | Stage::Copying { .. } => None,
+        })
+    }
+}
+
+impl Repair {
+    /// How many damaged records it stands for.
+    pub fn count(&self) -> usize {
+        if let Self::Entries(entries) = self { entries.len() } else { 1 }
+    }
+
+    /// The file that it is writing in place of `name`, which is garbage if it is called off.
+    pub fn draft(&self, name: Name) -> Option<Name> {
+        match self {
+            Self::Entries(_) => None,
+            Self::Segment { .. } => Some(Name::Draft(name.number())),
+            Self::Checkpoint(repair) => Some(Name::Checkpoint(repair.spare_number)),
+            Self::Volume { rebuild, .. } => Some(Name::Volume(rebuild.new.number)),
+        }
+    }
+
+    pub fn wants(&self) -> Vec<(GroupId, Want)> {
+        match self {
+            Self::Entries(entries) => (entries.iter().filter(|(_, good)| good.is_none()))
+                .map(|(it, _)| {
+                    (it.group, Want::Entry { index: it.index, checksum: it.location.checksum })
+                })
+                .collect(),
+            Self::Segment { rewrite, .. } => (rewrite.parts.iter())
+                .filter_map(|(group, part)| Some((*group, part.lacks()?)))
+                .map(|(group, it)| (group, Want::Entries { from: it.start, until: it.end }))
+                .collect(),
+            Self::Checkpoint(repair) => (repair.wanted_chunk().into_iter())
+                .map(|chunk| (repair.group, Want::Checkpoint { index: repair.file.index, chunk }))
+                .collect(),
+            Self::Volume { group, after, rebuild } => (rebuild.gaps.iter())
+                .map(|gap| (*group, Want::Records(Lost::new(*after, rebuild.old.last_index, gap))))
+                .collect(),
+        }
+    }
+
+    /// Takes a supply, and says whether this repair had a use for it.
+    pub fn supply(&mut self, group: GroupId, want: &Want, supply: &Supply) -> bool {
+        let is_it = |(id, it): &(GroupId, Want)| *id == group && it == want;
+        let Some(position) = self.wants().iter().position(is_it) else { return false };
+        match (self, want, supply.clone()) {
+            (Self::Entries(entries), _, Supply::Entries(supplied)) => {
+                let mut waiting = entries.iter_mut().filter(|(_, good)| good.is_none());
+                let (spoilt, good) = waiting.nth(position).expect("each has a want");
+                *good = supplied.into_iter().next().filter(|entry| {
+                    entry.len() == spoilt.location.len as usize
+                        && spoilt.location.holds(group, spoilt.index, entry)
+                });
+                good.is_some()
+            }
+            (Self::Segment { rewrite, .. }, _, Supply::Entries(entries)) if !entries.is_empty() => {
+                rewrite.parts.get_mut(&group).expect("it has a want").supply(entries);
+                true
+            }
+            (
+                Self::Checkpoint(repair),
+                Want::Checkpoint { chunk, .. },
+                Supply::Chunk { edition, size, bytes },
+            ) => repair.take_chunk(*chunk, edition, size, bytes),
+            (Self::Checkpoint(repair), _, Supply::State(state)) => {
+                repair.stage = Stage::Whole(state);
+                true
+            }
+            (Self::Volume { rebuild, .. }, _, Supply::Records { records, next, .. }) => {
+                let Ok(next) = next.map(TryInto::try_into).transpose() else { return false };
+                rebuild.supply(position, &Run::from_bytes(records), next);
+                true
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether [`Repair::step`] would get anywhere, now that `durable` batches are.
+    pub fn has_work(&self, durable: u64) -> bool {
+        match self {
+            Self::Entries(entries) => entries.iter().any(|(_, good)| good.is_some()),
+            Self::Segment { rewrite, after } => {
+                rewrite.can_copy() || rewrite.is_complete() && *after <= durable
+            }
+            Self::Checkpoint(repair) => repair.wanted_chunk().is_none(),
+            Self::Volume { rebuild, .. } => rebuild.has_work(),
+        }
+    }
+
+    /// Does some disk work. `tail` is the handle to write through, if the file is still appended to.
+    pub fn step(
+        &mut self,
+        dir: &Dir,
+        name: Name,
+        tail: Option<Arc<dyn File>>,
+    ) -> Result<Option<Repaired>, Error> {
+        match self {
+            Self::Entries(entries) => {
+                let mut file = dir.open_unchecked(name)?;
+                file.file = tail.unwrap_or(file.file);
+                for (spoilt, good) in entries.iter() {
+                    good.as_ref()
+                        .map_or(Ok(()), |it| file.overwrite(spoilt.location.offset, it))?;
+                }
+                let written = entries.extract_if(.., |(_, good)| good.is_some()).count();
+                Ok(Some(Repaired::InPlace(written as u64)))
+            }
+            Self::Segment { rewrite, .. } if rewrite.is_complete() => {
+                rewrite.install(dir).map(|()| Some(Repaired::Segment))
+            }
+            Self::Segment { rewrite, .. } => rewrite.copy(dir).map(|()| None),
+            Self::Checkpoint(repair) => repair.step(dir),
+            Self::Volume { group, rebuild, .. } => Ok(rebuild.step(dir)?.then(|| {
+                let with = Some(rebuild.new.clone()).filter(|volume| volume.size > 0);
+                Repaired::Volume { group: *group, with }
+            })),
+        }
+    }
+}

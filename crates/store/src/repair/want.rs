@@ -1,0 +1,150 @@
+//! What one store asks of another, and what it gets. Both travel between nodes.
+
+use super::STEP_BYTES;
+use crate::archive::{Gap, Search, Stamps, Volume, search_volume, stamp};
+use crate::catalog::CheckpointFile;
+use crate::files::Dir;
+use crate::{Error, Key, Run, checkpoint};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+const PAGE_RECORDS: usize = 8192;
+const PAGE_BYTES: usize = 4 * STEP_BYTES as usize;
+
+/// Something that a group lacks.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Want {
+    /// One entry, whose checksum is still known.
+    Entry {
+        index: u64,
+        checksum: u32,
+    },
+    /// Entries of which nothing is known any more.
+    Entries {
+        from: u64,
+        until: u64,
+    },
+    /// One chunk of the checkpoint at `index`.
+    Checkpoint {
+        index: u64,
+        chunk: u64,
+    },
+    Records(Lost),
+}
+
+/// Describes archived records by more than enough to include them all.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lost {
+    /// They were archived by the checkpoints at `after + 1..=through`.
+    pub after: u64,
+    pub through: u64,
+    stamps: Stamps,
+    low: Vec<u8>,
+    high: Vec<u8>,
+}
+
+/// The answer to a [`Want`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Supply {
+    /// At least one, from the first that was wanted.
+    Entries(Vec<Bytes>),
+    /// `edition` tells apart the encodings that different releases give one state.
+    Chunk { edition: u64, size: u64, bytes: Bytes },
+    /// A whole checkpoint that the caller has computed again.
+    State(Bytes),
+    /// All records below the key `next`, or all, in an archive that reaches the index `as_of`.
+    Records { records: Bytes, next: Option<Vec<u8>>, as_of: u64 },
+    /// The store has no such thing.
+    Absent,
+    /// Its own copy is damaged too.
+    Damaged,
+}
+
+impl Want {
+    /// Only an entry with a checksum proves itself. Anything else may be taken only from a store
+    /// whose log is known to equal this one's up to the index returned.
+    pub fn needs_same_log_through(&self) -> Option<u64> {
+        match *self {
+            Self::Entry { .. } => None,
+            Self::Entries { until, .. } => Some(until.saturating_sub(1)),
+            Self::Checkpoint { index, .. } | Self::Records(Lost { through: index, .. }) => {
+                Some(index)
+            }
+        }
+    }
+
+    /// Whether it stands in the way of reading this entry.
+    pub fn covers_entry(&self, entry: u64) -> bool {
+        match *self {
+            Self::Entry { index, .. } => index == entry,
+            Self::Entries { from, until } => (from..until).contains(&entry),
+            Self::Checkpoint { .. } | Self::Records(_) => false,
+        }
+    }
+}
+
+impl Lost {
+    pub(crate) fn new(after: u64, through: u64, gap: &Gap) -> Self {
+        let (low, high) = (gap.low.to_vec(), gap.high.to_vec());
+        Self { after, through, stamps: gap.stamps.clone(), low, high }
+    }
+
+    pub fn includes(&self, key: &Key) -> bool {
+        (&self.low[..]..=&self.high[..]).contains(&&key[..])
+            && self.stamps.overlap(stamp(key), stamp(key))
+    }
+
+    /// Records that the caller has computed again. Unless they are the last, the want stays as it is.
+    pub fn supply(&self, records: Run, are_last: bool) -> Supply {
+        let next = (!are_last).then(|| self.low.clone());
+        Supply::Records { records: records.into_bytes(), next, as_of: self.through }
+    }
+}
+
+/// The reading that answers a [`Want`], packed so that another thread can do it.
+#[must_use]
+pub struct Loan(pub(crate) Dir, pub(crate) Source);
+
+pub(crate) enum Source {
+    AtHand(Supply),
+    Checkpoint { file: CheckpointFile, chunk: u64 },
+    Archive { volumes: Vec<Volume>, lost: Lost, as_of: u64 },
+}
+
+impl Loan {
+    /// Blocks on the disk. A failure is the lender's own to find, when it next reads there.
+    pub fn run(self) -> Supply {
+        let Self(dir, source) = self;
+        let supply = match source {
+            Source::AtHand(supply) => Ok(supply),
+            Source::Checkpoint { file, chunk } => lend_chunk(&dir, file, chunk),
+            Source::Archive { volumes, lost, as_of } => lend_records(&dir, &volumes, lost, as_of),
+        };
+        supply.unwrap_or(Supply::Damaged)
+    }
+}
+
+fn lend_chunk(dir: &Dir, file: CheckpointFile, chunk: u64) -> Result<Supply, Error> {
+    let read = |chunk| checkpoint::read(dir, file.number, checkpoint::part(file.size, chunk));
+    // A store whose first chunk is damaged can still lend the others to be checked one by one.
+    let edition = read(0).map_or(0, |first| xxh3_64(&first));
+    Ok(Supply::Chunk { edition, size: file.size, bytes: read(chunk)?.into() })
+}
+
+fn lend_records(dir: &Dir, volumes: &[Volume], lost: Lost, as_of: u64) -> Result<Supply, Error> {
+    let (Ok(low), Ok(high)) = (lost.low.try_into(), lost.high.try_into()) else {
+        return Ok(Supply::Absent);
+    };
+    let mut search = Search::new(low, high, PAGE_RECORDS + 1).among(lost.stamps);
+    volumes.iter().try_for_each(|volume| search_volume(dir, volume, &mut search))?;
+    let (mut page, mut next) = (Run::new(), None);
+    for (count, (key, value)) in search.into_records().into_iter().enumerate() {
+        if count == PAGE_RECORDS || page.size() >= PAGE_BYTES {
+            next = Some(key.to_vec());
+            break;
+        }
+        page.push(&key, &value);
+    }
+    Ok(Supply::Records { records: page.into_bytes(), next, as_of })
+}

@@ -1,0 +1,405 @@
+//! The store's part in scrubbing and repair: what to inspect next, and what to make of a finding.
+//!
+//! Inspections and repairs share the background lane with checkpoints and deletions. So no file is
+//! deleted or added to while a job works on it.
+
+use super::{Background, Store};
+use crate::archive::Rebuild;
+use crate::catalog::Change;
+use crate::files::Name;
+use crate::job::Work;
+use crate::log::{Rewrite, Spoilt};
+use crate::repair::{CheckpointRepair, Finding, Inspection, Repair, Repaired, Scrubber, Tally};
+use crate::{Error, GroupId, Health, Supply, Want, checkpoint, unless_damaged};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A repair that found the disk full waits this long.
+const FULL_RETRY_MS: u64 = 1000;
+
+#[derive(Default)]
+pub(super) struct Repairs {
+    /// The caller's clock. Nothing is scrubbed until it has been given.
+    now_ms: Option<u64>,
+    scrubber: Scrubber,
+    scrubbing: Option<Inspection>,
+    /// The inspection of a suspect, which goes at full speed.
+    urgent: Option<Inspection>,
+    /// A tail that is past correcting. It is rewritten once it is sealed.
+    wrecked_tail: Option<Name>,
+    open: BTreeMap<Name, Repair>,
+    /// Groups that the caller no longer reads.
+    abandoned: BTreeSet<GroupId>,
+    retry_ms: u64,
+    pub repaired: u64,
+}
+
+/// What the background lane has been given.
+pub(super) enum Mending {
+    Scrubbing,
+    Inspecting,
+    Repairing { name: Name, wants: Vec<(GroupId, Want)>, count: usize, supplies: Vec<Held> },
+}
+
+/// A supply that came while its repair was on the lane.
+type Held = (GroupId, Want, Supply);
+
+impl Store {
+    /// Tells the time on a monotonic clock. Call it about ten times a second, and then ask for jobs.
+    pub fn tick(&mut self, now_ms: u64) {
+        self.log.tick(now_ms);
+        self.repairs.now_ms = Some(now_ms);
+        if self.repairs.scrubber.is_between_passes(now_ms) {
+            let groups = self.log.catalog.groups.values().flat_map(|group| group.files());
+            let files = groups.chain(self.log.tail().map(|(name, ..)| name)).collect();
+            self.repairs.scrubber.start_pass(now_ms, self.options.scrub, files);
+        }
+    }
+
+    pub fn health(&self) -> Health {
+        let Repairs { scrubber, open, wrecked_tail, repaired, .. } = &self.repairs;
+        let on_lane = match &self.background {
+            Some(Background::Mending(Mending::Repairing { count, .. })) => *count,
+            _ => 0,
+        };
+        let unclear = self.is_inspecting() || wrecked_tail.is_some();
+        let damaged = open.values().map(Repair::count).sum::<usize>() + on_lane;
+        Health {
+            damaged: damaged.max(unclear.into()).try_into().unwrap_or(u32::MAX),
+            repaired: *repaired,
+            scrubbed_bytes: scrubber.bytes,
+            scrub_passes: scrubber.passes,
+            scrub_left_files: scrubber.files_left(),
+        }
+    }
+
+    /// Whether a read has met damage whose extent is not yet known. Some of it may need no peer.
+    pub fn is_inspecting(&self) -> bool {
+        self.repairs.urgent.is_some()
+            || matches!(self.background, Some(Background::Mending(Mending::Inspecting)))
+            || self.dir.suspects().iter().any(|name| !self.is_under_repair(*name))
+    }
+
+    /// What the repairs are waiting for. Get each from another store's [`Store::lend`].
+    pub fn wants(&self) -> Vec<(GroupId, Want)> {
+        let mut wants: Vec<_> = self.repairs.open.values().flat_map(Repair::wants).collect();
+        if let Some(Background::Mending(Mending::Repairing { wants: more, .. })) = &self.background
+        {
+            wants.extend_from_slice(more);
+        }
+        wants
+    }
+
+    /// Takes what was wanted, and says whether it was of use. Mind [`Want::needs_same_log_through`].
+    pub fn supply(&mut self, group: GroupId, want: &Want, supply: Supply) -> bool {
+        // A record from further on would point at entries that this log does not have.
+        if matches!(supply, Supply::Records { as_of, .. } if as_of > self.last_index(group))
+            || matches!(supply, Supply::Absent | Supply::Damaged)
+        {
+            return false;
+        }
+        if let Some(Background::Mending(Mending::Repairing { wants, supplies, .. })) =
+            &mut self.background
+            && wants.iter().any(|(id, it)| *id == group && it == want)
+        {
+            supplies.push((group, want.clone(), supply));
+            return true;
+        }
+        self.repairs.open.values_mut().any(|repair| repair.supply(group, want, &supply))
+    }
+
+    /// Removes the damaged checkpoint at `index` instead of repairing it, unless it is the base.
+    ///
+    /// The newest one may be given up only in a group with no archive.
+    pub fn give_up_checkpoint(&mut self, group: GroupId, index: u64) {
+        let is_base = self.base(group).is_some_and(|base| base.index == index);
+        for repair in self.repairs.open.values_mut() {
+            if let Repair::Checkpoint(repair) = repair
+                && (repair.group, repair.file.index) == (group, index)
+                && !is_base
+            {
+                repair.forsake();
+            }
+        }
+    }
+
+    /// Stops repairing a group that will not be read again. Its files stay.
+    pub fn abandon(&mut self, group: GroupId) {
+        self.repairs.abandoned.insert(group);
+        self.prune_repairs();
+    }
+
+    pub(super) fn is_suspect(&self, name: Name) -> bool {
+        self.is_under_repair(name)
+            || self.dir.suspects().contains(&name)
+            || self.repairs.urgent.as_ref().is_some_and(|it| it.name == name)
+    }
+
+    fn is_under_repair(&self, name: Name) -> bool {
+        self.repairs.open.contains_key(&name)
+            || self.repairs.wrecked_tail == Some(name)
+            || matches!(&self.background,
+                Some(Background::Mending(Mending::Repairing { name: it, .. })) if *it == name)
+    }
+
+    /// The next step of a repair, or of a suspect's inspection.
+    pub(super) fn place_repair(&mut self) -> Option<(Background, Work)> {
+        let tail = self.log.tail();
+        let is_tail = |name: Name| tail.as_ref().is_some_and(|(it, ..)| *it == name);
+        if let Some(sealed) = self.repairs.wrecked_tail.take_if(|name| !is_tail(*name)) {
+            self.dir.suspects().insert(sealed);
+        }
+        let (durable, Repairs { open, now_ms, retry_ms, .. }) = (self.durable(), &mut self.repairs);
+        if now_ms.unwrap_or(u64::MAX) >= *retry_ms
+            && let Some((name, repair)) = open.extract_if(.., |_, it| it.has_work(durable)).next()
+        {
+            let (wants, count, supplies) = (repair.wants(), repair.count(), Vec::new());
+            let tail = tail.filter(|(it, ..)| *it == name).map(|(_, file, _)| file);
+            let mending = Mending::Repairing { name, wants, count, supplies };
+            return Some((
+                Background::Mending(mending),
+                Work::Repair { name, repair: repair.into(), tail },
+            ));
+        }
+        while self.repairs.urgent.is_none() {
+            let name = self.dir.suspects().pop_first()?;
+            self.repairs.urgent = self.inspection(name).filter(|_| !self.is_under_repair(name));
+        }
+        let inspection = self.repairs.urgent.take()?;
+        Some((Background::Mending(Mending::Inspecting), Work::Inspect(inspection.into())))
+    }
+
+    pub(super) fn place_scrub(&mut self) -> Option<(Background, Work)> {
+        loop {
+            let name = self.repairs.scrubber.due(self.repairs.now_ms?)?;
+            if let Some(inspection) =
+                self.repairs.scrubbing.take().or_else(|| self.inspection(name))
+            {
+                return Some((
+                    Background::Mending(Mending::Scrubbing),
+                    Work::Inspect(inspection.into()),
+                ));
+            }
+            self.repairs.scrubber.finish_file();
+        }
+    }
+
+    /// Nothing, if the file is not needed, is not yet written, or is being replaced.
+    fn inspection(&self, name: Name) -> Option<Inspection> {
+        if self.repairs.open.get(&name).is_some_and(|repair| repair.draft(name).is_some()) {
+            return None;
+        }
+        let catalog = &self.log.catalog;
+        match name {
+            Name::Segment(number) => match self.log.tail()? {
+                (tail, file, end) if tail == name => {
+                    Some(Inspection::of_segment(name, Some((file, end))))
+                }
+                _ => catalog.needs_segment(number).then(|| Inspection::of_segment(name, None)),
+            },
+            Name::Checkpoint(number) => {
+                let (_, file) = catalog.checkpoint(number)?;
+                let is_written = self.log.unwritten_bases().all(|(base, _)| *base != number);
+                is_written.then(|| Inspection::of_frames(name, checkpoint::file_size(file.size)))
+            }
+            Name::Volume(number) => {
+                Some(Inspection::of_frames(name, catalog.volume(number)?.2.size))
+            }
+            Name::Draft(_) => None,
+        }
+    }
+
+    pub(super) fn finish_inspection(
+        &mut self,
+        inspection: Inspection,
+        tally: Tally,
+        result: Result<Option<Finding>, Error>,
+    ) -> Result<(), Error> {
+        let is_scrub =
+            matches!(self.background.take(), Some(Background::Mending(Mending::Scrubbing)));
+        let (name, repairs) = (inspection.name, &mut self.repairs);
+        repairs.repaired += tally.corrected;
+        if tally.corrected > 0 {
+            self.log.close_sealed_segments();
+        }
+        if is_scrub {
+            repairs.scrubber.charge(repairs.now_ms.unwrap_or(0), self.options.scrub, tally.bytes);
+        }
+        let finding = match result {
+            Ok(None) => {
+                *(if is_scrub { &mut repairs.scrubbing } else { &mut repairs.urgent }) =
+                    Some(inspection);
+                return Ok(());
+            }
+            Ok(Some(finding)) => finding,
+            // A correction did not fit. The next read or pass finds the damage again.
+            Err(Error::Full) => Finding::Nothing,
+            Err(error) => return Err(error),
+        };
+        if is_scrub {
+            repairs.scrubber.finish_file();
+        }
+        if self.inspection(name).is_some()
+            && let Some(repair) = self.plan_repair(name, finding)?
+        {
+            self.repairs.open.insert(name, repair);
+            self.prune_repairs();
+        }
+        Ok(())
+    }
+
+    fn plan_repair(&mut self, name: Name, finding: Finding) -> Result<Option<Repair>, Error> {
+        let (catalog, number) = (&self.log.catalog, name.number());
+        Ok(match (finding, name) {
+            (Finding::Nothing, _) => None,
+            (Finding::Entries(spoilt), _) => {
+                let is_current = |it: &Spoilt| self.log.may_keep_at(number, it);
+                Some(Repair::Entries(
+                    spoilt.into_iter().filter(is_current).map(|it| (it, None)).collect(),
+                ))
+            }
+            (Finding::Wreck, _) if self.log.tail().is_some_and(|(tail, ..)| tail == name) => {
+                // Memory still has all that its changes said, and a rollover writes that down.
+                self.repairs.wrecked_tail = Some(name);
+                self.log.roll_over();
+                None
+            }
+            (Finding::Wreck, _) => {
+                let rewrite = Rewrite::new(number, self.log.ranges_in(number)?.into_iter());
+                Some(Repair::Segment { rewrite, after: self.staged() })
+            }
+            (Finding::Frame(offset), Name::Checkpoint(_)) => {
+                let owner = catalog.checkpoint(number).expect("only a needed file is repaired");
+                let stored = self.dir.open(name).and_then(|file| file.stored_checksum(offset));
+                let (chunk, checksum) = (checkpoint::chunk_at(offset), unless_damaged(stored)?);
+                let spare = self.new_file_number();
+                Some(Repair::Checkpoint(CheckpointRepair::new(owner, spare, chunk, checksum)))
+            }
+            (Finding::Frame(_), _) => {
+                let (group, after, old) =
+                    catalog.volume(number).expect("only a needed file is repaired");
+                let rebuild = Rebuild::new(old.clone(), self.next_file);
+                self.next_file += 1;
+                Some(Repair::Volume { group, after, rebuild })
+            }
+        })
+    }
+
+    pub(super) fn finish_repair(
+        &mut self,
+        mut repair: Repair,
+        result: Result<Option<Repaired>, Error>,
+    ) -> Result<(), Error> {
+        let Some(Background::Mending(Mending::Repairing { name, supplies, .. })) =
+            self.background.take()
+        else {
+            panic!("the job is another store's");
+        };
+        supplies.iter().for_each(|(group, want, it)| _ = repair.supply(*group, want, it));
+        let (number, catalog) = (name.number(), &self.log.catalog);
+        let is_finished = match result {
+            Ok(None) => false,
+            Ok(Some(Repaired::InPlace(count))) => {
+                self.repairs.repaired += count;
+                if let Repair::Checkpoint(_) = repair {
+                    self.dir.suspects().insert(name);
+                }
+                !matches!(repair, Repair::Entries(_))
+            }
+            Ok(Some(Repaired::Segment)) => {
+                self.log.close_sealed_segments();
+                self.note_replaced(name);
+                true
+            }
+            Ok(Some(Repaired::Checkpoint { group, with })) => {
+                let is_base = self.group(group).and_then(|it| it.base).map(|it| it.number);
+                if catalog.checkpoint(number).is_some()
+                    && (with.is_some() || is_base != Some(number))
+                {
+                    self.stage_replacement(group, name, Change::ReplaceCheckpoint { number, with });
+                } else {
+                    self.call_off(name, &repair);
+                }
+                true
+            }
+            Ok(Some(Repaired::Volume { group, with })) => {
+                if catalog.volume(number).is_some() {
+                    self.stage_replacement(group, name, Change::ReplaceVolume { number, with });
+                } else {
+                    self.call_off(name, &repair);
+                }
+                true
+            }
+            Err(Error::Full) => {
+                self.repairs.retry_ms = self.repairs.now_ms.unwrap_or(0) + FULL_RETRY_MS;
+                false
+            }
+            // The file or its draft has met more damage. Start again.
+            Err(Error::Damaged { .. }) => {
+                self.call_off(name, &repair);
+                true
+            }
+            Err(error) => return Err(error),
+        };
+        if !is_finished {
+            self.repairs.open.insert(name, repair);
+            self.prune_repairs();
+        }
+        Ok(())
+    }
+
+    fn stage_replacement(&mut self, group: GroupId, name: Name, change: Change) {
+        // The tail may have format 1, whose readers would take this change for damage.
+        self.log.roll_over();
+        self.stage(group, change);
+        self.note_replaced(name);
+    }
+
+    fn note_replaced(&mut self, name: Name) {
+        self.repairs.repaired += 1;
+        self.repairs.scrubbing.take_if(|it| it.name == name);
+    }
+
+    fn call_off(&mut self, name: Name, repair: &Repair) {
+        self.garbage.extend(repair.draft(name).map(|draft| (0, draft)));
+        self.dir.suspects().insert(name);
+    }
+
+    /// Lets go of whatever has been trimmed, replaced or abandoned since it was found damaged.
+    pub(super) fn prune_repairs(&mut self) {
+        if self.repairs.open.is_empty() {
+            return;
+        }
+        let (log, staged) = (&self.log, self.staged());
+        let Repairs { open, abandoned, .. } = &mut self.repairs;
+        let is_wanted = |name: Name, repair: &mut Repair| match repair {
+            Repair::Entries(entries) => {
+                entries.retain(|(it, _)| {
+                    !abandoned.contains(&it.group)
+                        && log.kept_in(name.number(), it.group).contains(&it.index)
+                });
+                !entries.is_empty()
+            }
+            Repair::Segment { rewrite, after } => {
+                for (group, part) in &mut rewrite.parts {
+                    let kept = match part.lacks() {
+                        Some(lacks) if abandoned.contains(group) => 0..lacks.start,
+                        _ => log.kept_in(name.number(), *group),
+                    };
+                    if part.narrow(kept) {
+                        *after = staged;
+                    }
+                }
+                log.catalog.needs_segment(name.number())
+            }
+            Repair::Checkpoint(CheckpointRepair { group, .. }) => {
+                !abandoned.contains(group) && log.catalog.checkpoint(name.number()).is_some()
+            }
+            Repair::Volume { group, .. } => {
+                !abandoned.contains(group) && log.catalog.volume(name.number()).is_some()
+            }
+        };
+        for (name, repair) in open.extract_if(.., |name, repair| !is_wanted(*name, repair)) {
+            self.garbage.extend(repair.draft(name).map(|draft| (0, draft)));
+        }
+    }
+}

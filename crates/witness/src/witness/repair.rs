@@ -1,0 +1,103 @@
+//! What a witness does about damage to its store. The host carries its wants to other nodes.
+
+use quorate_rules::ShardId;
+use quorate_rules::ledger::Head;
+use quorate_store::{GroupId, Store, Supply, Want, unless_damaged};
+
+use super::Witness;
+use crate::Error;
+use crate::ledger::format::encode;
+use crate::message::Ask;
+use crate::relay::waves::Respondent;
+use crate::respond::Responder;
+use crate::tally::Tally;
+
+impl Witness {
+    /// To lend from, and to see its health. Each shard's ledger is the group of that number.
+    pub fn store(&self) -> &Store {
+        &self.cx.ledgers.store
+    }
+
+    /// Paces the scrubber and makes the repairs that need no peer. Call it about ten times a second.
+    pub fn tend_store(&mut self, now: u64) -> Result<(), Error> {
+        let (shards, cx) = (self.cx.ledgers.shards().len() as GroupId, &mut self.cx);
+        let store = &mut cx.ledgers.store;
+        store.tick(now);
+        for (group, want) in store.wants() {
+            if group >= shards {
+                refill(store, group, cx.fleet.orders().values().map(encode));
+            } else if let Want::Checkpoint { index, .. } = want {
+                // It only shortens a start, and the next one will do as well.
+                store.give_up_checkpoint(group, index);
+            }
+        }
+        self.has_input |= cx.ledgers.resume()?;
+        Ok(())
+    }
+
+    /// Gives the store what it wanted for a shard's ledger, and says whether that was of use.
+    pub fn supply(&mut self, shard: ShardId, want: &Want, supply: Supply) -> bool {
+        self.cx.ledgers.store.supply(shard.into(), want, supply)
+    }
+
+    /// A head that vouches for the first `length` stored records. See [`Witness::stores`].
+    pub fn head_reaching(&self, shard: ShardId, length: u64) -> Result<Option<Head>, Error> {
+        self.cx.ledgers.head_reaching(shard, length)
+    }
+
+    /// Whether the stored records of a shard are known to begin with this prefix.
+    pub fn stores(&self, shard: ShardId, head: Head) -> Result<bool, Error> {
+        Ok(self.cx.ledgers.stored_head(shard, head.length)? == Some(head))
+    }
+
+    /// The position of a damaged record without which the copy of a ledger cannot be loaded.
+    pub fn stalled_at(&self, shard: ShardId) -> Option<u64> {
+        self.cx.ledgers.stalled_at(shard)
+    }
+
+    /// Gives up that record and those after it. Other nodes must have said that they do not have it.
+    pub fn cut_short(&mut self, shard: ShardId) -> Result<(), Error> {
+        self.has_input = true;
+        self.cx.ledgers.cut_short(shard)
+    }
+}
+
+/// Leaves out the detached orders that cannot be read. Nodes store them in any order, so they are
+/// not fetched by index; gossip brings them back.
+pub(super) fn shed_damaged_orders(store: &mut Store, shards: u32) -> Result<(), Error> {
+    let Some(group) = store.groups().find(|group| *group >= shards.into()) else { return Ok(()) };
+    let read = |store: &Store| -> Result<Vec<_>, Error> {
+        (1..=store.last_index(group)).map(|at| unless_damaged(store.entry(group, at))).collect()
+    };
+    if read(store)?.contains(&None) {
+        // The store may be able to put it right by itself.
+        store.flush()?;
+        let orders = read(store)?;
+        if orders.contains(&None) {
+            refill(store, group, orders.into_iter().flatten());
+        }
+    }
+    Ok(())
+}
+
+fn refill(store: &mut Store, group: GroupId, entries: impl Iterator<Item = impl AsRef<[u8]>>) {
+    store.drop_group(group);
+    (1..).zip(entries).for_each(|(index, entry)| store.append(group, index, entry.as_ref()));
+}
+
+/// Keeps a stalled copy out of sweeps. Were it counted, a sweep could miss a witnessed record that
+/// is on every disk, only because each has some damage before it.
+pub(super) struct UnlessStalled<'a>(pub Responder<'a>);
+
+impl Respondent for UnlessStalled<'_> {
+    fn answer(&mut self, ask: &Ask, position: u32) -> Option<(Tally, u64)> {
+        match *ask {
+            Ask::Promise { shard, .. } if self.0.ledgers.stalled_at(shard).is_some() => None,
+            _ => self.0.answer(ask, position),
+        }
+    }
+
+    fn is_durable(&self, write: u64) -> bool {
+        self.0.is_durable(write)
+    }
+}
