@@ -28,7 +28,9 @@ pub enum Problem {
     NotUtf8 { line: usize },
     #[error("the {0} is damaged")]
     Damaged(&'static str),
-    #[error("expected a public key: `ed25519:HEX`, `p256:HEX`, an OpenSSH line or a PEM block")]
+    #[error(
+        "expected a public key: `ed25519:HEX`, `p256:HEX`, an OpenSSH line, or SPKI in PEM, DER or base64"
+    )]
     NoPublicKey,
     #[error("expected a private key in PKCS#8, OpenSSH or SEC1 form")]
     NoSecretKey,
@@ -42,6 +44,12 @@ pub enum Problem {
     PublicForSecret,
     #[error("its cipher is not supported; convert it with `openssl pkcs8 -topk8 -in OLD -out NEW`")]
     UnsupportedCipher,
+    #[error(
+        "it does not name its curve; convert it with `openssl ec -param_enc named_curve -in OLD -out NEW`"
+    )]
+    UnnamedCurve,
+    #[error("this is an OpenSSH certificate; give the public key that it certifies")]
+    CertificateForKey,
     #[error("the key needs a passphrase: {0}")]
     NoPassphrase(io::Error),
     #[error("wrong passphrase")]

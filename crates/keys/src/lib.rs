@@ -12,6 +12,7 @@ mod pem;
 mod public;
 mod secret;
 mod text;
+mod unnamed_curve;
 
 pub use agent::Agent;
 pub use error::{Error, Problem, Result};

@@ -1,8 +1,8 @@
 //! Private key files. We read PKCS#8, OpenSSH and SEC1, and write PKCS#8.
 
 use crate::error::{Problem, Result, about};
-use crate::{pem, public, text};
-use pkcs8::der::pem::LineEnding;
+use crate::{pem, public, text, unnamed_curve};
+use pkcs8::der::{Decode, Tag, Tagged, asn1::AnyRef, pem::LineEnding};
 use pkcs8::{AssociatedOid, EncryptedPrivateKeyInfoRef, PrivateKeyInfoRef, pkcs5::pbes2};
 use quorate_crypto::{Algorithm, KeyError, SecretKey};
 use ssh_key::private::{EcdsaKeypair, KeypairData};
@@ -29,22 +29,39 @@ trait Passphrase: FnOnce() -> Result<Zeroizing<String>, Problem> {}
 impl<F: FnOnce() -> Result<Zeroizing<String>, Problem>> Passphrase for F {}
 
 fn parse(contents: &[u8], passphrase: impl Passphrase) -> Result<SecretKey, Problem> {
-    if PrivateKeyInfoRef::try_from(contents).is_ok() {
-        return Ok(SecretKey::from_pkcs8_der(contents)?);
-    } else if EncryptedPrivateKeyInfoRef::try_from(contents).is_ok() {
-        return from_encrypted_pkcs8(contents, passphrase);
-    } else if sec1::EcPrivateKey::try_from(contents).is_ok() {
-        return from_sec1(contents);
-    } else if public::parse_public_key(contents).is_ok() {
+    if public::parse_public_key(contents).is_ok() {
         return Err(Problem::PublicForSecret);
+    } else if public::is_der(contents) {
+        return from_der(contents, passphrase);
     }
     let block = pem::key_block(text::decode(contents)?)?.ok_or(Problem::NoSecretKey)?;
     match block.label {
-        "PRIVATE KEY" => Ok(SecretKey::from_pkcs8_der(&block.bytes()?)?),
+        "PRIVATE KEY" => from_pkcs8(&block.bytes()?),
         "ENCRYPTED PRIVATE KEY" => from_encrypted_pkcs8(&block.bytes()?, passphrase),
         "EC PRIVATE KEY" => from_sec1(&block.bytes()?),
         "OPENSSH PRIVATE KEY" => from_openssh(&block.bytes()?, passphrase),
         _ => Err(KeyError::UnknownAlgorithm.into()),
+    }
+}
+
+/// With no label to go by, the form is told from the types of the first fields.
+fn from_der(der: &[u8], passphrase: impl Passphrase) -> Result<SecretKey, Problem> {
+    let fields = Vec::<AnyRef>::from_der(der).unwrap_or_default();
+    match fields.iter().map(Tagged::tag).collect::<Vec<_>>()[..] {
+        [Tag::Integer, Tag::Sequence, Tag::OctetString, ..] => from_pkcs8(der),
+        [Tag::Sequence, Tag::OctetString] => from_encrypted_pkcs8(der, passphrase),
+        [Tag::Integer, Tag::OctetString, ..] => from_sec1(der),
+        [Tag::Integer, Tag::Integer, ..] => Err(KeyError::UnknownAlgorithm.into()),
+        _ => Err(Problem::NoSecretKey),
+    }
+}
+
+fn from_pkcs8(der: &[u8]) -> Result<SecretKey, Problem> {
+    match PrivateKeyInfoRef::try_from(der) {
+        Ok(info) if unnamed_curve::is_used_by(&info.algorithm) => {
+            unnamed_curve::secret_key(info.private_key.as_bytes())
+        }
+        _ => Ok(SecretKey::from_pkcs8_der(der)?),
     }
 }
 
@@ -54,20 +71,21 @@ fn from_encrypted_pkcs8(der: &[u8], passphrase: impl Passphrase) -> Result<Secre
     sealed.encryption_algorithm.pbes2().ok_or(Problem::UnsupportedCipher)?;
     // The format has no check value, so a wrong passphrase shows only as bad padding or bad DER.
     let plain = sealed.decrypt(&*passphrase()?).map_err(|_| Problem::WrongPassphrase)?;
-    Ok(SecretKey::from_pkcs8_der(plain.as_bytes())?)
+    from_pkcs8(plain.as_bytes())
 }
 
 fn from_sec1(der: &[u8]) -> Result<SecretKey, Problem> {
-    // A curve spelled out by its numbers, and not by name, fails here too.
-    let key = sec1::EcPrivateKey::try_from(der).map_err(|_| KeyError::DamagedSecret)?;
-    if key.parameters.and_then(|curve| curve.named_curve()) != Some(p256::NistP256::OID) {
-        return Err(KeyError::UnknownAlgorithm.into());
+    let key = sec1::EcPrivateKey::try_from(der).ok();
+    match key.and_then(|key| Some((key.parameters?.named_curve()?, key.private_key))) {
+        Some((p256::NistP256::OID, scalar)) => Ok(SecretKey::from_bytes(Algorithm::P256, scalar)?),
+        Some(_) => Err(KeyError::UnknownAlgorithm.into()),
+        None => unnamed_curve::secret_key(der),
     }
-    Ok(SecretKey::from_bytes(Algorithm::P256, key.private_key)?)
 }
 
 fn from_openssh(bytes: &[u8], passphrase: impl Passphrase) -> Result<SecretKey, Problem> {
-    let mut file = ssh_key::PrivateKey::from_bytes(bytes).map_err(|_| KeyError::DamagedSecret)?;
+    let mut file = ssh_key::PrivateKey::from_bytes(bytes)
+        .map_err(|why| public::unsupported(&why).unwrap_or(KeyError::DamagedSecret.into()))?;
     let public = public::from_openssh(file.public_key().key_data())?;
     if file.is_encrypted() {
         file = file.decrypt(&*passphrase()?).map_err(|_| Problem::WrongPassphrase)?;

@@ -69,6 +69,30 @@ fn files_survive_editors_and_pasting() {
 }
 
 #[test]
+fn a_public_key_may_be_bare_base64_as_key_services_print_it() {
+    let dir = Scratch::new();
+    let key = key(Algorithm::Ed25519).public_key();
+    let spki = key.to_string().replace("ed25519:", "302a300506032b6570032100");
+    let base64 = Base64::encode_string(&hex::decode(spki).unwrap());
+    fs::write(dir.path("wrapped"), format!("{}\r\n{}\r\n", &base64[..40], &base64[40..])).unwrap();
+    for source in [base64, dir.path("wrapped")] {
+        assert_eq!(read_public_key(&source).unwrap(), key);
+    }
+}
+
+#[test]
+fn a_p256_scalar_may_be_short_of_its_leading_zero() {
+    let (dir, scalar) = (Scratch::new(), "07".repeat(31));
+    let sec1 = format!("3030020101041f{scalar}a00a06082a8648ce3d030107");
+    fs::write(dir.path("key"), hex::decode(sec1).unwrap()).unwrap();
+    let key = SecretKey::from_bytes(Algorithm::P256, &hex::decode(format!("00{scalar}")).unwrap());
+    assert_signs_for(
+        &read_secret_key(dir.path("key"), no_passphrase).unwrap(),
+        key.unwrap().public_key(),
+    );
+}
+
+#[test]
 fn text_that_is_not_utf8_is_named_as_such() {
     let dir = Scratch::new();
     let read = |bytes: &[u8]| {

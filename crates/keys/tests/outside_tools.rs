@@ -30,11 +30,16 @@ fn assert_pair(dir: &Scratch, secret: &str, public: &str) {
 
 #[test]
 fn openssl_keys() {
-    let makers = ["genpkey -algorithm ed25519", "ecparam -name prime256v1 -genkey"];
+    let makers = [
+        "genpkey -algorithm ed25519",
+        "ecparam -name prime256v1 -genkey",
+        "ecparam -name prime256v1 -genkey -param_enc explicit",
+    ];
     let forms = [
         "cat original",
         "openssl pkey -in original",
         "openssl pkey -in original -text",
+        "openssl pkcs8 -topk8 -nocrypt -in original -outform der",
         "openssl pkey -in original -outform der",
         "openssl pkey -in original -aes256 -passout pass:sesame",
         "openssl pkcs8 -topk8 -in original -passout pass:sesame -outform der",
@@ -56,7 +61,10 @@ fn openssl_keys() {
 
 #[test]
 fn openssh_keys() {
-    for kind in ["ed25519", "ecdsa", "ecdsa -m pkcs8", "ed25519 -Z chacha20-poly1305@openssh.com"] {
+    let ciphers =
+        ["chacha20-poly1305@openssh.com", "3des-cbc", "aes128-cbc", "aes256-gcm@openssh.com"];
+    let ciphers = ciphers.map(|cipher| format!("ed25519 -Z {cipher}"));
+    for kind in ["ed25519", "ecdsa", "ecdsa -m pkcs8"].map(String::from).iter().chain(&ciphers) {
         for phrase in ["", "sesame"] {
             let dir = Scratch::new();
             dir.run(&format!("ssh-keygen -q -t {kind} -N '{phrase}' -C 'Alice at work' -f key"));
@@ -91,6 +99,8 @@ fn other_algorithms_and_ciphers_are_refused_by_name() {
     for script in [
         "openssl genpkey -algorithm ed448 -out key; openssl pkey -in key -pubout -out key.pub",
         "openssl ecparam -name secp256k1 -genkey -out key; openssl pkey -in key -pubout -out key.pub",
+        "openssl ecparam -name secp256k1 -genkey -param_enc explicit -out key; openssl pkey -in key -pubout -out key.pub",
+        "openssl genrsa | openssl rsa -traditional -outform der -out key; openssl pkey -in key -pubout -outform der -out key.pub",
         "ssh-keygen -q -t ecdsa -b 384 -N '' -f key",
         "ssh-keygen -q -t rsa -b 2048 -N '' -f key",
     ] {
@@ -112,6 +122,23 @@ fn other_algorithms_and_ciphers_are_refused_by_name() {
     ));
     dir.run("openssl pkcs8 -topk8 -in key -out new -passin pass:sesame -passout pass:sesame");
     assert_pair(&dir, "new", "key.pub");
+}
+
+#[test]
+fn a_sound_key_that_cannot_be_used_is_not_called_damaged() {
+    let dir = Scratch::new();
+    dir.run(
+        "openssl ecparam -name prime256v1 -genkey -param_enc explicit | openssl ec -no_public -out bare
+         openssl genpkey -algorithm ed25519 | openssl pkcs8 -topk8 -v2 camellia256 -passout pass:sesame -outform der -out rare
+         ssh-keygen -q -t ed25519 -N '' -f key; ssh-keygen -q -s key -I alice key.pub",
+    );
+    let secret = |name| problem(read_secret_key(dir.path(name), passphrase));
+    assert!(matches!(secret("bare"), Problem::UnnamedCurve));
+    assert!(matches!(secret("rare"), Problem::UnsupportedCipher));
+    let certificate = problem(read_public_key(&dir.path("key-cert.pub")));
+    assert!(matches!(certificate, Problem::CertificateForKey));
+    dir.run("openssl ec -param_enc named_curve -in bare -out named; openssl pkey -in named -pubout -out named.pub");
+    assert_pair(&dir, "named", "named.pub");
 }
 
 #[test]
