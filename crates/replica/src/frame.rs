@@ -34,6 +34,12 @@ impl Frame {
         *to = postcard::to_extend(self, std::mem::take(to)).expect("frames serialise");
     }
 
+    /// Whether it forwards a client's request. Such a frame must not be delivered twice, or the
+    /// request could take effect after it was refused.
+    pub fn holds_request(&self) -> bool {
+        self.messages.iter().any(|it| matches!(it, Message::Call { call: Call::Request(_), .. }))
+    }
+
     pub fn decode(bytes: Bytes) -> Result<Self, FrameError> {
         Ok(postcard::from_bytes(&bytes)?)
     }

@@ -7,7 +7,8 @@
 //! 2. Call [`Replica::step`], then and at [`Replica::next_deadline`].
 //! 3. Send the responses and frames, and run each job on the thread of its [`Lane`].
 //!
-//! Frames may be lost, repeated or reordered. Every request gets exactly one response.
+//! Frames may be lost, delayed or reordered, and repeated unless they
+//! [hold a request](Frame::holds_request). Every request gets exactly one response.
 //!
 //! # The way of a request
 //!
