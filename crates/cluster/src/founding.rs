@@ -119,7 +119,7 @@ impl Founding {
         let retention_ms = retention.map(|it| it.as_millis().try_into()).transpose()?;
         let nonce = Nonce(rand::random());
         let charter = Charter { nonce, shards, replicas, limits, fleet, nodes, retention_ms };
-        charter.check()?;
+        charter.check_new()?;
         let limits = toml::Table::try_from(limits)?;
         if let Some((name, _)) = limits.iter().find(|(_, limit)| limit.as_integer() == Some(0)) {
             bail!("the limit `{name}` is 0, which would refuse every such request for good");

@@ -60,7 +60,7 @@ impl Membership {
     }
 
     /// The greatest number that a quorum has reached, given what each voter has.
-    pub(crate) fn reached_by_quorum(&self, reached: impl Fn(NodeId) -> u64) -> u64 {
+    pub fn reached_by_quorum(&self, reached: impl Fn(NodeId) -> u64) -> u64 {
         let by_majority = |set: &BTreeSet<NodeId>| {
             let mut values = [0; MAX_VOTERS];
             let values = &mut values[..set.len()];
@@ -71,7 +71,8 @@ impl Membership {
         self.voter_sets().map(by_majority).min().unwrap_or(0)
     }
 
-    pub(crate) fn is_quorum(&self, agrees: impl Fn(NodeId) -> bool) -> bool {
+    /// Whether the voters that agree make a quorum.
+    pub fn is_quorum(&self, agrees: impl Fn(NodeId) -> bool) -> bool {
         self.reached_by_quorum(|node| agrees(node).into()) == 1
     }
 

@@ -125,7 +125,7 @@ async fn start(config: Config, peers_file: PathBuf) -> Result<Core> {
     let charter = read_charter(&config.charter)?;
     let contacts: Vec<_> = config.contacts.as_deref().map_or(Ok(Vec::new()), read_json)?;
     let [peer_address, client_address] = addresses(&config, key.public_key(), &charter, &contacts)?;
-    let (network, retention_ms) = (charter.network(), charter.retention_ms);
+    let network = charter.network();
     let disk = Arc::new(data_dir::open(&config.data_dir, network, id)?);
 
     let cache = config.verifier_cache_mib.map(|mib| (mib as usize) << 20);
@@ -153,7 +153,6 @@ async fn start(config: Config, peers_file: PathBuf) -> Result<Core> {
         charter: Arc::new(charter),
         contacts: others.into_iter().collect(),
         seed: rand::random(),
-        retention_ms,
         tuning: tuning(&config)?,
     };
     let peers = transport::Settings { id, key, network, contacts, dial: config.dial, known };

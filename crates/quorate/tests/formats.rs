@@ -68,7 +68,6 @@ impl Node {
             charter: Arc::new(read_charter(&desk.path("charter.json")).unwrap()),
             contacts: Vec::new(),
             seed: 1,
-            retention_ms: None,
             tuning: Tuning::default(),
         };
         let now = Now { monotonic_ms: 0, wall_ms: STARTED_MS };
@@ -126,7 +125,8 @@ fn the_ledgers_hold_the_same_chains_and_fleet() {
     {
         let chain: Box<Chain> = read_json(&desk.path(file)).unwrap();
         let Reply::Committee(live) = node.ask(Request::Committee { committee }) else { panic!() };
-        assert_eq!((&live.epoch, live.generation), (chain.links[epochs - 1].epoch(), generation));
+        assert_eq!(&live.epoch, chain.links[epochs - 1].epoch());
+ assert!(!(0..=generation).contains(&live.generation), "a restart begins an unused one");
         assert_eq!(node.ask(Request::Chain { committee, from: 1, limit: 9 }), Reply::Chain(chain));
     }
 

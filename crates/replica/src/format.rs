@@ -1,8 +1,12 @@
-//! How entries, states and checkpoints are stored: one byte of version, then postcard.
+//! How consensus's entries, states and summaries are stored: one byte of version, then postcard.
 
 use crate::Stop;
+use quorate_consensus::Summary;
+use quorate_rules::book::FORMAT;
+use quorate_rules::stored::Unreadable;
 use serde::{Serialize, de::DeserializeOwned};
 
+/// Consensus's types have not changed, so an entry has the same bytes on every replica.
 const VERSION: u8 = 1;
 
 /// Replaces the contents of `to`.
@@ -12,11 +16,28 @@ pub(crate) fn encode(value: &impl Serialize, to: &mut Vec<u8>) {
     *to = postcard::to_extend(value, std::mem::take(to)).expect("stored values serialise");
 }
 
+/// Starts a checkpoint, whose version is that of the book which follows.
+pub(crate) fn begin_checkpoint(summary: &Summary, to: &mut Vec<u8>) {
+    encode(summary, to);
+    to[0] = FORMAT;
+}
+
 /// Returns the value and the bytes that follow it.
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Stop> {
-    match bytes.split_first() {
-        Some((&VERSION, body)) => postcard::take_from_bytes(body).map_err(Stop::unreadable_log),
-        Some((&version, _)) if version > VERSION => Err(Stop::NewerFormat(version)),
-        _ => Err(Stop::unreadable_log("a record has no format version")),
+    match bytes {
+        [VERSION..=FORMAT, body @ ..] => {
+            Ok(postcard::take_from_bytes(body).map_err(Unreadable::from)?)
+        }
+        [] | [0, ..] => Err(Unreadable::NoVersion.into()),
+        [newer, ..] => Err(Unreadable::Newer(*newer).into()),
+    }
+}
+
+impl From<Unreadable> for Stop {
+    fn from(why: Unreadable) -> Self {
+        match why {
+            Unreadable::Newer(format) => Self::NewerFormat(format),
+            why => Self::unreadable_log(why),
+        }
     }
 }

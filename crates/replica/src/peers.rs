@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 
 /// How long a closed connection counts against a node that has said nothing since.
 const DOWN_FOR_MS: u64 = 1000;
+/// A little over the time between two heartbeats.
+const FRESH_MS: u64 = 150;
 
 #[derive(Default)]
 pub(crate) struct Peers {
@@ -49,13 +51,19 @@ impl Peers {
         self.heard.get(&node).is_some_and(|heard| !heard.vitals.disk_low && !heard.vitals.stopping)
     }
 
+    /// A time that the node's clock has reached.
+    ///
+    /// Only a fresh reading is carried forward. Otherwise a jump of this node's monotonic clock
+    /// would move every peer's clock with it.
+    pub fn clock_of(&self, now: Now, node: NodeId) -> Option<Millis> {
+        let Heard { at, vitals, .. } = self.heard.get(&node)?;
+        let since = Some(now.monotonic_ms - at).filter(|since| *since <= FRESH_MS);
+        Some(vitals.wall_ms.saturating_add(since.unwrap_or(0)))
+    }
+
     /// The median of this node's clock and those of `others`, so that one wrong clock moves nothing.
-    /// Of two middle values it takes the earlier: a slow clock only delays an expiry.
     pub fn median_time(&self, now: Now, others: impl Iterator<Item = NodeId>) -> Millis {
-        let theirs = others.filter_map(|node| self.heard.get(&node));
-        let mut clocks: Vec<_> = theirs
-            .map(|heard| heard.vitals.wall_ms.saturating_add(now.monotonic_ms - heard.at))
-            .collect();
+        let mut clocks: Vec<_> = others.filter_map(|node| self.clock_of(now, node)).collect();
         clocks.push(now.wall_ms);
         clocks.sort_unstable();
         clocks[(clocks.len() - 1) / 2]

@@ -73,9 +73,8 @@ impl Replica {
         now: Now,
     ) -> Result<Self, Stop> {
         let mut rng = SmallRng::seed_from_u64(settings.seed);
-        let Settings { id, ref charter, retention_ms, ref tuning, .. } = settings;
-        let options =
-            Options { retention_ms, segment_bytes: tuning.segment_bytes, ..Options::default() };
+        let Settings { id, ref charter, ref tuning, .. } = settings;
+        let options = Options { segment_bytes: tuning.segment_bytes, ..Options::default() };
         let (store, recovered) = Store::open(disk.clone(), LOG_DIR, options)?;
         let first_roster = Arc::new(charter.roster());
         let (start, seed, contacts) = (rng.random(), rng.random(), settings.contacts.clone());
@@ -121,6 +120,7 @@ impl Replica {
         if let Some(copy) = &recovered.set_aside {
             tracing::error!(copy, "the end of the log is past repair; starting without it");
         }
+        replica.host.disk.store.set_retention(replica.host.witness.roster().retention_ms());
         // Later lineages have higher ids. What a rebuild left behind stays on disk, unopened.
         let groups = replica.host.disk.store.groups().map(Group::from_id);
         for (shard, group) in BTreeMap::from_iter(groups.map(|group| (group.shard, group))) {
@@ -281,6 +281,12 @@ impl Replica {
         {
             self.close(shard);
         }
+        if let Some(local) = self.shards.get(&shard)
+            && local.is_rival_of(&self.host, placement)?
+        {
+            self.host.disk.store.drop_group(local.core.group.id());
+            self.close(shard);
+        }
         if placement.nodes().any(|node| node == self.host.id()) {
             self.host_group(Group { shard, lineage: placement.lineage })?;
         }
@@ -398,6 +404,7 @@ impl Replica {
         repairs.keep_house(host, shards)?;
         self.housekeeping_at = (host.clock() + 1).next_multiple_of(HOUSEKEEPING_MS);
         host.disk.measure(host.clock(), host.settings.tuning.disk_reserve_bytes)?;
+        host.disk.store.set_retention(host.witness.roster().retention_ms());
         let is_copying = |shard: &&Shard| {
             shard.leads() && shard.core.raft.membership().is_some_and(|it| !it.learners.is_empty())
         };

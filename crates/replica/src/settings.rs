@@ -14,8 +14,6 @@ pub struct Settings {
     pub contacts: Vec<NodeId>,
     /// Random, and different at every start. Start ids and timeouts are drawn from it.
     pub seed: u64,
-    /// How long ended decisions are kept. With none, they are kept for ever.
-    pub retention_ms: Option<u64>,
     pub tuning: Tuning,
 }
 

@@ -23,6 +23,8 @@ pub enum Stop {
         "shard {shard} differs from a majority of its replicas at entry {index}; empty the data directory to refill it"
     )]
     Diverged { shard: ShardId, index: u64 },
+    #[error("shard {shard} made an entry of {bytes} bytes, which no log can hold; this is a bug")]
+    EntryTooLarge { shard: ShardId, bytes: usize },
     #[error("stored data has format {0}, which a later release wrote")]
     NewerFormat(u8),
     #[error(transparent)]

@@ -4,11 +4,12 @@
 //! shard then looks for that very key in the epoch, so no cached membership can go stale here.
 
 use crate::{
-    Endorsement, LinkError, MAX_MEMBERS, MAX_PAGE, MAX_PAYLOAD_BYTES, MAX_WAIT_MS, Refusal,
-    Request, Terms,
+    Endorsement, LinkError, MAX_EXACT_NUMBER, MAX_MEMBERS, MAX_PAGE, MAX_PAYLOAD_BYTES,
+    MAX_WAIT_MS, Refusal, Request, Terms,
 };
 use quorate_crypto::{BulkVerifier, Claim, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
+use std::fmt::Display;
 use std::ops::{Deref, Range};
 
 /// A well-formed request whose signatures are valid. Only [`admit`] makes one, here or on a peer.
@@ -84,7 +85,7 @@ fn author<'a>(
 }
 
 fn check_alone(request: &Request, verifier: &BulkVerifier) -> Result<(), Refusal> {
-    at_most("wait_ms", request.wait_ms() as usize, MAX_WAIT_MS as usize)?;
+    at_most("wait_ms", request.wait_ms(), MAX_WAIT_MS)?;
     match request {
         Request::Open(open) => {
             at_most("the payload's size", open.body.payload.0.len(), MAX_PAYLOAD_BYTES)?;
@@ -95,17 +96,18 @@ fn check_alone(request: &Request, verifier: &BulkVerifier) -> Result<(), Refusal
         }
         Request::Propose(proposal) => {
             check_terms(&proposal.body.terms)?;
-            proposal.body.next.check_keys().map_err(Refusal::invalid)
+            proposal.body.next.check_new().map_err(Refusal::invalid)
         }
         Request::Found(link) => {
             link.check(None, verifier).map_err(|why| match why {
                 LinkError::BadSignature(_) => Refusal::BadSignature,
                 why => Refusal::invalid(format!("the genesis: {why}")),
             })?;
-            link.epoch().check_keys().map_err(Refusal::invalid)
+            link.epoch().check_new().map_err(Refusal::invalid)
         }
         Request::Order(order) => {
             at_most("the number of signatures", order.approvals.len(), MAX_MEMBERS)?;
+            at_most("deadline_ms", order.deadline_ms, MAX_EXACT_NUMBER)?;
             order.order.check().map_err(Refusal::invalid)?;
             let forged = Endorsement::first_forged(&order.approvals, &order.message(), verifier);
             forged.map_or(Ok(()), |_| Err(Refusal::BadSignature))
@@ -132,7 +134,7 @@ fn check_terms(terms: &Terms) -> Result<(), Refusal> {
     Ok(())
 }
 
-fn at_most(what: &str, value: usize, limit: usize) -> Result<(), Refusal> {
+fn at_most<T: PartialOrd + Display>(what: &str, value: T, limit: T) -> Result<(), Refusal> {
     if value > limit {
         return Err(Refusal::invalid(format!("{what} is {value}, and the limit is {limit}")));
     }

@@ -2,7 +2,7 @@
 
 use crate::canonical::Canonical;
 use crate::reply::Outcome;
-use crate::{DEFAULT_MAX_LIFE_MS, MAX_MEMBERS, Millis, Name};
+use crate::{DEFAULT_MAX_LIFE_MS, MAX_EXACT_NUMBER, MAX_MEMBERS, Millis, Name};
 use quorate_crypto::{Hash, PublicKey};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -137,23 +137,25 @@ pub enum EpochError {
     RotationThreshold { threshold: Weight, least: Weight, total: Weight },
     #[error("the longest life of a decision cannot be zero")]
     NoLife,
+    #[error("max_life_ms is over {MAX_EXACT_NUMBER}, the most that JSON readers keep exact")]
+    LongLife,
     #[error("epoch 1, and no other, has a parent and genesis of all zeroes; there is no epoch 0")]
     Ancestry,
 }
 
-/// What an [`Epoch`] is made of, and how it is stored and sent.
+/// What an [`Epoch`] is made of, and how it is sent.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 #[schemars(rename = "Epoch")]
-struct Parts {
-    network: Hash,
-    committee: Name,
+pub(crate) struct Parts {
+    pub network: Hash,
+    pub committee: Name,
     /// The hash of epoch 1; all zeroes in epoch 1 itself.
-    genesis: Hash,
-    number: EpochNumber,
+    pub genesis: Hash,
+    pub number: EpochNumber,
     /// The hash of the epoch before; all zeroes in epoch 1.
-    parent: Hash,
-    config: Config,
+    pub parent: Hash,
+    pub config: Config,
 }
 
 /// A valid configuration at one place in one committee's chain, named by its hash.
@@ -204,8 +206,16 @@ impl Epoch {
             && self.network() == parent.network()
     }
 
-    /// Costs a curve operation per key, so it is done where an epoch enters, not at every load.
-    pub fn check_keys(&self) -> Result<(), EpochError> {
+    /// What is checked where an epoch enters, and not at every load: it costs a curve operation per
+    /// key, and epochs of release 0.1.0 may have a longer life.
+    pub fn check_new(&self) -> Result<(), EpochError> {
+        if self.config().max_life_ms > MAX_EXACT_NUMBER {
+            return Err(EpochError::LongLife);
+        }
+        self.check_keys()
+    }
+
+    pub(crate) fn check_keys(&self) -> Result<(), EpochError> {
         self.check_new_keys(None)
     }
 
@@ -218,6 +228,10 @@ impl Epoch {
             .filter(is_new)
             .find(|member| member.key.check_enrollable().is_err());
         weak.map_or(Ok(()), |member| Err(EpochError::WeakKey(member.name)))
+    }
+
+    pub(crate) fn parts(&self) -> &Parts {
+        &self.parts
     }
 
     pub fn quorum(&self) -> Quorum {
@@ -328,7 +342,7 @@ impl Serialize for Epoch {
 }
 
 /// All that an epoch has to say about a count of votes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Quorum {
     pub threshold: Weight,
     pub total_weight: Weight,

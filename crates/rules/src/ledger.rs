@@ -2,23 +2,46 @@
 
 use crate::canonical::Canonical;
 use crate::fleet::SignedOrder;
+use crate::stored::V1;
 use crate::{Generation, Link, NodeId};
 use quorate_crypto::Hash;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::sync::Arc;
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+/// Its bytes are hashed, so it is sent and stored only in its [frozen layout](crate::stored).
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Record {
     /// A committee was founded or rotated.
     Link(Arc<Link>),
     /// The shard's voting replicas changed. Before the first of these, the charter's plan holds.
     Placement(Placement),
-    /// The shard found that it had lost data. Before the first of these, the generation is 0.
+    /// The shard may have lost data. Before the first of these, the generation is 0.
     Generation(Generation),
     /// This version of the roster witnesses the shard from here on. Before the first, version 0 does.
     Witnesses(u64),
     /// A roster change took effect. Only the fleet committee's shard has these.
     Roster(Arc<SignedOrder>),
+    /// The shard's log reached this entry. Any log whose ledger has the record holds all before it.
+    Mark(EntryId),
+}
+
+impl Serialize for Record {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        V1::serialize(self, to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Record {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        V1::deserialize(from)
+    }
+}
+
+/// Names one entry of a shard's log.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct EntryId {
+    pub term: u64,
+    pub index: u64,
 }
 
 /// Which nodes vote in a shard.

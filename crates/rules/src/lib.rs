@@ -12,6 +12,7 @@
 //! - [`proof`] checks chains and decision certificates offline.
 //! - [`fleet`] is the roster of nodes and the orders that change it; [`ledger`] is what every node
 //!   witnesses about every shard.
+//! - [`stored`] freezes the layouts in which all these are written to disk.
 //!
 //! Left out on purpose: changing a vote, grace periods for retired keys, and any admin key.
 
@@ -30,6 +31,7 @@ pub mod proof;
 pub mod reply;
 mod request;
 mod signed;
+pub mod stored;
 
 pub use admission::{Verified, admit};
 pub use epoch::{Config, Epoch, EpochError, EpochNumber, Member, Quorum, Seat, Weight};

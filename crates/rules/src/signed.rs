@@ -1,7 +1,7 @@
 //! What members sign: opens, proposals and votes.
 
 use crate::canonical::Canonical;
-use crate::{Epoch, Generation, Millis, Name, Payload};
+use crate::{Endorsement, Epoch, Generation, Millis, Name, Payload};
 use quorate_crypto::{Hash, PublicKey, SecretKey, Signature, fixed_bytes, hex_schema};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -155,6 +155,12 @@ pub struct Signed<T> {
     pub signature: Signature,
 }
 
+impl Signed<Proposal> {
+    pub(crate) fn endorsement(&self) -> Endorsement {
+        Endorsement { key: self.body.proposer, signature: self.signature }
+    }
+}
+
 /// What a vote is cast on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
@@ -210,6 +216,10 @@ impl Vote {
 
     pub fn message(&self) -> [u8; Self::MESSAGE_BYTES] {
         Self::message_for(self.subject, &self.epoch_hash, &self.id, self.choice)
+    }
+
+    pub(crate) fn endorsement(&self) -> Endorsement {
+        Endorsement { key: self.voter, signature: self.signature }
     }
 
     /// `epoch` is the one that the decision captured or the proposal names.

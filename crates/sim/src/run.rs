@@ -238,8 +238,12 @@ impl Run {
 
 fn sign(world: &World, order: Order) -> Request {
     let epoch_hash = world.charter.fleet_genesis().hash();
-    let mut signed =
-        SignedOrder { order, epoch_hash, deadline_ms: u64::MAX, approvals: Vec::new() };
+    let mut signed = SignedOrder {
+        order,
+        epoch_hash,
+        deadline_ms: quorate_rules::MAX_EXACT_NUMBER,
+        approvals: Vec::new(),
+    };
     signed.approvals.push(Endorsement::new(operator(0).0, &signed.message()));
     Request::Order(Arc::new(signed))
 }

@@ -135,7 +135,6 @@ impl World {
             charter: self.charter.clone(),
             contacts: machine.contacts.clone(),
             seed,
-            retention_ms: self.scenario.retention_ms,
             tuning: self.scenario.tuning.clone(),
         };
         match Process::start(settings, &machine.disk, now) {

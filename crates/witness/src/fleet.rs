@@ -8,8 +8,10 @@ use std::sync::Arc;
 
 use quorate_rules::fleet::{Order, Roster, SignedOrder};
 use quorate_rules::ledger::Placement;
+use quorate_rules::stored::V1;
 use quorate_rules::{NodeId, ShardId};
 use quorate_store::{GroupId, Store};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Error;
@@ -21,6 +23,9 @@ use crate::relay::overlay::Overlay;
 const ORDERS: GroupId = GroupId::MAX;
 /// The overlays of older rosters that are kept at hand. Others are rebuilt when a wave names them.
 const MAX_OLD_OVERLAYS: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+struct StoredOrder(#[serde(with = "V1")] SignedOrder);
 
 pub(crate) struct Fleet {
     me: NodeId,
@@ -53,7 +58,7 @@ impl Fleet {
             rebuilds: BTreeMap::new(),
         };
         for index in 1..=store.last_index(ORDERS) {
-            fleet.remember(decode(&store.entry(ORDERS, index)?)?);
+            fleet.remember(decode::<StoredOrder>(&store.entry(ORDERS, index)?)?.0);
         }
         Ok(fleet)
     }
@@ -113,7 +118,11 @@ impl Fleet {
     pub fn add_order(&mut self, store: &mut Store, order: &SignedOrder) -> bool {
         let is_new = order.order.is_detached() && !self.orders.contains_key(&id_of(order));
         if is_new {
-            store.append(ORDERS, store.last_index(ORDERS) + 1, &encode(order));
+            store.append(
+                ORDERS,
+                store.last_index(ORDERS) + 1,
+                &encode(&StoredOrder(order.clone())),
+            );
             self.remember(order.clone());
         }
         is_new
@@ -138,7 +147,7 @@ impl Fleet {
     }
 
     pub fn founding_placement(&self, shard: ShardId) -> Placement {
-        Placement { voters: self.founding.planned(shard).to_vec(), ..Placement::default() }
+        Placement::first(0, self.founding.planned(shard))
     }
 
     /// The placement that retires `claimed`, if this node has heard of one.

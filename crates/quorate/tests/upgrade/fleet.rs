@@ -90,7 +90,6 @@ impl Fleet {
             charter: self.charter.clone(),
             contacts: self.ids().into_iter().filter(|other| *other != id).collect(),
             seed: self.starts,
-            retention_ms: None,
             // Replicas compare their states at each checkpoint.
             tuning: Tuning { checkpoint_ms: 1000, ..Tuning::default() },
         };

@@ -12,15 +12,21 @@ use quorate_rules::{ShardId, Unknown};
 pub(super) struct Gate {
     witnessed: Head,
     held: Vec<(Caller, Gated)>,
+    /// The highest position that an answer has waited for.
+    waits_for: u64,
 }
 
 impl Gate {
     pub fn new(witnessed: Head) -> Self {
-        Self { witnessed, held: Vec::new() }
+        Self { witnessed, held: Vec::new(), waits_for: 0 }
     }
 
     pub fn witnessed(&self) -> Head {
         self.witnessed
+    }
+
+    pub fn waits_for(&self) -> u64 {
+        self.waits_for
     }
 
     pub fn held(&self) -> usize {
@@ -31,6 +37,7 @@ impl Gate {
         if gated.reveals <= self.witnessed.length {
             host.reply(caller, gated.answer);
         } else {
+            self.waits_for = self.waits_for.max(gated.reveals);
             self.held.push((caller, gated));
         }
     }

@@ -7,13 +7,14 @@
 //! a signer, that its successor has already dealt with.
 
 use super::Core;
+use super::chores::Chores;
 use super::gate::Gate;
 use super::mover::Mover;
 use super::past::Stored;
 use super::tenure::Tenure;
 use super::waiters::Waiters;
+use crate::Stop;
 use crate::host::{Host, Pending};
-use crate::{Stop, format};
 use quorate_consensus::{Index, Refusal, Role, Round, Term};
 use quorate_rules::book::{Batch, Command, Gated, LoggedVote};
 use quorate_rules::fleet::Order;
@@ -43,8 +44,7 @@ pub(super) struct Leader {
     costly: VecDeque<Pending>,
     waiters: Waiters,
     mover: Mover,
-    /// The last entry that carried a command or a checkpoint of the leader's own.
-    chores_at: Index,
+    chores: Chores,
     /// When the clock alone next gives it something to do.
     wake_at: u64,
 }
@@ -58,15 +58,16 @@ struct Sealed {
 }
 
 impl Core {
-    pub(super) fn propose(
-        &mut self,
-        host: &Host,
-        commands: Vec<Command>,
-        checkpoint: bool,
-    ) -> Result<Index, Refusal> {
-        let mut data = Vec::with_capacity(commands.len() * 96);
-        format::encode(&Batch { time_ms: self.time(host), checkpoint, commands }, &mut data);
-        self.raft.propose(data.into())
+    /// Gives no index if consensus is backed up, or this node is handing over or no longer leads.
+    pub(super) fn propose(&mut self, batch: &Batch) -> Result<Option<Index>, Stop> {
+        let mut data = Vec::with_capacity(batch.commands.len() * 96);
+        batch.encode(&mut data);
+        match self.raft.propose(data.into()) {
+            Err(Refusal::TooLarge { bytes, .. }) => {
+                Err(Stop::EntryTooLarge { shard: self.group.shard, bytes })
+            }
+            passing => Ok(passing.ok()),
+        }
     }
 
     /// A node whose disk is nearly full, if there are so many that no quorum has room.
@@ -89,7 +90,7 @@ impl Leader {
             costly: VecDeque::new(),
             waiters: Waiters::new(&core.book),
             mover: Mover::new(host),
-            chores_at: 0,
+            chores: Chores::default(),
             wake_at: u64::MAX,
         }
     }
@@ -158,7 +159,7 @@ impl Leader {
             return Ok(());
         }
         let was_starting = matches!(self.tenure, Tenure::Starting);
-        self.tenure.advance(host, core);
+        self.tenure.advance(host, core)?;
         if was_starting && core.book.ledger().is_established() {
             self.gate = Some(Gate::new(core.book.ledger().witnessed()));
         }
@@ -166,7 +167,7 @@ impl Leader {
             host.returned.extend(self.queue.drain(..));
         }
         self.release(host, core)?;
-        self.seal(host, core);
+        self.seal(host, core)?;
         if !self.costly.is_empty() {
             self.wake_at = host.clock();
         }
@@ -232,10 +233,8 @@ impl Leader {
         Ok(())
     }
 
-    fn seal(&mut self, host: &mut Host, core: &mut Core) {
-        if self.tenure.ballot().is_none() {
-            return;
-        }
+    fn seal(&mut self, host: &mut Host, core: &mut Core) -> Result<(), Stop> {
+        let Some(ballot) = self.tenure.ballot() else { return Ok(()) };
         if !self.queue.is_empty()
             && let Some(node) = core.short_of_room(host)
         {
@@ -245,9 +244,12 @@ impl Leader {
         }
         let time = core.time(host);
         loop {
-            let chores = (core.applied >= self.chores_at && self.serves())
-                .then(|| self.chores(host, core, time));
-            let (mut commands, checkpoint, must_log) = chores.unwrap_or_default();
+            let chores =
+                self.gate.as_ref().and_then(|gate| self.chores.due(host, core, ballot, gate));
+            let has_chores = chores.is_some();
+            let mut batch = chores.unwrap_or(Batch { time_ms: time, ..Batch::default() });
+            let commands = &mut batch.commands;
+            let has_mark = commands.iter().any(|it| matches!(it, Command::Mark { .. }));
             let mut bytes = 0;
             let fits = |it: &&Pending| {
                 let has_room = bytes < FULL_ENTRY_BYTES;
@@ -263,17 +265,17 @@ impl Leader {
                 votes.push(command.as_ref().and_then(Command::as_vote));
                 commands.extend(command);
             }
-            let barrier = if must_log || !commands.is_empty() {
-                core.propose(host, commands, checkpoint).map(|index| (index, 0))
+            let barrier = if has_chores || !commands.is_empty() {
+                core.propose(&batch)?.map(|index| (index, 0))
             } else if taken > 0 || !self.confirmations.is_empty() {
-                core.raft.request_round().map(|round| (core.raft.last_index(), round))
+                core.raft.request_round().ok().map(|round| (core.raft.last_index(), round))
             } else {
                 break;
             };
             // Consensus is backed up or handing over. The requests wait, and time out if that lasts.
-            let Ok((index, round)) = barrier else { return };
-            if must_log {
-                self.chores_at = index;
+            let Some((index, round)) = barrier else { return Ok(()) };
+            if has_chores {
+                self.chores.logged(host, index, has_mark);
             }
             let (requests, confirmations) = (
                 self.queue.drain(..taken).zip(votes).collect(),
@@ -281,29 +283,10 @@ impl Leader {
             );
             self.sealed.push_back(Sealed { index, round, requests, confirmations });
         }
-        if let Some(deadline) = core.book.next_deadline().filter(|deadline| *deadline > time) {
-            self.wake_at = host.clock() + (deadline - time);
+        if let Some(gate) = &self.gate {
+            self.wake_at = self.chores.next_deadline(host, core, gate, time);
         }
-    }
-
-    /// What the leader logs unasked: its commands, whether to checkpoint, and whether any entry is due.
-    fn chores(&self, host: &Host, core: &Core, time: u64) -> (Vec<Command>, bool, bool) {
-        let (ledger, mut commands) = (core.book.ledger(), Vec::new());
-        if let (Some(ballot), Some(gate)) = (self.tenure.ballot(), &self.gate) {
-            let (length, roster_version) =
-                (gate.witnessed().length, host.witness.roster().version());
-            if length > ledger.witnessed().length || !ledger.is_established() {
-                commands.push(Command::Witnessed { ballot, length });
-            }
-            // Two rosters at a time must agree, so the last change has to pass the gate first.
-            if roster_version > ledger.roster_version() && !ledger.changes_witnesses_after(length) {
-                commands.push(Command::WitnessBy { roster_version });
-            }
-        }
-        let checkpoint = core.wants_checkpoint(host);
-        let expires = core.book.next_deadline().is_some_and(|deadline| deadline <= time);
-        let is_due = !commands.is_empty() || checkpoint || expires;
-        (commands, checkpoint, is_due)
+        Ok(())
     }
 
     fn refuse(&mut self, host: &mut Host, why: Unknown, unwanted: impl Fn(&Pending) -> bool) {

@@ -23,7 +23,7 @@ impl Log<'_> {
         records.iter().map(|record| Ok(format::decode(record)?.0)).collect()
     }
 
-    /// What consensus restarts from, and the bytes of the book at the same index.
+    /// What consensus restarts from, and the checkpoint at the same index.
     pub fn restore<'r>(
         &self,
         found: &'r RecoveredGroup,
@@ -32,19 +32,17 @@ impl Log<'_> {
         if !found.state.is_empty() {
             restored.hard_state = format::decode(&found.state)?.0;
         }
-        let checkpoint =
-            found.checkpoint.as_ref().map(|it| format::decode::<Summary>(&it.bytes)).transpose()?;
-        let book = checkpoint.map(|(summary, book)| {
-            restored.summary = summary;
-            book
-        });
+        let checkpoint = found.checkpoint.as_ref().map(|it| &it.bytes[..]);
+        if let Some(bytes) = checkpoint {
+            restored.summary = format::decode::<Summary>(bytes)?.0;
+        }
         let mut next = restored.summary.index + 1;
         while next <= found.last_index {
             let entries = self.read(next, 1 << 20)?;
             next += entries.len() as Index;
             restored.entries.extend(entries);
         }
-        Ok((restored, book))
+        Ok((restored, checkpoint))
     }
 
     fn chunk(&self, offset: u64, max_bytes: usize) -> Result<Chunk, Stop> {

@@ -1,6 +1,8 @@
 //! This node's replica of one shard: consensus, the book that it feeds, and the leader's work.
 
 mod agreement;
+mod chores;
+mod clocks;
 mod gate;
 mod leader;
 mod log;
@@ -17,16 +19,17 @@ use crate::{Stop, format};
 pub(crate) use agreement::EntryId;
 use agreement::{Agreement, Verdict};
 use bytes::Bytes;
+use clocks::Lifetime;
 use leader::Leader;
 use log::Log;
 use quorate_consensus::message::Body;
 use quorate_consensus::{
     Committed, Config, Effect, Entry, Index, Membership, Payload, Raft, Role, Summary,
 };
-use quorate_rules::book::{Batch, Book};
-use quorate_rules::ledger::Placement;
+use quorate_rules::book::{Batch, Book, Command, Settled};
+use quorate_rules::ledger::{self, Placement};
 use quorate_rules::reply::ReplicaReport;
-use quorate_rules::{Millis, NodeId, ShardId, Unknown};
+use quorate_rules::{NodeId, ShardId, Unknown};
 use quorate_store::{GroupId, RecoveredGroup, Run};
 use quorate_witness::Event;
 use rand::Rng;
@@ -35,8 +38,6 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use xxhash_rust::xxh3::xxh3_64;
 
-/// A checkpoint is taken once the log has grown by this many times the size of the last one.
-const LOG_PER_CHECKPOINT: u64 = 8;
 /// How long a replica that is in no placement must go unaddressed before its data is dropped.
 const RETIRE_AFTER_MS: u64 = 15_000;
 /// How soon work that met damage is tried again, if nothing else wakes the node.
@@ -66,6 +67,7 @@ pub(crate) struct Core {
     pub book: Book,
     applied: Index,
     checkpointed: Checkpointed,
+    lifetime: Lifetime,
 }
 
 #[derive(Default)]
@@ -93,26 +95,18 @@ impl Core {
         placement_of(self.group, self.raft.membership().expect("a leader has a membership"))
     }
 
-    /// What the next entry would be stamped with.
-    fn time(&self, host: &Host) -> Millis {
-        let members = self.raft.membership().into_iter().flat_map(Membership::members);
-        host.peers.median_time(host.now, members.filter(|node| *node != host.id()))
-    }
-
     /// Trimming would take away what such a follower is copying, and it might never catch up.
     fn is_refilling_a_follower(&self, host: &Host) -> bool {
         let is_live = |heard_at: Option<u64>| heard_at.is_some_and(|at| host.clock() <= at + 1000);
         let followers = self.raft.status().followers;
         followers.iter().any(|it| !it.sure && is_live(it.heard_at) && !host.disk_is_low(it.id))
     }
+}
 
-    fn wants_checkpoint(&self, host: &Host) -> bool {
-        let (Checkpointed { bytes, at, logged_since }, tuning) =
-            (&self.checkpointed, &host.settings.tuning);
-        let holds_ended = self.book.resident_items() > self.book.open_items();
-        *logged_since >= tuning.checkpoint_bytes.max(bytes * LOG_PER_CHECKPOINT)
-            || holds_ended && host.clock() >= at + tuning.checkpoint_ms
-    }
+fn restore(book: &mut Book, checkpoint: &[u8]) -> Result<Summary, Stop> {
+    let (summary, state) = format::decode::<Summary>(checkpoint)?;
+    book.restore(checkpoint[0], state)?;
+    Ok(summary)
 }
 
 fn placement_of(group: Group, membership: &Membership) -> Placement {
@@ -130,18 +124,27 @@ fn new_book(host: &Host, group: Group) -> Book {
     Book::new(&host.settings.charter, &host.first_roster, group.shard, host.verifier.clone())
 }
 
-/// Returns the entry's id if it asks for a checkpoint.
-fn apply_to(book: &mut Book, group: Group, entry: &Entry) -> Result<Option<EntryId>, Stop> {
+/// If the entry asks for a checkpoint, returns its id and what was settled then.
+fn apply_to(
+    book: &mut Book,
+    group: Group,
+    entry: &Entry,
+) -> Result<Option<(EntryId, Settled)>, Stop> {
+    let id = ledger::EntryId { term: entry.term, index: entry.index };
     match &entry.payload {
         Payload::Data(data) => {
-            let batch: Batch = format::decode(data)?.0;
+            let batch = Batch::decode(data)?;
             let checkpoint = batch.checkpoint;
-            book.apply(entry.index, batch);
-            return Ok(checkpoint.then(|| (entry.index, xxh3_64(data) ^ entry.term)));
+            book.apply(id, batch);
+            return Ok(
+                checkpoint.map(|settled| ((entry.index, xxh3_64(data) ^ entry.term), settled))
+            );
         }
-        Payload::Elected { unanimous: true, .. } => book.ledger_mut().require_sweep(),
-        Payload::Membership(membership) => book.ledger_mut().place(placement_of(group, membership)),
-        Payload::Elected { .. } | Payload::Marker => {}
+        Payload::Elected { unanimous, .. } => book.apply_election(id, *unanimous),
+        Payload::Membership(membership) => {
+            book.apply_placement(id, placement_of(group, membership))
+        }
+        Payload::Marker => {}
     }
     Ok(None)
 }
@@ -157,7 +160,7 @@ impl Shard {
         let (restored, saved) =
             found.map(|found| log.restore(found)).transpose()?.unwrap_or_default();
         let mut book = new_book(host, group);
-        saved.map(|bytes| book.restore(bytes)).transpose().map_err(Stop::unreadable_log)?;
+        saved.map(|bytes| restore(&mut book, bytes)).transpose()?;
         let checkpointed = Checkpointed {
             bytes: saved.map_or(0, |it| it.len() as u64),
             at: host.clock(),
@@ -168,7 +171,14 @@ impl Shard {
             Config { limits, ..Config::new(host.id(), host.rng.random(), host.rng.random()) };
         let (applied, raft) = (restored.summary.index, Raft::new(config, restored, host.clock()));
         let mut shard = Self {
-            core: Core { group, raft, book, applied, checkpointed },
+            core: Core {
+                group,
+                raft,
+                book,
+                applied,
+                checkpointed,
+                lifetime: Lifetime::new(host.clock()),
+            },
             leader: None,
             writing: VecDeque::new(),
             agreement: Agreement::default(),
@@ -351,10 +361,8 @@ impl Shard {
     fn apply(&mut self, host: &mut Host, committed: Committed) -> Result<usize, Stop> {
         match committed {
             Committed::Base(base) => {
-                let (summary, book) = format::decode::<Summary>(&base.data)?;
-                self.core.book.restore(book).map_err(Stop::unreadable_log)?;
-                self.core.applied = summary.index;
-                Ok(book.len())
+                self.core.applied = restore(&mut self.core.book, &base.data)?.index;
+                Ok(base.data.len())
             }
             Committed::Entries(entries) => entries.iter().try_fold(0, |bytes, entry| {
                 self.apply_entry(host, entry).map(|()| bytes + entry.size())
@@ -368,16 +376,21 @@ impl Shard {
         core.applied = entry.index;
         core.checkpointed.logged_since += entry.size() as u64;
         let checkpoint = apply_to(&mut core.book, core.group, entry)?;
-        checkpoint.map_or(Ok(()), |id| self.checkpoint(host, id))
+        checkpoint.map_or(Ok(()), |(id, settled)| self.checkpoint(host, id, settled))
     }
 
-    fn checkpoint(&mut self, host: &mut Host, entry: EntryId) -> Result<(), Stop> {
-        let Core { group, raft, book, applied: index, checkpointed } = &mut self.core;
+    fn checkpoint(
+        &mut self,
+        host: &mut Host,
+        entry: EntryId,
+        settled: Settled,
+    ) -> Result<(), Stop> {
+        let Core { group, raft, book, applied: index, checkpointed, .. } = &mut self.core;
         let (group, index) = (*group, *index);
         let (mut bytes, mut run) =
             (Vec::with_capacity(checkpointed.bytes as usize * 9 / 8), Run::new());
-        format::encode(&raft.summary(index), &mut bytes);
-        let taken = book.checkpoint(&mut bytes, |slot, id, record| {
+        format::begin_checkpoint(&raft.summary(index), &mut bytes);
+        let taken = book.checkpoint(settled, &mut bytes, |slot, id, record| {
             run.push(&past::archive_key(slot, id), record)
         });
         *checkpointed =
@@ -387,7 +400,7 @@ impl Shard {
         host.disk.store.checkpoint(
             group.id(),
             index,
-            taken.time_ms,
+            taken.stamp,
             oldest_needed,
             Bytes::from(bytes),
             run,
@@ -408,13 +421,36 @@ impl Shard {
             self.addressed_at = host.clock();
             leader.keep_house(host, &mut self.core, moves);
         }
-        if let Some(retention_ms) = host.settings.retention_ms
-            && !self.core.is_refilling_a_follower(host)
-        {
-            let before = self.core.time(host).saturating_sub(retention_ms);
+        self.core.lifetime.advance(host.clock(), self.core.book.age_ms());
+        let before = self.core.book.forgotten_before();
+        if before > 0 && !self.core.is_refilling_a_follower(host) {
             host.disk.store.trim(self.core.group.id(), before)?;
         }
         Ok(())
+    }
+
+    /// Whether this replica belongs to a rebuild that has lost to another order for the same lineage.
+    ///
+    /// Such a group has written nothing but its founding, since a leader's first entry in service
+    /// says that it was witnessed. So dropping the replica loses nothing, even if `fleets` is wrong.
+    pub fn is_rival_of(&self, host: &Host, fleets: &Placement) -> Result<bool, Stop> {
+        let Core { group, raft, .. } = &self.core;
+        let is_rival = |own: &Membership| {
+            (group.lineage, own.version, 0) == (fleets.lineage, 0, fleets.version)
+                && own.voters != fleets.voters.iter().copied().collect()
+        };
+        let (store, id) = (&host.disk.store, group.id());
+        if !raft.membership().is_some_and(is_rival) || store.first_index(id) > 1 {
+            return Ok(false);
+        }
+        for index in 1..=store.last_index(id) {
+            if let Payload::Data(data) = &(Log { store, group: *group }).read(index, 0)?[0].payload
+                && let [Command::Witnessed { .. }, ..] = Batch::decode(data)?.commands[..]
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Whether the shard has left this node, so that its data may go.

@@ -2,14 +2,16 @@
 
 use super::Group;
 use super::log::Log;
+use crate::Stop;
+use crate::host::Host;
 use crate::host::Host;
 use crate::stop::unless_damaged;
-use crate::{Stop, format};
 use quorate_consensus::Payload;
 use quorate_crypto::Hash;
 use quorate_rules::book::{Batch, LogIndex, Past, Slot};
 use quorate_rules::ledger::Head;
 use quorate_rules::proof::Receipt;
+use quorate_rules::stored::Unreadable;
 use quorate_rules::{EpochNumber, Failure, Id, Link, Name, Refusal, Unknown};
 use quorate_store::Key;
 use std::{cell::OnceCell, sync::Arc};
@@ -84,10 +86,18 @@ impl Past for Stored<'_> {
         }
         self.check(Log { store, group: self.group }.read(index, 0).and_then(|entries| {
             match entries.first().map(|entry| &entry.payload) {
-                Some(Payload::Data(data)) => Ok(format::decode(data)?.0),
+                Some(Payload::Data(data)) => Ok(Batch::decode(data)?),
                 _ => Err(Stop::unreadable_log(format!("entry {index} holds no batch"))),
             }
         }))
+    }
+
+    fn is_whole(&self) -> bool {
+        self.host.disk.store.first_index(self.group.id()) == 1
+    }
+
+    fn unreadable(&self, why: Unreadable) -> Failure {
+        self.check(Err::<(), _>(why)).expect_err("an error stays one")
     }
 
     fn receipt(&self, message: &[u8]) -> Receipt {

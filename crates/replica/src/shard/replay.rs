@@ -1,7 +1,7 @@
 //! Computes old checkpoints and archived records again, in a book of its own.
 
 use super::log::Log;
-use super::{Group, apply_to, new_book, past};
+use super::{Group, apply_to, new_book, past, restore};
 use crate::host::Host;
 use crate::{Stop, format};
 use bytes::Bytes;
@@ -23,9 +23,7 @@ impl Replay {
     pub fn new(host: &Host, group: Group, index: Index) -> Result<Self, Stop> {
         let mut replay = Self { group, book: new_book(host, group), summary: Summary::default() };
         if let Some(checkpoint) = host.disk.store.checkpoint_up_to(group.id(), index)? {
-            let (summary, book) = format::decode(&checkpoint.bytes)?;
-            replay.book.restore(book).map_err(Stop::unreadable_log)?;
-            replay.summary = summary;
+            replay.summary = restore(&mut replay.book, &checkpoint.bytes)?;
         }
         Ok(replay)
     }
@@ -45,10 +43,10 @@ impl Replay {
         let log = Log { store: &host.disk.store, group: self.group };
         for entry in log.read(self.next_index(), STEP_BYTES)? {
             self.summary.extend(&entry);
-            if apply_to(&mut self.book, self.group, &entry)?.is_some() {
+            if let Some((_, settled)) = apply_to(&mut self.book, self.group, &entry)? {
                 let mut bytes = Vec::new();
-                format::encode(&self.summary, &mut bytes);
-                self.book.checkpoint(&mut bytes, |slot, id, record| {
+                format::begin_checkpoint(&self.summary, &mut bytes);
+                self.book.checkpoint(settled, &mut bytes, |slot, id, record| {
                     archive(&past::archive_key(slot, id), record)
                 });
                 if entry.index == last {

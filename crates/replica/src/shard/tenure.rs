@@ -10,10 +10,13 @@ use crate::Stop;
 use crate::host::Host;
 use quorate_consensus::{Index, Role};
 use quorate_rules::Name;
-use quorate_rules::book::{Adoption, Command, Salvage};
+use quorate_rules::book::{Adoption, Batch, Command, Salvage, Salvaged};
 use quorate_rules::fleet::Roster;
 use quorate_rules::ledger::{Ballot, Head, Placement, Record};
 use quorate_witness::View;
+
+/// An entry of a salvage is closed at this size. One record or epoch may add 4 MiB, and a roster 8.
+const PIECE_BYTES: usize = 1 << 20;
 
 pub(super) enum Tenure {
     /// The leader has not yet applied its first entry, so its book may be behind.
@@ -22,6 +25,12 @@ pub(super) enum Tenure {
     Swept {
         ballot: Ballot,
         best: Head,
+        salvage: Box<Salvage>,
+    },
+    /// Data was lost, and what the witnesses hold is going into the log, piece by piece.
+    Salvaging {
+        ballot: Ballot,
+        found: u64,
         salvage: Box<Salvage>,
     },
     /// The adoption is in the log at this index.
@@ -59,7 +68,7 @@ impl Tenure {
     }
 
     /// Moves on as far as it can. The book must hold this leader's first entry.
-    pub fn advance(&mut self, host: &mut Host, core: &mut Core) {
+    pub fn advance(&mut self, host: &mut Host, core: &mut Core) -> Result<(), Stop> {
         let ledger = core.book.ledger();
         match self {
             Self::Adopting(index) if core.applied < *index => {}
@@ -68,23 +77,33 @@ impl Tenure {
                     Some(ballot) => Self::Publishing { ballot, published: None },
                     None => Self::sweep(host, core),
                 };
-                self.advance(host, core);
+                return self.advance(host, core);
             }
             Self::Swept { ballot, best, salvage } if core.applied == core.raft.last_index() => {
-                let has_lost =
-                    !ledger.extends(*best) || ledger.placement().lineage != core.group.lineage;
-                let salvage = has_lost.then(|| Salvage::clone(salvage));
-                let adoption = Adoption { ballot: *ballot, placement: core.placement(), salvage };
-                if let Ok(index) =
-                    core.propose(host, vec![Command::Adopt(Box::new(adoption))], false)
-                {
-                    if has_lost {
-                        tracing::warn!(
-                            shard = core.group.shard,
-                            "data was lost; restoring from the witnesses"
-                        );
-                    }
-                    *self = Self::Adopting(index);
+                let (ballot, found) = (*ballot, best.length);
+                if ledger.extends(*best) && ledger.placement().lineage == core.group.lineage {
+                    return self.adopt(host, core, ballot, found, None);
+                }
+                tracing::warn!(
+                    shard = core.group.shard,
+                    "data was lost; restoring from the witnesses"
+                );
+                *self = Self::Salvaging { ballot, found, salvage: salvage.clone() };
+                return self.advance(host, core);
+            }
+            Self::Salvaging { ballot, found, salvage }
+                if core.applied == core.raft.last_index() =>
+            {
+                let mut rest = salvage.rest.clone();
+                let piece = Box::new(rest.take_piece(PIECE_BYTES));
+                if rest.is_empty() {
+                    let (ballot, found, salvage) = (*ballot, *found, Salvage::clone(salvage));
+                    return self.adopt(host, core, ballot, found, Some(salvage));
+                }
+                // A piece carries no time, so that the adoption sees where the old log ended.
+                let commands = vec![Command::Stage { ballot: *ballot, piece }];
+                if core.propose(&Batch { commands, ..Batch::default() })?.is_some() {
+                    salvage.rest = rest;
                 }
             }
             Self::Publishing { ballot, published } if *published != Some(ledger.head()) => {
@@ -92,8 +111,29 @@ impl Tenure {
                 host.witness.publish(core.group.shard, *ballot, ledger.witnessed(), tail);
                 *published = Some(ledger.head());
             }
-            Self::Sweeping | Self::Swept { .. } | Self::Publishing { .. } => {}
+            Self::Sweeping
+            | Self::Swept { .. }
+            | Self::Salvaging { .. }
+            | Self::Publishing { .. } => {}
         }
+        Ok(())
+    }
+
+    fn adopt(
+        &mut self,
+        host: &Host,
+        core: &mut Core,
+        ballot: Ballot,
+        found: u64,
+        salvage: Option<Salvage>,
+    ) -> Result<(), Stop> {
+        let adoption = Adoption { ballot, placement: core.placement(), found, salvage };
+        let commands = vec![Command::Adopt(Box::new(adoption))];
+        let batch = Batch { time_ms: core.time(host), commands, ..Batch::default() };
+        if let Some(index) = core.propose(&batch)? {
+            *self = Self::Adopting(index);
+        }
+        Ok(())
     }
 
     pub fn ballot(&self) -> Option<Ballot> {
@@ -109,9 +149,9 @@ fn salvage(host: &Host, core: &Core, view: &View<'_>, witnessed: Head) -> Result
     let is_fleet = Name::fleet().shard(host.settings.charter.shards) == core.group.shard;
     Ok(Salvage {
         witnessed,
-        tail,
-        epochs: epochs.collect::<Result<_, _>>()?,
+        rest: Salvaged { tail, epochs: epochs.collect::<Result<_, _>>()? },
         generation: view.generation(),
+        generations: view.generations().collect(),
         placement: view.placement().cloned().unwrap_or_else(founding),
         roster_version: view.witnesses(),
         roster: is_fleet.then(|| roster_of(host, view)).transpose()?,

@@ -4,10 +4,10 @@ use super::past::{Found, ReadAhead};
 use super::{Book, LoggedVote, Novelty, Past};
 use crate::fleet::SignedOrder;
 use crate::proof::Chain;
-use crate::reply::{CommitteeView, Opened};
+use crate::reply::{Change, CommitteeView, Opened, Outcome};
 use crate::{
     Answer, Choice, Cursor, Epoch, EpochNumber, Failure, Id, Millis, Name, Open, Proposal, Refusal,
-    Reply, Request, Subject, Topic, Vote,
+    Reply, Request, Signed, Subject, Terms, Topic, Vote,
 };
 use std::sync::Arc;
 
@@ -26,6 +26,7 @@ impl Book {
     ///
     /// The caller must know that this book holds everything committed before the request arrived.
     pub fn answer(&self, request: &Request, now: Millis, past: &impl Past) -> Option<Gated> {
+        let now = now.max(self.state.time_ms);
         // Only an answer about one decision is free of the live epoch, so only it need not wait for it.
         let mut captured_at = None;
         let mut recall = |committee, id: &Id| {
@@ -34,7 +35,8 @@ impl Book {
             Ok::<_, Failure>(found)
         };
         let mut require = |committee, id: &Id| {
-            recall(committee, id)?.ok_or_else(|| Failure::from(self.absence(committee, id)))
+            recall(committee, id)?
+                .ok_or_else(|| Failure::from(self.absence(Subject::Decision, id, past)))
         };
         let standing = match request {
             Request::Vote(vote) if vote.subject == Subject::Decision => {
@@ -51,7 +53,7 @@ impl Book {
             Request::Open(open) => {
                 let id = open.body.id();
                 recall(open.body.committee, &id)
-                    .and_then(|found| self.answer_open(found, &open.body, &id, now))
+                    .and_then(|found| self.answer_open(found, &open.body, &id, now, past))
             }
             Request::Vote(vote) => {
                 self.answer_proposal_item(vote.committee, &vote.id, Some(vote), past)
@@ -59,7 +61,7 @@ impl Book {
             Request::Item { committee, id, .. } => {
                 self.answer_proposal_item(*committee, id, None, past)
             }
-            Request::Propose(proposal) => self.answer_proposal(&proposal.body, now, past),
+            Request::Propose(proposal) => self.answer_proposal(proposal, now, past),
             Request::Found(link) => self.answer_founding(link.epoch(), now),
             Request::Order(order) => self.answer_order(order, now),
             Request::Committee { committee } => {
@@ -80,10 +82,42 @@ impl Book {
             }
         };
         let reveals = captured_at.unwrap_or_else(|| match request {
-            Request::Order(_) => self.state.ledger.head().length,
+            Request::Order(_) => self.reveals(None),
+            Request::Vote(Vote { id, .. }) | Request::Item { id, .. } => {
+                self.reveals(request.committee()).max(self.gate_of_id(id))
+            }
             _ => self.reveals(request.committee()),
         });
-        Some(Gated { answer: standing.transpose()?, reveals })
+        Some(self.gated(standing.transpose()?, reveals))
+    }
+
+    /// Holds an answer for `reveals`, for the generation, and for any ending that it lists.
+    fn gated(&self, answer: Answer, reveals: u64) -> Gated {
+        let last_gate = |ids: &mut dyn Iterator<Item = &Id>| {
+            ids.map(|id| self.gate_of_id(id)).max().unwrap_or(0)
+        };
+        let listed = match &answer {
+            // An overwritten tail may hold the request, and a rollback would bring that back.
+            Err(Failure::Refused(Refusal::TooLate { .. })) => self.state.ledger.mark_of_term(),
+            _ if self.state.endings.gates.is_empty() => 0,
+            Ok(Reply::Proposal(view)) => self.gate_of_id(&view.id),
+            Ok(Reply::Items(page)) => {
+                let decisions = page.decisions.iter().map(|view| &view.id);
+                last_gate(&mut decisions.chain(page.proposals.iter().map(|view| &view.id)))
+            }
+            Ok(Reply::Events(page)) => {
+                last_gate(&mut page.events.iter().filter_map(|event| match &event.change {
+                    Change::Item { id, .. } => Some(id),
+                    Change::EpochActivated => None,
+                }))
+            }
+            _ => 0,
+        };
+        Gated { answer, reveals: reveals.max(listed).max(self.state.recovery.position) }
+    }
+
+    fn gate_of_id(&self, id: &Id) -> u64 {
+        self.serials.get(id).map_or(0, |serial| self.gate_of(*serial))
     }
 
     /// The answer to a logged vote that counted. It spares [`Book::answer`]'s search for id and key.
@@ -92,18 +126,24 @@ impl Book {
         LoggedVote { decision, seat, choice }: LoggedVote,
     ) -> Option<Gated> {
         let decision = &self.state.decisions[self.find_decision(decision)?];
-        let reveals = self.committee(decision.slot).pinned(decision.epoch).position;
+        let mut reveals = self.committee(decision.slot).pinned(decision.epoch).position;
+        if decision.outcome != Outcome::Open {
+            reveals = reveals.max(self.gate_of(decision.serial));
+        }
         let is_counted = decision.votes.choice_of(seat, choice == Choice::Withdraw) == Some(choice);
-        is_counted.then(|| Gated { answer: Ok(Reply::Voted(decision.tally())), reveals })
+        is_counted.then(|| self.gated(Ok(Reply::Voted(decision.tally())), reveals))
     }
 
     /// Roughly what an answer costs, in reads of the disk. It is 0 for one that is a lookup in memory.
     pub fn effort(&self, request: &Request) -> u32 {
         let may_be_archived =
-            |id: &Id| id.submit_by_ms() <= self.state.time_ms && !self.serials.contains_key(id);
+            |id: &Id| !self.could_be_accepted(id) && !self.serials.contains_key(id);
         match request {
             Request::Vote(Vote { id, .. }) | Request::Item { id, .. } => may_be_archived(id).into(),
-            Request::Open(open) => (open.body.terms.submit_by_ms <= self.state.time_ms).into(),
+            Request::Open(open) => {
+                let Terms { submit_by_ms, generation, .. } = open.body.terms;
+                (submit_by_ms <= self.state.time_ms || generation != self.state.generation).into()
+            }
             Request::Certificate { .. } | Request::History { .. } | Request::Chain { .. } => 4,
             Request::Pending { .. } => 2,
             Request::Events { after: Some(after), .. } => {
@@ -117,14 +157,14 @@ impl Book {
         let exists = topic.committee().map_or(Ok(0), |name| self.slot_of(name));
         let events = exists.and_then(|_| self.events(topic, after));
         let answer = events.map(|events| Reply::Events(Box::new(events))).map_err(Failure::from);
-        Gated { answer, reveals: self.reveals(topic.committee()) }
+        self.gated(answer, self.reveals(topic.committee()))
     }
 
     /// The position of a committee's live epoch, or with no committee, of everything.
     fn reveals(&self, committee: Option<Name>) -> u64 {
         match committee {
             Some(name) => self.slot_of(name).map_or(0, |slot| self.committee(slot).live().position),
-            None => self.state.ledger.head().length,
+            None => self.state.ledger.last_change(),
         }
     }
 
@@ -136,10 +176,17 @@ impl Book {
         Reply::Committee(CommitteeView { epoch: epoch.clone(), generation: self.state.generation })
     }
 
-    fn answer_open(&self, found: Option<Found<'_>>, open: &Open, id: &Id, now: Millis) -> Standing {
+    fn answer_open(
+        &self,
+        found: Option<Found<'_>>,
+        open: &Open,
+        id: &Id,
+        now: Millis,
+        past: &impl Past,
+    ) -> Standing {
         let Some(Found { decision, captured, .. }) = found else {
-            self.check_open(open, id, now)?;
-            return Ok(None);
+            let Err(refusal) = self.check_open(open, id, now) else { return Ok(None) };
+            return Err(self.ignorance(Subject::Decision, id, past).unwrap_or(refusal).into());
         };
         Ok(Some(Reply::Opened(Opened { epoch_hash: captured.hash(), tally: decision.tally() })))
     }
@@ -153,23 +200,39 @@ impl Book {
     ) -> Standing {
         let rotation = self
             .recall_proposal(committee, id, past)?
-            .ok_or_else(|| self.absence(committee, id))?;
+            .ok_or_else(|| self.absence(Subject::Proposal, id, past))?;
         let novelty = vote.map(|vote| rotation.check_vote(vote)).transpose()?;
+        if let (Some(vote), Some(Novelty::New)) = (vote, novelty) {
+            self.check_signature(vote.endorsement(), &vote.message())?;
+        }
         Ok((novelty != Some(Novelty::New)).then(|| Reply::Proposal(Box::new(rotation.view()))))
     }
 
-    fn answer_proposal(&self, proposal: &Proposal, now: Millis, past: &impl Past) -> Standing {
-        let Err(refusal) = self.check_proposal(proposal, now) else { return Ok(None) };
-        let (committee, id) = (proposal.next.committee(), proposal.id());
-        let view = match self.recall_proposal(committee, &id, past)? {
-            Some(rotation) => rotation.view(),
-            None if matches!(refusal, Refusal::Stale { .. }) => self
-                .recall_winner(committee, proposal.next.number(), &id, past)?
-                .ok_or(refusal)?
-                .view(),
-            None => return Err(refusal.into()),
+    fn answer_proposal(
+        &self,
+        signed: &Signed<Proposal>,
+        now: Millis,
+        past: &impl Past,
+    ) -> Standing {
+        let proposal = &signed.body;
+        let Err(refusal) = self.check_proposal(proposal, now) else {
+            self.check_signature(signed.endorsement(), &proposal.message())?;
+            return Ok(None);
         };
-        Ok(Some(Reply::Proposal(Box::new(view))))
+        let (committee, id) = (proposal.next.committee(), proposal.id());
+        let mut found = self.recall_proposal(committee, &id, past)?.map(|it| it.view());
+        if found.is_none() && matches!(refusal, Refusal::Stale { .. }) {
+            let winner = self.recall_winner(committee, proposal.next.number(), &id, past)?;
+            found = winner.map(|it| it.view());
+        }
+        let why = || match refusal {
+            // It may have run and been dropped, and then lateness is not the reason.
+            Refusal::TooLate { .. } => {
+                self.ignorance(Subject::Proposal, &id, past).unwrap_or(refusal)
+            }
+            _ => refusal,
+        };
+        Ok(Some(Reply::Proposal(Box::new(found.ok_or_else(why)?))))
     }
 
     fn answer_founding(&self, epoch: &Arc<Epoch>, now: Millis) -> Standing {

@@ -1,27 +1,24 @@
 //! Saving and loading a book, and moving ended items out of memory.
 
-use super::{Book, Decision, FIRST_PROPOSAL, LogIndex, Rotation, Slot, State};
+use super::retention::Horizon;
+use super::{Book, Decision, FIRST_PROPOSAL, LogIndex, Rotation, Settled, Slot, State};
+use crate::Id;
 use crate::reply::Outcome;
-use crate::{Id, Millis};
-use serde::{Deserialize, Serialize};
+use crate::stored::Unreadable;
 use std::borrow::Cow;
 
 /// A decision or a proposal, as the archive records it.
-#[derive(Serialize, Deserialize)]
 pub(super) enum Item<'a> {
     Decision(Cow<'a, Decision>),
     Proposal(Cow<'a, Rotation>),
 }
 
 pub struct Checkpoint {
-    pub time_ms: Millis,
+    /// See [`Book::forgotten_before`].
+    pub stamp: u64,
     /// The earliest entry that holds a signature of a decision still in memory.
     pub oldest_needed: Option<LogIndex>,
 }
-
-#[derive(Debug, thiserror::Error)]
-#[error("a checkpoint cannot be read: {0}")]
-pub struct BadCheckpoint(#[from] postcard::Error);
 
 impl Book {
     /// Hands the items that memory no longer needs to `archive`, then appends the state to `bytes`.
@@ -29,23 +26,45 @@ impl Book {
     /// This changes the state, so every replica must do it at the same index.
     pub fn checkpoint(
         &mut self,
+        settled: Settled,
         bytes: &mut Vec<u8>,
         mut archive: impl FnMut(Slot, &Id, &[u8]),
     ) -> Checkpoint {
-        let State { time_ms, ledger, committees, decisions, proposals, .. } = &mut self.state;
+        let State {
+            time_ms,
+            generation,
+            ledger,
+            committees,
+            decisions,
+            proposals,
+            endings,
+            recovery,
+            ..
+        } = &mut self.state;
         let (now, witnessed) = (*time_ms, ledger.witnessed().length);
         let mut buffer = Vec::new();
         let mut retired = Vec::new();
+        let mut horizon = Horizon::default();
         let mut retire = |slot, serial, id: &Id, item: Item<'_>| {
+            let submit_by_ms = id.submit_by_ms();
+            let opened_ms = match &item {
+                Item::Decision(decision) => decision.opened_ms,
+                Item::Proposal(_) => submit_by_ms.min(now),
+            };
+            horizon.include(Horizon { submit_by_ms, opened_ms });
             buffer.clear();
-            encode(&item, &mut buffer);
+            item.encode(&mut buffer);
             archive(slot, id, &buffer);
             retired.push(serial);
         };
         // An item must stay while its request could be accepted again, or it would run twice. It also
-        // stays while its epoch is at the gate, because the archive is read without asking the gate.
+        // stays while it is at the gate, because the archive is read without asking the gate.
+        let could_recur = |id: &Id| id.submit_by_ms() > now && id.generation() == *generation;
+        let is_gated =
+            |serial| recovery.position > witnessed || endings.gates.contains_key(&serial);
         decisions.retain(|decision| {
-            if decision.outcome == Outcome::Open || decision.id.submit_by_ms() > now {
+            if could_recur(&decision.id) || !decision.ended_by(settled) || is_gated(decision.serial)
+            {
                 return true;
             }
             let pinned = committees[decision.slot as usize].pinned_mut(decision.epoch);
@@ -64,9 +83,10 @@ impl Book {
         proposals.retain(|serial, rotation| {
             let committee = &mut committees[rotation.slot as usize];
             let live = committee.live();
-            let could_recur = rotation.id.submit_by_ms() > now && rotation.parent == live.epoch;
-            let keep =
-                rotation.outcome == Outcome::Open || could_recur || live.position > witnessed;
+            let keep = rotation.outcome == Outcome::Open
+                || could_recur(&rotation.id) && rotation.parent == live.epoch
+                || live.position > witnessed
+                || is_gated(*serial);
             if !keep {
                 committee.rivals.retain(|rival| rival != serial);
                 retire(
@@ -89,19 +109,21 @@ impl Book {
         });
         committees.iter_mut().for_each(super::Committee::free_unheld_epochs);
         let oldest_needed = decisions.first().map(|decision| decision.opened_at);
-        encode(&self.state, bytes);
-        Checkpoint { time_ms: now, oldest_needed }
+        let mut stamp = now;
+        if self.state.ledger.has_marks() {
+            self.state.retention.fresh.get_or_insert_default().include(horizon);
+            stamp = self.state.retention.age_ms;
+        }
+        self.state.encode(bytes);
+        Checkpoint { stamp, oldest_needed }
     }
 
-    /// Replaces the state by one that [`Book::checkpoint`] wrote.
-    pub fn restore(&mut self, bytes: &[u8]) -> Result<(), BadCheckpoint> {
-        self.state = postcard::from_bytes(bytes)?;
+    /// Replaces the state by one that [`Book::checkpoint`] wrote, in a release whose
+    /// [`FORMAT`](super::FORMAT) was `format`.
+    pub fn restore(&mut self, format: u8, bytes: &[u8]) -> Result<(), Unreadable> {
+        self.state = State::decode(format, bytes)?;
         self.events.clear();
         self.reindex();
         Ok(())
     }
-}
-
-fn encode(value: &impl Serialize, to: &mut Vec<u8>) {
-    *to = postcard::to_extend(value, std::mem::take(to)).expect("a book serialises");
 }

@@ -1,24 +1,36 @@
 //! What a shard's log holds.
 
-use super::Serial;
+use super::{LogIndex, Serial};
 use crate::fleet::{Roster, SignedOrder};
 use crate::ledger::{Ballot, Head, Placement, Record};
+use crate::stored::{V2, Write};
 use crate::{Choice, Epoch, Generation, Link, Millis, Open, Proposal, Seat, Signed, Vote};
 use quorate_crypto::Signature;
-use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// One log entry.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq)]
 pub struct Batch {
-    /// The median of the replicas' clocks, as the leader knew them.
+    /// A time that most replicas' clocks had reached, or 0.
     pub time_ms: Millis,
     /// Every replica takes a checkpoint after this entry.
-    pub checkpoint: bool,
+    pub checkpoint: Option<Settled>,
     pub commands: Vec<Command>,
+    /// Release 0.1.0 wrote it.
+    pub is_v1: bool,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+/// How far the log was committed when a checkpoint was proposed.
+///
+/// A recovery can commit a tail that a lost term had overwritten. It then mends what is in memory,
+/// but cannot mend the archive. So a checkpoint archives only what had ended before any such tail.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Settled {
+    pub index: LogIndex,
+    pub time_ms: Millis,
+}
+
+#[derive(Debug, Clone, PartialEq)]
 pub enum Command {
     /// A vote on a decision, in 73 bytes rather than 190. The leader may resolve the id and the key
     /// beforehand, because a decision's serial and captured epoch never change.
@@ -43,6 +55,22 @@ pub enum Command {
     WitnessBy {
         roster_version: u64,
     },
+    /// Part of a salvage that is too large for the entry of its adoption, which has this ballot.
+    Stage {
+        ballot: Ballot,
+        piece: Box<Salvaged>,
+    },
+    /// Appends a mark to the ledger, with a lease of this length if expiries call for one.
+    Mark {
+        lease_ms: Millis,
+    },
+    /// The leader has run for this long since the last of these, and the network has this retention.
+    Age {
+        lived_ms: Millis,
+        retention_ms: Millis,
+    },
+    /// Most clocks are far behind the log's time. The entry has theirs.
+    SetTimeBack,
 }
 
 /// What a logged vote is known by, without its id and key.
@@ -61,26 +89,62 @@ impl Command {
 }
 
 /// The result of a sweep of the witnesses.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq)]
 pub struct Adoption {
     pub ballot: Ballot,
     /// The replicas that made the sweep.
     pub placement: Placement,
+    /// The length of the ledger that it found.
+    pub found: u64,
     /// Present if the shard has lost data.
     pub salvage: Option<Salvage>,
 }
 
 /// What the witnesses hold of a shard.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq)]
 pub struct Salvage {
-    /// The part of the ledger that is known to be witnessed, and the records after it.
+    /// The part of the ledger that is known to be witnessed.
     pub witnessed: Head,
-    pub tail: Vec<Record>,
-    /// The rest describes the end of that tail.
-    pub epochs: Vec<Arc<Epoch>>,
+    /// All that was not staged before.
+    pub rest: Salvaged,
+    /// The fields from here on describe the end of the whole tail.
     pub generation: Generation,
+    /// Every generation that the ledger records.
+    pub generations: Vec<Generation>,
     pub placement: Placement,
     pub roster_version: u64,
     /// Only for the fleet committee's shard.
     pub roster: Option<Roster>,
+}
+
+/// The parts of a salvage that have no bound on their size.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub struct Salvaged {
+    /// The records after the witnessed part of the ledger.
+    pub tail: Vec<Record>,
+    /// Each committee's live epoch.
+    pub epochs: Vec<Arc<Epoch>>,
+}
+
+impl Salvaged {
+    pub fn is_empty(&self) -> bool {
+        self.tail.is_empty() && self.epochs.is_empty()
+    }
+
+    /// Removes a piece from the front. It is closed once it has `bytes`.
+    pub fn take_piece(&mut self, bytes: usize) -> Self {
+        fn take<T: Write<2>>(from: &mut Vec<T>, encoded: &mut Vec<u8>, bytes: usize) -> Vec<T> {
+            let add = |each| (encoded.len() < bytes).then(|| V2::encode(each, encoded));
+            let count = from.iter().map_while(add).count();
+            from.drain(..count).collect()
+        }
+        let mut encoded = Vec::new();
+        let tail = take(&mut self.tail, &mut encoded, bytes);
+        Self { tail, epochs: take(&mut self.epochs, &mut encoded, bytes) }
+    }
+
+    pub(super) fn extend(&mut self, later: Self) {
+        self.tail.extend(later.tail);
+        self.epochs.extend(later.epochs);
+    }
 }

@@ -2,19 +2,17 @@
 
 use super::{Book, Rate, Serial, Slot, State};
 use crate::{Epoch, EpochNumber, MAX_SUBMIT_WINDOW_MS, Millis, Name, Refusal, Terms};
-use serde::{Deserialize, Serialize};
-use std::{cmp::Ordering, sync::Arc};
+use std::sync::Arc;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(super) struct Committee {
     /// Oldest first; the last is live. Empty only if the founding was lost before anyone heard of it.
-    epochs: Vec<Pinned>,
+    pub epochs: Vec<Pinned>,
     /// The proposals in memory that name the live epoch, pending or not.
     pub rivals: Vec<Serial>,
     pub rotations: Rate,
 }
 
-#[derive(Serialize, Deserialize)]
 pub(super) struct Pinned {
     pub epoch: Arc<Epoch>,
     /// Nothing may reveal the epoch until this much of the ledger is witnessed.
@@ -84,6 +82,15 @@ impl Book {
         self.slots.get(&name).copied().ok_or(Refusal::NoSuchCommittee)
     }
 
+    /// Why a request that names another generation is not accepted.
+    pub(super) fn other_generation(&self) -> Refusal {
+        // A shard that has never recovered knows every generation that it has had.
+        match self.state.generation {
+            0 => Refusal::WrongGeneration { current: 0 },
+            _ => Refusal::Interrupted,
+        }
+    }
+
     /// Whether a request on these terms may be accepted under `live`.
     ///
     /// Lateness is judged by the log's time alone: that refusal must hold for ever, also under a
@@ -95,16 +102,14 @@ impl Book {
         now: Millis,
     ) -> Result<(), Refusal> {
         let State { time_ms, generation, .. } = self.state;
-        match terms.generation.cmp(&generation) {
-            Ordering::Less => return Err(Refusal::Interrupted),
-            Ordering::Greater => return Err(Refusal::WrongGeneration { current: generation }),
-            Ordering::Equal => {}
+        if terms.generation != generation {
+            return Err(self.other_generation());
         }
         if terms.submit_by_ms <= time_ms {
             return Err(Refusal::TooLate { now_ms: time_ms });
         }
         let within = |field: &str, value: Millis, span: Millis| {
-            let latest_ms = now.max(time_ms).saturating_add(span);
+            let latest_ms = now.saturating_add(span);
             if value <= latest_ms {
                 Ok(())
             } else {

@@ -1,25 +1,24 @@
 //! Decisions. Each is judged only by the epoch that was live at its place in the log.
 
 use super::votes::{Counted, Votes};
-use super::{Book, Command, LogIndex, Novelty, Serial, Slot};
+use super::{Book, Command, LogIndex, Novelty, Serial, Settled, Slot};
 use crate::reply::{Cast, Change, DecisionView, Outcome, Tally};
 use crate::{
     Choice, Epoch, EpochNumber, Id, Millis, Name, Open, Quorum, Refusal, Seat, Subject, Vote,
     Weight,
 };
-use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 #[repr(C)]
 pub(super) struct Decision {
     // What a vote reads and writes comes first, and in order.
     pub serial: Serial,
     pub opened_at: LogIndex,
     pub votes: Votes,
-    approvals: Weight,
-    rejections: Weight,
+    pub approvals: Weight,
+    pub rejections: Weight,
     /// Copied from the captured epoch, so that a follower counts a vote without visiting it.
-    quorum: Quorum,
+    pub quorum: Quorum,
     pub outcome: Outcome,
     pub opener: Seat,
     pub slot: Slot,
@@ -34,6 +33,16 @@ impl Decision {
     pub fn tally(&self) -> Tally {
         let Self { epoch, outcome, approvals, rejections, .. } = *self;
         Tally { epoch, outcome, approvals, rejections, threshold: self.quorum.threshold }
+    }
+
+    /// Whether it had ended by then.
+    pub fn ended_by(&self, Settled { index, time_ms }: Settled) -> bool {
+        let last_vote = self.votes.iter().next_back().map_or(0, |vote| vote.offset);
+        match self.outcome {
+            Outcome::Open => false,
+            Outcome::Expired => self.deadline_ms <= time_ms && self.opened_at + last_vote <= index,
+            _ => self.opened_at + last_vote <= index,
+        }
     }
 
     /// Reads both ends of what a vote needs.
@@ -219,10 +228,13 @@ impl Book {
     }
 
     pub(super) fn end_decision(&mut self, at: usize, outcome: Outcome) {
+        let Decision { serial, deadline_ms, .. } = self.state.decisions[at];
+        self.gate_decision(serial, deadline_ms, outcome);
+        let outcome = self.state.recovery.verdict(serial, outcome);
         let decision = &mut self.state.decisions[at];
         assert_eq!(decision.outcome, Outcome::Open, "outcomes are final");
         decision.outcome = outcome;
-        self.deadlines.remove(&(decision.deadline_ms, decision.serial));
+        self.deadlines.remove(&(deadline_ms, serial));
         let pinned = self.state.committees[decision.slot as usize].pinned_mut(decision.epoch);
         pinned.open[usize::from(decision.opener)] -= 1;
         let (captured, id) = (pinned.epoch.clone(), decision.id);

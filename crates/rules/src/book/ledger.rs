@@ -1,22 +1,34 @@
 //! The shard's own end of its ledger: the records that the fleet may not hold yet.
 
 use super::Salvage;
-use crate::ledger::{Ballot, Head, Placement, Record};
+use crate::ledger::{Ballot, EntryId, Head, Placement, Record};
 use crate::{Link, NodeId};
-use serde::{Deserialize, Serialize};
 use std::{collections::VecDeque, sync::Arc};
 
-#[derive(Serialize, Deserialize)]
 pub struct Ledger {
-    ballot: Ballot,
-    needs_sweep: bool,
+    pub(super) ballot: Ballot,
+    pub(super) needs_sweep: bool,
     /// Whether a majority of the fleet has accepted `ballot`.
-    established: bool,
-    witnessed: Head,
+    pub(super) established: bool,
+    pub(super) witnessed: Head,
     /// The records after `witnessed`, each with the head that it makes.
-    tail: VecDeque<(Head, Record)>,
-    placement: Placement,
-    roster_version: u64,
+    pub(super) tail: VecDeque<(Head, Record)>,
+    pub(super) placement: Placement,
+    pub(super) roster_version: u64,
+    /// Absent until the shard leaves version 1, whose ledgers have no marks.
+    pub(super) marks: Option<Marks>,
+}
+
+/// A term's first record is a mark. Two terms can write the same link, each after other entries,
+/// so without it a ledger would not tell which of their logs it belongs to.
+#[derive(Default)]
+pub(super) struct Marks {
+    /// The entry that is being applied, or was last.
+    pub entry: EntryId,
+    /// The position of its term's first mark.
+    pub first_of_term: Option<u64>,
+    /// An ending waits for a mark, which must therefore be the next record.
+    pub is_owed: bool,
 }
 
 impl Ledger {
@@ -29,6 +41,7 @@ impl Ledger {
             tail: VecDeque::new(),
             placement: Placement::first(0, founders),
             roster_version: 0,
+            marks: None,
         }
     }
 
@@ -93,12 +106,12 @@ impl Ledger {
     }
 
     /// After an election by every replica, the log may be older than what was reported.
-    pub fn require_sweep(&mut self) {
+    pub(super) fn require_sweep(&mut self) {
         self.needs_sweep = true;
     }
 
     /// Records the voters, if they have changed.
-    pub fn place(&mut self, placement: Placement) {
+    pub(super) fn place(&mut self, placement: Placement) {
         let Placement { lineage, voters, outgoing, .. } = &self.placement;
         if (lineage, voters, outgoing)
             != (&placement.lineage, &placement.voters, &placement.outgoing)
@@ -110,9 +123,70 @@ impl Ledger {
 
     /// Returns the record's position.
     pub(super) fn append(&mut self, record: Record) -> u64 {
+        if self.marks.as_ref().is_some_and(|it| it.is_owed || it.first_of_term.is_none()) {
+            self.mark();
+        }
+        self.push(record)
+    }
+
+    fn push(&mut self, record: Record) -> u64 {
         let head = self.head().after(&record);
         self.tail.push_back((head, record));
         head.length
+    }
+
+    pub(super) fn has_marks(&self) -> bool {
+        self.marks.is_some()
+    }
+
+    /// Must come before each entry is applied.
+    pub(super) fn enter(&mut self, entry: EntryId) {
+        if let Some(marks) = &mut self.marks
+            && std::mem::replace(&mut marks.entry, entry).term != entry.term
+        {
+            marks.first_of_term = None;
+        }
+    }
+
+    fn marks_mut(&mut self) -> &mut Marks {
+        self.marks.as_mut().expect("only version 1 has no marks")
+    }
+
+    /// Returns the mark's position.
+    pub(super) fn mark(&mut self) -> u64 {
+        let entry = self.marks_mut().entry;
+        let position = self.push(Record::Mark(entry));
+        let marks = self.marks_mut();
+        marks.first_of_term.get_or_insert(position);
+        marks.is_owed = false;
+        position
+    }
+
+    /// Whether an ending waits for a mark that nobody has logged.
+    pub fn owes_mark(&self) -> bool {
+        self.marks.as_ref().is_some_and(|marks| marks.is_owed)
+    }
+
+    /// Returns the position that the mark will have.
+    pub(super) fn owe_mark(&mut self) -> u64 {
+        self.marks_mut().is_owed = true;
+        self.head().length + 1
+    }
+
+    /// The position that this term's first mark has, or will have.
+    pub(super) fn mark_of_term(&self) -> u64 {
+        let first = self.marks.as_ref().map_or(Some(0), |marks| marks.first_of_term);
+        first.unwrap_or(self.head().length + 1)
+    }
+
+    pub(super) fn owe_mark_of_term(&mut self) -> u64 {
+        self.marks_mut().first_of_term.unwrap_or_else(|| self.owe_mark())
+    }
+
+    /// A position that reveals every record but the marks.
+    pub(super) fn last_change(&self) -> u64 {
+        let last = self.tail.iter().rfind(|(_, record)| !matches!(record, Record::Mark(_)));
+        last.map_or(0, |(head, _)| head.length)
     }
 
     pub(super) fn witness_by(&mut self, roster_version: u64) {
@@ -140,9 +214,10 @@ impl Ledger {
         self.placement = salvage.placement.clone();
         self.roster_version = salvage.roster_version;
         self.tail.clear();
-        for record in &salvage.tail {
-            self.append(record.clone());
+        for record in &salvage.rest.tail {
+            self.push(record.clone());
         }
+        self.marks.iter_mut().for_each(|marks| marks.first_of_term = None);
         self.head().length
     }
 }

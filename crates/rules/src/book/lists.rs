@@ -3,7 +3,7 @@
 use super::checkpoint::Item;
 use super::past::{ReadAhead, decode};
 use super::{Book, Decision, Novelty, Past, Rotation, Slot};
-use crate::reply::{Items, Outcome};
+use crate::reply::{Gap, Items, Outcome};
 use crate::{Choice, Epoch, Failure, Id, MAX_PAGE_SEATS, Name, Reply, Topic};
 use quorate_crypto::Hash;
 use std::borrow::Cow;
@@ -59,7 +59,7 @@ impl Book {
                 )
             }
         };
-        self.page(items, after, limit, |decision| {
+        self.page(items, after, limit, Vec::new(), |decision| {
             Ok(self.committee(decision.slot).pinned(decision.epoch).epoch.clone())
         })
     }
@@ -73,18 +73,18 @@ impl Book {
     ) -> Result<Reply, Failure> {
         let slot: Slot = self.slot_of(name)?;
         let mut items = self.resident(|it| it.slot == slot, |it| it.slot == slot);
-        items.extend(
-            past.archived_after(slot, after.as_ref(), limit as usize + 1)?
-                .iter()
-                .map(|record| decode(record)),
-        );
+        for record in past.archived_after(slot, after.as_ref(), limit as usize + 1)? {
+            items.push(decode(past, &record)?);
+        }
         let mut epochs: BTreeMap<_, _> =
             self.committee(slot).epochs().map(|it| (it.number(), it.clone())).collect();
         let mut witnessed = ReadAhead::new(past, name);
-        self.page(items, after, limit, |decision| match epochs.entry(decision.epoch) {
-            Entry::Occupied(known) => Ok(known.get().clone()),
-            Entry::Vacant(place) => {
-                Ok(place.insert(witnessed.link(decision.epoch)?.epoch().clone()).clone())
+        self.page(items, after, limit, self.gaps(past), |decision| {
+            match epochs.entry(decision.epoch) {
+                Entry::Occupied(known) => Ok(known.get().clone()),
+                Entry::Vacant(place) => {
+                    Ok(place.insert(witnessed.link(decision.epoch)?.epoch().clone()).clone())
+                }
             }
         })
     }
@@ -104,6 +104,7 @@ impl Book {
         mut items: Vec<Item<'_>>,
         after: Option<Id>,
         limit: u32,
+        gaps: Vec<Gap>,
         mut captured_by: impl FnMut(&Decision) -> Result<Arc<Epoch>, Failure>,
     ) -> Result<Reply, Failure> {
         items.retain(|item| Some(order(item.id())) > after.as_ref().map(order));
@@ -113,7 +114,7 @@ impl Book {
             proposals: Vec::new(),
             next: None,
             cursor: self.cursor(),
-            gaps: Vec::new(),
+            gaps,
         };
         let (mut last, mut seats) = (None, 0);
         for (count, item) in (0..).zip(&items) {

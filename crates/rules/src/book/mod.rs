@@ -16,6 +16,7 @@ mod checkpoint;
 mod command;
 mod committee;
 mod decision;
+mod endings;
 mod events;
 mod governance;
 mod ledger;
@@ -23,27 +24,37 @@ mod lists;
 mod past;
 mod proposal;
 mod rate;
+mod recovery;
+mod retention;
+mod stored;
 mod votes;
 mod warm;
 
 pub use answer::Gated;
-pub use checkpoint::{BadCheckpoint, Checkpoint};
-pub use command::{Adoption, Batch, Command, LoggedVote, Salvage};
+pub use checkpoint::Checkpoint;
+pub use command::{Adoption, Batch, Command, LoggedVote, Salvage, Salvaged, Settled};
 pub use events::Happening;
 pub use ledger::Ledger;
 pub use past::Past;
+pub use recovery::MAX_TIME_AHEAD_MS;
+pub use retention::PARTS_OF_RETENTION;
+pub use stored::FORMAT;
 
 use crate::fleet::{Charter, Roster};
-use crate::reply::Outcome;
+use crate::ledger::{EntryId, Placement};
+use crate::reply::{GapCause, Outcome};
 use crate::{Epoch, Generation, Id, Limits, Millis, Name, Request, ShardId, Subject};
 use committee::Committee;
 use decision::Decision;
+use endings::Endings;
 use events::EventRing;
 use foldhash::HashMap;
+use ledger::Marks;
 use proposal::Rotation;
 use quorate_crypto::BulkVerifier;
 use rate::Rate;
-use serde::{Deserialize, Serialize};
+use recovery::{Recovery, Times};
+use retention::Retention;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -67,9 +78,8 @@ pub struct Book {
 }
 
 /// What a checkpoint holds. It is the same on every replica at the same index.
-#[derive(Serialize, Deserialize)]
 struct State {
-    /// The greatest time in the log. It never goes back, and only ends things.
+    /// The greatest time in the log. It only ends things, and goes back only with a new generation.
     time_ms: Millis,
     generation: Generation,
     ledger: Ledger,
@@ -83,6 +93,9 @@ struct State {
     next_decision: Serial,
     next_proposal: Serial,
     events: u64,
+    endings: Endings,
+    recovery: Recovery,
+    retention: Retention,
 }
 
 /// Proposals take their serials from here up, so that those of decisions are dense.
@@ -108,6 +121,9 @@ impl Book {
             next_decision: 0,
             next_proposal: FIRST_PROPOSAL,
             events: 0,
+            endings: Endings::default(),
+            recovery: Recovery::default(),
+            retention: Retention::default(),
         };
         Self {
             state,
@@ -123,6 +139,7 @@ impl Book {
 
     /// The command that would carry out `request`, unless it is a read, a retry or refused.
     pub fn prepare(&self, request: &Request, now: Millis) -> Option<Command> {
+        let now = now.max(self.state.time_ms);
         match request {
             Request::Vote(vote) if vote.subject == Subject::Decision => self.prepare_vote(vote),
             Request::Vote(vote) => {
@@ -148,8 +165,29 @@ impl Book {
         }
     }
 
-    /// Applies the committed entry at `index`.
-    pub fn apply(&mut self, index: LogIndex, batch: Batch) {
+    /// Applies a leader's first entry. After an election by every replica, the log may be older
+    /// than what was reported.
+    pub fn apply_election(&mut self, entry: EntryId, unanimous: bool) {
+        self.state.ledger.enter(entry);
+        if unanimous {
+            self.state.ledger.require_sweep();
+        }
+    }
+
+    /// Applies an entry that changes the shard's replicas.
+    pub fn apply_placement(&mut self, entry: EntryId, placement: Placement) {
+        self.state.ledger.enter(entry);
+        self.state.ledger.place(placement);
+    }
+
+    /// Applies an entry that holds a batch.
+    pub fn apply(&mut self, entry: EntryId, batch: Batch) {
+        if !batch.is_v1 && !self.state.ledger.has_marks() {
+            self.leave_v1();
+        }
+        self.state.ledger.enter(entry);
+        let index = entry.index;
+        let times = Times { before_ms: self.state.time_ms, clocks_ms: batch.time_ms };
         self.advance_time(batch.time_ms);
         self.warm_commands(&batch.commands);
         for command in batch.commands {
@@ -162,15 +200,38 @@ impl Book {
                 Command::VoteOnProposal(vote) => self.apply_proposal_vote(&vote),
                 Command::Found(link) => self.apply_founding(link),
                 Command::Order(order) => self.apply_order(order),
-                Command::Adopt(adoption) => self.apply_adoption(*adoption),
+                Command::Adopt(adoption) => self.apply_adoption(*adoption, times),
                 Command::Witnessed { ballot, length } => {
-                    self.state.ledger.mark_witnessed(ballot, length)
+                    self.state.ledger.mark_witnessed(ballot, length);
+                    self.forget_passed_gates();
                 }
                 Command::WitnessBy { roster_version } => {
                     self.state.ledger.witness_by(roster_version)
                 }
+                Command::Stage { ballot, piece } => self.apply_stage(ballot, *piece),
+                Command::Mark { lease_ms } => self.apply_mark(lease_ms),
+                Command::Age { lived_ms, retention_ms } => {
+                    self.state.retention.grow_older(self.state.time_ms, lived_ms, retention_ms)
+                }
+                Command::SetTimeBack => self.apply_time_set_back(times),
             }
         }
+    }
+
+    /// A new shard passes through here too, at its first entry.
+    fn leave_v1(&mut self) {
+        let state = &mut self.state;
+        state.ledger.marks = Some(Marks::default());
+        state.retention = Retention::inheriting(state.time_ms);
+        state.recovery.used.extend(0..state.generation);
+        if state.generation > 0 {
+            state.recovery.add_gap(0, state.time_ms, GapCause::Loss);
+        }
+    }
+
+    /// The greatest time in the log.
+    pub fn time_ms(&self) -> Millis {
+        self.state.time_ms
     }
 
     fn advance_time(&mut self, time_ms: Millis) {
@@ -196,11 +257,6 @@ impl Book {
 
     pub fn ledger(&self) -> &Ledger {
         &self.state.ledger
-    }
-
-    /// Consensus changes the ledger too: by moving the shard, and by electing unanimously.
-    pub fn ledger_mut(&mut self) -> &mut Ledger {
-        &mut self.state.ledger
     }
 
     /// Decisions and proposals that are open.

@@ -4,7 +4,10 @@ use super::checkpoint::Item;
 use super::{Batch, Book, Command, Decision, LogIndex, Rotation, Slot};
 use crate::proof::{Certificate, Receipt};
 use crate::reply::Outcome;
-use crate::{Choice, Endorsement, Epoch, EpochNumber, Failure, Id, Link, Name, Refusal, Unknown};
+use crate::stored::Unreadable;
+use crate::{
+    Choice, Endorsement, Epoch, EpochNumber, Failure, Id, Link, Name, Refusal, Subject, Unknown,
+};
 use std::borrow::Cow;
 use std::sync::Arc;
 
@@ -33,6 +36,10 @@ pub trait Past {
         Ok(self.links(committee, number, number)?.pop())
     }
     fn batch(&self, index: LogIndex) -> Result<Batch, Failure>;
+    /// Whether the log still has its first entry.
+    fn is_whole(&self) -> bool;
+    /// Reports a record that the host read intact, and gives what to answer.
+    fn unreadable(&self, why: Unreadable) -> Failure;
     /// Signs with the node's key.
     fn receipt(&self, message: &[u8]) -> Receipt;
 }
@@ -44,9 +51,8 @@ pub(super) struct Found<'a> {
     pub reveals: u64,
 }
 
-pub(super) fn decode(record: &[u8]) -> Item<'static> {
-    postcard::from_bytes(record)
-        .expect("archive records are checksummed, and were written by a book")
+pub(super) fn decode(past: &impl Past, record: &[u8]) -> Result<Item<'static>, Failure> {
+    Item::decode(record).map_err(|why| past.unreadable(why))
 }
 
 /// A link that the fleet is known to have witnessed, though this node's copy may still lag.
@@ -93,7 +99,8 @@ impl Book {
         id: &Id,
         past: &impl Past,
     ) -> Result<Option<Item<'static>>, Failure> {
-        Ok(past.archived(self.slot_of(committee)?, id)?.as_deref().map(decode))
+        let record = past.archived(self.slot_of(committee)?, id)?;
+        record.map(|record| decode(past, &record)).transpose()
     }
 
     pub(super) fn recall_decision(
@@ -108,10 +115,11 @@ impl Book {
             return Ok(Some(Found {
                 decision: Cow::Borrowed(decision),
                 captured,
-                reveals: pinned.position,
+                reveals: pinned.position.max(self.gate_of(decision.serial)),
             }));
         }
-        if id.submit_by_ms() > self.state.time_ms && id.generation() == self.state.generation {
+        if self.could_be_accepted(id) {
+            self.slot_of(committee)?;
             return Ok(None);
         }
         let Some(Item::Decision(decision)) = self.retired(committee, id, past)? else {
@@ -134,7 +142,7 @@ impl Book {
             return Ok(Some(rotation));
         }
         // Whoever waited on a winner while its shard was lost must not hear that it was interrupted.
-        if id.generation() < self.state.generation {
+        if id.generation() != self.state.generation {
             let live = self.committee(self.slot_of(committee)?).live().epoch.number();
             for number in (2..=live).rev().take(WINNERS_SEARCHED) {
                 if let Some(winner) = self.recall_winner(committee, number, id, past)? {
@@ -168,13 +176,25 @@ impl Book {
         }))
     }
 
-    /// Why there is no item with this id.
-    pub(super) fn absence(&self, committee: Name, id: &Id) -> Refusal {
-        match self.slot_of(committee) {
-            Err(refusal) => refusal,
-            Ok(_) if id.generation() < self.state.generation => Refusal::Interrupted,
-            Ok(_) => Refusal::NoSuchItem,
+    /// A decision with such an id is in memory, or has never opened.
+    pub(super) fn could_be_accepted(&self, id: &Id) -> bool {
+        id.submit_by_ms() > self.state.time_ms && id.generation() == self.state.generation
+    }
+
+    /// Why an item that was not found may have existed, if it may.
+    pub(super) fn ignorance(&self, subject: Subject, id: &Id, past: &impl Past) -> Option<Refusal> {
+        let may_be_dropped = id.submit_by_ms() <= self.horizon(past).submit_by_ms
+            && (subject == Subject::Proposal || !self.could_be_accepted(id));
+        if may_be_dropped {
+            return Some(Refusal::PastRetention);
         }
+        let may_be_lost = self.state.generation != 0 && id.generation() != self.state.generation;
+        may_be_lost.then_some(Refusal::Interrupted)
+    }
+
+    /// Why there is no item with this id.
+    pub(super) fn absence(&self, subject: Subject, id: &Id, past: &impl Past) -> Refusal {
+        self.ignorance(subject, id, past).unwrap_or(Refusal::NoSuchItem)
     }
 }
 

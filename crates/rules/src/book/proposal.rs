@@ -8,11 +8,10 @@ use crate::{
     Subject, Vote,
 };
 use quorate_crypto::PublicKey;
-use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// A proposal and its votes. Unlike a decision it keeps their signatures, which go into its link.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(super) struct Rotation {
     pub id: Id,
     pub slot: Slot,
@@ -130,8 +129,18 @@ impl Book {
         Ok(slot)
     }
 
+    /// The node where a signature entered has checked it. But if that node was wrong, through bad
+    /// memory say, the link would fail its check at activation, on every replica and at every replay.
+    pub(super) fn check_signature(&self, by: Endorsement, message: &[u8]) -> Result<(), Refusal> {
+        Endorsement::first_forged(&[by], message, &self.verifier)
+            .map_or(Ok(()), |_| Err(Refusal::BadSignature))
+    }
+
     pub(super) fn apply_proposal(&mut self, proposal: Signed<Proposal>) {
         let Ok(slot) = self.check_proposal(&proposal.body, self.state.time_ms) else { return };
+        if self.check_signature(proposal.endorsement(), &proposal.body.message()).is_err() {
+            return;
+        }
         let (id, serial) = (proposal.body.id(), self.state.next_proposal);
         self.state.next_proposal += 1;
         let parent = self.committee(slot).live().epoch.clone();
@@ -146,13 +155,14 @@ impl Book {
 
     pub(super) fn apply_proposal_vote(&mut self, vote: &Vote) {
         let Some(&serial) = self.serials.get(&vote.id) else { return };
-        let Some(rotation) = self.state.proposals.get_mut(&serial) else { return };
-        if rotation.check_vote(vote) != Ok(Novelty::New) {
+        let Some(rotation) = self.state.proposals.get(&serial) else { return };
+        if rotation.check_vote(vote) != Ok(Novelty::New)
+            || self.check_signature(vote.endorsement(), &vote.message()).is_err()
+        {
             return;
         }
-        rotation
-            .votes
-            .push((vote.choice, Endorsement { key: vote.voter, signature: vote.signature }));
+        let rotation = self.state.proposals.get_mut(&serial).expect("it was just found");
+        rotation.votes.push((vote.choice, vote.endorsement()));
         match vote.choice {
             Choice::Approve if rotation.tally().passes() => self.execute(serial),
             Choice::Reject if !rotation.is_within_reach() => {
@@ -204,6 +214,8 @@ impl Book {
     }
 
     pub(super) fn end_proposal(&mut self, serial: Serial, outcome: Outcome) {
+        self.gate_proposal(serial, outcome);
+        let outcome = self.state.recovery.verdict(serial, outcome);
         let rotation = self.state.proposals.get_mut(&serial).expect("open proposals are in memory");
         assert_eq!(rotation.outcome, Outcome::Open, "outcomes are final");
         rotation.outcome = outcome;

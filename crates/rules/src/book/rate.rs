@@ -1,20 +1,19 @@
 //! A limit on how often something happens, measured in log time.
 
 use crate::Millis;
-use serde::{Deserialize, Serialize};
 
 const MINUTE_MS: Millis = 60_000;
 
 /// Counts events in the current minute of the clock.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(super) struct Rate {
-    minute: u64,
-    count: u32,
+    pub minute: u64,
+    pub count: u32,
 }
 
 impl Rate {
     pub fn count(&self, now: Millis) -> u32 {
-        if now / MINUTE_MS > self.minute { 0 } else { self.count }
+        if now / MINUTE_MS == self.minute { self.count } else { 0 }
     }
 
     pub fn record(&mut self, now: Millis) {

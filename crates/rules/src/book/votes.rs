@@ -4,7 +4,6 @@
 //! as the bytes that a checkpoint holds, behind a filter that spares reading them for a new voter.
 
 use crate::{Choice, MAX_MEMBERS, Seat};
-use serde::{Deserialize, Serialize};
 
 /// From the lowest bit: the choice, the seat and the offset.
 const VOTE_BYTES: usize = 7;
@@ -20,12 +19,11 @@ pub(super) struct Counted {
     pub offset: u64,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(super) struct Votes {
     /// Bit `seat % 64` is set for each vote.
-    filter: u64,
-    #[serde(with = "serde_bytes")]
-    packed: Vec<u8>,
+    pub filter: u64,
+    pub packed: Vec<u8>,
 }
 
 impl Votes {

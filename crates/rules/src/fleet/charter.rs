@@ -4,7 +4,7 @@ use super::roster::check_retention;
 use super::{FleetError, Node, Roster};
 use crate::canonical::Canonical;
 use crate::proof::Trust;
-use crate::{Config, Epoch, Limits, Millis, Name, Nonce};
+use crate::{Config, Epoch, EpochError, Limits, MAX_EXACT_NUMBER, Millis, Name, Nonce};
 use quorate_crypto::Hash;
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,15 @@ impl Charter {
         Epoch::first(Hash::ZERO, Name::fleet(), self.fleet.clone())?.check_keys()?;
         check_retention(self.retention_ms)?;
         Roster::check_nodes(&self.nodes, self.replicas)
+    }
+
+    /// What must pass too at a founding. Charters of release 0.1.0 need not.
+    pub fn check_new(&self) -> Result<(), FleetError> {
+        self.check()?;
+        if self.limits.max_life_ms > MAX_EXACT_NUMBER {
+            return Err(EpochError::LongLife.into());
+        }
+        Ok(self.fleet_genesis().check_new()?)
     }
 
     pub fn network(&self) -> Hash {

@@ -7,4 +7,5 @@ mod roster;
 
 pub use charter::Charter;
 pub use order::{Order, SignedOrder};
+pub(crate) use plan::Plan;
 pub use roster::{FleetError, MAX_NODES, Node, Roster};

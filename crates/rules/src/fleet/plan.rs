@@ -6,16 +6,15 @@
 
 use super::Node;
 use crate::{NodeId, ShardId};
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// How far down the list of free nodes a cell looks for another machine and zone.
 const LOOKAHEAD: usize = 64;
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Plan {
-    cells: Vec<Vec<NodeId>>,
-    shards: Vec<Vec<NodeId>>,
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Plan {
+    pub cells: Vec<Vec<NodeId>>,
+    pub shards: Vec<Vec<NodeId>>,
 }
 
 impl Plan {

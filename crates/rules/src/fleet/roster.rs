@@ -88,17 +88,16 @@ pub(super) fn check_retention(retention_ms: Option<Millis>) -> Result<(), FleetE
 }
 
 /// A pure function of the charter and the orders since, so every node computes the same one.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Roster {
     /// The digest of the order that made each version after 0.
-    changes: Vec<Hash>,
+    pub(crate) changes: Vec<Hash>,
     /// In order of their numbers.
-    nodes: Vec<Node>,
-    next_id: NodeId,
-    replicas: u32,
-    plan: Plan,
-    #[serde(skip)]
-    retention_ms: Option<Millis>,
+    pub(crate) nodes: Vec<Node>,
+    pub(crate) next_id: NodeId,
+    pub(crate) replicas: u32,
+    pub(crate) plan: Plan,
+    pub(crate) retention_ms: Option<Millis>,
 }
 
 impl Roster {

@@ -2,9 +2,9 @@
 
 use quorate_crypto::{BulkVerifier, Hash, SecretKey};
 use quorate_rules::book::Command;
-use quorate_rules::book::{Batch, Book, LogIndex, Past, Slot};
+use quorate_rules::book::{Batch, Book, FORMAT, LogIndex, Past, Settled, Slot};
 use quorate_rules::fleet::{Charter, Node};
-use quorate_rules::ledger::{Ballot, Record};
+use quorate_rules::ledger::{Ballot, EntryId, Record};
 use quorate_rules::proof::{Certificate, Chain, Receipt, Trust};
 use quorate_rules::reply::{Outcome, Tally};
 use quorate_rules::*;
@@ -77,6 +77,14 @@ impl Past for Disk {
 
     fn batch(&self, index: LogIndex) -> Result<Batch, Failure> {
         Ok(self.log[index as usize - 1].clone())
+    }
+
+    fn is_whole(&self) -> bool {
+        true
+    }
+
+    fn unreadable(&self, why: stored::Unreadable) -> Failure {
+        panic!("{why}")
     }
 
     fn receipt(&self, message: &[u8]) -> Receipt {
@@ -158,9 +166,12 @@ impl Shard {
                 length: self.book.ledger().head().length,
             },
         );
-        let batch = Batch { time_ms: self.now, checkpoint: false, commands };
+        if self.book.ledger().owes_mark() {
+            commands.insert(1, Command::Mark { lease_ms: 0 });
+        }
+        let batch = Batch { time_ms: self.now, commands, ..Batch::default() };
         self.disk.log.push(batch.clone());
-        self.book.apply(self.disk.log.len() as LogIndex, batch);
+        self.book.apply(EntryId { term: 1, index: self.disk.log.len() as LogIndex }, batch);
         for record in self.book.ledger().records_after(0) {
             if let Record::Link(link) = record {
                 self.disk
@@ -177,16 +188,18 @@ impl Shard {
 
     /// Takes a checkpoint, and carries on with a new book that knows only that.
     pub fn restart(&mut self) {
-        self.wait(0);
+        // One entry for a mark that is owed, and one to say that it was witnessed.
+        (0..2).for_each(|_| self.wait(0));
+        let settled = Settled { index: self.disk.log.len() as LogIndex, time_ms: self.now };
         let (mut bytes, archive) = (Vec::new(), &mut self.disk.archive);
-        self.book.checkpoint(&mut bytes, |slot, id, record| {
+        self.book.checkpoint(settled, &mut bytes, |slot, id, record| {
             assert!(
                 archive.insert((slot, id.stamp(), id.hash()), record.to_vec()).is_none(),
                 "archived twice"
             );
         });
         self.book = Book::new(&self.charter, &self.charter.roster(), 0, VERIFIER.clone());
-        self.book.restore(&bytes).unwrap();
+        self.book.restore(FORMAT, &bytes).unwrap();
     }
 
     pub fn live(&mut self) -> Arc<Epoch> {

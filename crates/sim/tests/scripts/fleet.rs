@@ -93,7 +93,7 @@ fn a_whole_shard_rolled_back_adopts_the_epoch_that_it_lost() {
         .for_each(|(id, backup)| script.world.machine(*id).disk.restore(backup));
     script.start(&shard);
     script.world.sleep(5000);
-    assert_eq!(script.read(shard[0]), (2, 1));
+    assert!(matches!(script.read(shard[0]), (2, generation) if generation != 0));
     script.rotate(shard[0]);
 }
 
@@ -134,6 +134,8 @@ fn a_disk_from_before_a_loss_is_not_mistaken_for_part_of_the_new_log() {
     script.start(&shard);
     script.rotate(shard[0]);
     script.world.sleep(5000);
+    let (_, second_life) = script.read(shard[0]);
+    assert_ne!(second_life, 0);
 
     script.cut_power(&shard[1..2]);
     script.world.machine(shard[1]).disk.restore(&first_life);
@@ -142,7 +144,7 @@ fn a_disk_from_before_a_loss_is_not_mistaken_for_part_of_the_new_log() {
     script.world.sleep(5000);
     assert!(script.world.metrics(shard[1]).is_some_and(|it| it.ready));
     script.cut_power(&shard[..1]);
-    assert_eq!(script.read(shard[1]), (2, 1));
+    assert_eq!(script.read(shard[1]), (2, second_life));
     script.decide(shard[1]);
 }
 
@@ -182,12 +184,14 @@ fn after_a_power_cut_only_the_shards_of_a_missing_node_wait_for_its_write_off() 
         let (mut script, shard, others) = fifteen();
         let missing = if holds_the_committee { shard[1] } else { others[1] };
         let (open, _) = script.decision(others[0]);
+        script.insist(others[0], open.clone()).unwrap();
         script.cut_power(&script.others(&[]));
         script.start(&script.others(&[missing]));
         script.world.sleep(8000);
         assert_eq!(script.world.call(others[0], open.clone()).is_ok(), !holds_the_committee);
         script.order(others[0], Order::WriteOff { nodes: vec![missing] }).unwrap();
         script.insist(others[0], open).unwrap();
+        script.decide(others[0]);
         script.rotate(others[0]);
     }
 }

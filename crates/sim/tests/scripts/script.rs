@@ -158,8 +158,12 @@ impl Script {
 
     pub fn order(&mut self, node: NodeId, order: Order) -> Result<Reply, Refusal> {
         let epoch_hash = self.world.charter.fleet_genesis().hash();
-        let mut signed =
-            SignedOrder { order, epoch_hash, deadline_ms: u64::MAX, approvals: Vec::new() };
+        let mut signed = SignedOrder {
+            order,
+            epoch_hash,
+            deadline_ms: quorate_rules::MAX_EXACT_NUMBER,
+            approvals: Vec::new(),
+        };
         signed.approvals.push(Endorsement::new(operator(0).0, &signed.message()));
         self.insist(node, Request::Order(Arc::new(signed)))
     }

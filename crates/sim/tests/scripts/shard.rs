@@ -67,7 +67,8 @@ fn a_shard_with_no_sure_majority_says_whom_it_waits_for() {
         Err(Unknown::WaitingForReplicas { shard: 0, nodes: vec![4] }.into())
     );
     script.start(&[4]);
-    script.insist(0, open).unwrap();
+    assert_eq!(script.insist(0, open), Err(Refusal::Interrupted), "it was signed before the cut");
+    script.decide(0);
 }
 
 /// etcd 12291.
@@ -110,6 +111,7 @@ fn a_filling_disk_refuses_decisions_before_rotations_and_a_full_one_still_restar
         Err(Failure::Unknown(Unknown::DiskFull { .. }))
     ));
     script.rotate(0);
+    assert_eq!(script.insist(0, vote.clone()), Err(Refusal::NoSuchItem));
 
     leave(&mut script, 0);
     script.cut_power(&ALL);
@@ -117,7 +119,7 @@ fn a_filling_disk_refuses_decisions_before_rotations_and_a_full_one_still_restar
     script.world.sleep(3000);
     assert!(ALL.iter().all(|id| script.world.is_up(*id)));
     leave(&mut script, u64::MAX);
-    assert_eq!(script.insist(0, vote), Err(Refusal::NoSuchItem));
+    assert_eq!(script.insist(0, vote), Err(Refusal::Interrupted), "it never opened");
     script.decide(0);
 }
 

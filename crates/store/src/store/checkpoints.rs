@@ -145,6 +145,11 @@ impl Store {
         Ok(())
     }
 
+    /// Changes [`Options::retention_ms`](super::Options::retention_ms).
+    pub fn set_retention(&mut self, retention_ms: Option<u64>) {
+        self.options.retention_ms = retention_ms;
+    }
+
     /// The group's base, if its log was trimmed or replaced.
     pub fn base(&self, group: GroupId) -> Option<Base> {
         self.group(group)?.base.map(|file| Base { index: file.index, size: file.size })

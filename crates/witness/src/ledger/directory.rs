@@ -32,7 +32,7 @@ pub(super) struct Directory {
     chains: BTreeMap<Name, Chain>,
     /// For a key and the genesis position of a committee: the first link that enrolled it there.
     enrolments: BTreeMap<(KeyTag, u64), u64>,
-    /// The records that are not links, by position. There is one for each act of an operator.
+    /// The records other than links and marks, by position: one for each recovery or operator's act.
     landmarks: Vec<(u64, Record)>,
 }
 
@@ -58,8 +58,11 @@ impl Directory {
     }
 
     pub fn add(&mut self, position: u64, record: &Record) {
-        let Record::Link(link) = record else {
-            return self.landmarks.push((position, record.clone()));
+        let link = match record {
+            Record::Link(link) => link,
+            // A mark does its work by being in the digest.
+            Record::Mark(_) => return,
+            _ => return self.landmarks.push((position, record.clone())),
         };
         let epoch = link.epoch();
         let newest = Place { number: epoch.number(), position };
@@ -108,7 +111,7 @@ impl Directory {
         self.enrolments.range((tag, 0)..=(tag, u64::MAX)).map(|(_, &position)| position)
     }
 
-    /// The records other than links at positions `after + 1..=until`.
+    /// The records other than links and marks at positions `after + 1..=until`.
     pub fn landmarks(&self, after: u64, until: u64) -> impl DoubleEndedIterator<Item = &Record> {
         let index = |length| self.landmarks.partition_point(|&(position, _)| position <= length);
         self.landmarks[index(after.min(until))..index(until)].iter().map(|(_, record)| record)

@@ -95,11 +95,16 @@ impl<'a> View<'a> {
     }
 
     pub fn generation(&self) -> Generation {
+        self.generations().next_back().unwrap_or(0)
+    }
+
+    /// Every generation after the first, in order.
+    pub fn generations(&self) -> impl DoubleEndedIterator<Item = Generation> + 'a {
         let generation = |record: &Record| match record {
             Record::Generation(generation) => Some(*generation),
             _ => None,
         };
-        self.directory.landmarks(0, self.head.length).rev().find_map(generation).unwrap_or(0)
+        self.directory.landmarks(0, self.head.length).filter_map(generation)
     }
 
     /// The version of the roster that witnesses the shard.
