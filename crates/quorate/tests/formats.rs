@@ -126,7 +126,7 @@ fn the_ledgers_hold_the_same_chains_and_fleet() {
         let chain: Box<Chain> = read_json(&desk.path(file)).unwrap();
         let Reply::Committee(live) = node.ask(Request::Committee { committee }) else { panic!() };
         assert_eq!(&live.epoch, chain.links[epochs - 1].epoch());
- assert!(!(0..=generation).contains(&live.generation), "a restart begins an unused one");
+        assert!(!(0..=generation).contains(&live.generation), "a restart begins an unused one");
         assert_eq!(node.ask(Request::Chain { committee, from: 1, limit: 9 }), Reply::Chain(chain));
     }
 

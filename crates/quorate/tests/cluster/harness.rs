@@ -161,6 +161,8 @@ pub struct Committee {
     keys: [SecretKey; 3],
     /// Each with the epoch that it captured, and its approvals.
     decisions: Vec<(Id, u64, u32)>,
+    /// Set by a test that restarts most of a shard. In any other, a new generation is a failure.
+    pub may_sign_anew: bool,
 }
 
 fn config(keys: &[SecretKey; 3]) -> Config {
@@ -174,7 +176,7 @@ impl Committee {
         let keys = [(); 3].map(|()| SecretKey::generate(Algorithm::Ed25519));
         let epoch = Epoch::first(client.trust().network, name, config(&keys)).unwrap();
         let live = client.found(Link::found(epoch, &keys)).await.unwrap();
-        Self { live, keys, decisions: Vec::new() }
+        Self { live, keys, decisions: Vec::new(), may_sign_anew: false }
     }
 
     pub fn name(&self) -> Name {
@@ -188,16 +190,21 @@ impl Committee {
     }
 
     async fn decide(&mut self, client: &Client, approvals: u32) {
-        let (epoch, opener) = (&self.live.epoch, &self.keys[0]);
-        let open = Open {
-            committee: self.name(),
-            genesis: epoch.genesis(),
-            opener: opener.public_key(),
-            terms: quorate_client::terms(&self.live, LIFE_MS),
-            payload: Payload("pay".into()),
+        let epoch = &self.live.epoch.clone();
+        let (id, opened) = loop {
+            let open = Open {
+                committee: self.name(),
+                genesis: epoch.genesis(),
+                opener: self.keys[0].public_key(),
+                terms: quorate_client::terms(&self.live, LIFE_MS),
+                payload: Payload("pay".into()),
+            };
+            let (id, answer) = (open.id(), client.open(open.sign(&self.keys[0])).await);
+            if let Some(opened) = self.unless_interrupted(client, answer).await {
+                break (id, opened);
+            }
         };
-        let id = open.id();
-        assert_eq!(client.open(open.sign(opener)).await.unwrap().epoch_hash, epoch.hash());
+        assert_eq!(opened.epoch_hash, epoch.hash());
         for key in &self.keys[..approvals as usize] {
             client
                 .vote(Vote::sign(Subject::Decision, epoch, id, Choice::Approve, key))
@@ -209,10 +216,15 @@ impl Committee {
 
     async fn rotate(&mut self, client: &Client) {
         self.keys[0] = SecretKey::generate(Algorithm::Ed25519);
-        let next = self.live.epoch.successor(config(&self.keys)).unwrap().into();
-        let (proposer, terms) = (&self.keys[1], quorate_client::terms(&self.live, LIFE_MS));
-        let proposal = Proposal { next, proposer: proposer.public_key(), terms };
-        let mut view = client.propose(proposal.sign(proposer)).await.unwrap();
+        let mut view = loop {
+            let next = self.live.epoch.successor(config(&self.keys)).unwrap().into();
+            let (proposer, terms) = (&self.keys[1], quorate_client::terms(&self.live, LIFE_MS));
+            let proposal = Proposal { next, proposer: proposer.public_key(), terms };
+            let answer = client.propose(proposal.sign(proposer)).await;
+            if let Some(view) = self.unless_interrupted(client, answer).await {
+                break view;
+            }
+        };
         for key in &self.keys {
             let vote =
                 Vote::sign(Subject::Proposal, &self.live.epoch, view.id, Choice::Approve, key);
@@ -220,6 +232,20 @@ impl Committee {
         }
         assert_eq!(view.outcome, Outcome::Executed);
         self.live.epoch = view.proposal.body.next;
+    }
+
+    /// Gives nothing if the request must be signed for the shard's new generation.
+    async fn unless_interrupted<T>(
+        &mut self,
+        client: &Client,
+        answer: Result<T, Failure>,
+    ) -> Option<T> {
+        if !(self.may_sign_anew && matches!(answer, Err(Failure::Refused(Refusal::Interrupted)))) {
+            return Some(answer.unwrap());
+        }
+        let generation = client.committee(self.name()).await.unwrap().generation;
+        assert_ne!(std::mem::replace(&mut self.live.generation, generation), generation);
+        None
     }
 
     async fn check_decisions(&self, client: &Client) {

@@ -28,6 +28,7 @@ fn killing_any_two_of_five_loses_nothing() {
 fn killing_all_five_loses_nothing() {
     let network = Network::up(5, 5);
     let mut committees = network.found_committees();
+    committees.iter_mut().for_each(|committee| committee.may_sign_anew = true);
     for _ in 0..3 {
         network.work(&mut committees);
         network.work_during(&mut committees, || {

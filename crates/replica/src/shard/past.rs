@@ -4,7 +4,6 @@ use super::Group;
 use super::log::Log;
 use crate::Stop;
 use crate::host::Host;
-use crate::host::Host;
 use crate::stop::unless_damaged;
 use quorate_consensus::Payload;
 use quorate_crypto::Hash;
