@@ -14,6 +14,7 @@ struct Class {
 }
 
 const INVALID: Class = Class { http: 400, grpc: Code::InvalidArgument, exit: 3 };
+const STRANGER: Class = Class { http: 401, grpc: Code::Unauthenticated, exit: 3 };
 const FORBIDDEN: Class = Class { http: 403, grpc: Code::PermissionDenied, exit: 3 };
 const NOT_FOUND: Class = Class { http: 404, grpc: Code::NotFound, exit: 4 };
 const CONFLICT: Class = Class { http: 409, grpc: Code::FailedPrecondition, exit: 3 };
@@ -29,6 +30,7 @@ fn classify(failure: &Failure) -> (&'static str, Class) {
             Invalid { .. } => ("invalid", INVALID),
             BadSignature => ("bad_signature", INVALID),
             TooFarAhead { .. } => ("too_far_ahead", INVALID),
+            Unauthenticated { .. } => ("unauthenticated", STRANGER),
             NotAnOpener { .. } => ("not_an_opener", FORBIDDEN),
             NotAVoter { .. } => ("not_a_voter", FORBIDDEN),
             NotTheAuthor => ("not_the_author", FORBIDDEN),

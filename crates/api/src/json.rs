@@ -2,7 +2,7 @@
 
 use crate::ErrorBody;
 use quorate_crypto::Hash;
-use quorate_rules::fleet::SignedOrder;
+use quorate_rules::fleet::{RosterHistory, SignedOrder};
 use quorate_rules::proof::{Certificate, Chain};
 use quorate_rules::reply::*;
 use quorate_rules::*;
@@ -76,6 +76,7 @@ pub enum ReplyBody {
     Network(Box<NetworkView>),
     Fleet(Box<FleetView>),
     Ordered(Ordered),
+    Roster(Box<RosterHistory>),
 }
 
 impl From<Reply> for ReplyBody {
@@ -93,6 +94,7 @@ impl From<Reply> for ReplyBody {
             Reply::Committees(page) => Self::Committees(page),
             Reply::Network(view) => Self::Network(view),
             Reply::Fleet(view) => Self::Fleet(view),
+            Reply::Roster(history) => Self::Roster(history),
             Reply::Ordered { roster_version } => Self::Ordered(Ordered { roster_version }),
         }
     }

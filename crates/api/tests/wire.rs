@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use prost::Message;
 use quorate_api::*;
 use quorate_crypto::{Hash, PublicKey, Signature};
-use quorate_rules::fleet::{Node, Order, SignedOrder};
+use quorate_rules::fleet::{Charter, Node, Order, RosterHistory, RosterReceipt, SignedOrder};
 use quorate_rules::proof::{Certificate, Chain};
 use quorate_rules::reply::*;
 use quorate_rules::*;
@@ -182,6 +182,8 @@ impl Samples {
             Request::Committees { key: self.maybe(voter), after: self.maybe(committee), limit },
             Request::Network,
             Request::Fleet,
+            Request::Roster,
+            order(Order::SetRetention { from_version: self.any(), retention_ms: self.maybe(9000) }),
         ]
     }
 
@@ -241,6 +243,26 @@ impl Samples {
         NodeReport { node: self.any(), replicas: self.some(replica), ..Default::default() }
     }
 
+    fn history(&self) -> RosterHistory {
+        let charter = Charter {
+            nonce: Nonce(self.any()),
+            shards: self.any(),
+            replicas: self.any(),
+            limits: Limits::default(),
+            fleet: self.epoch().config().clone(),
+            nodes: self.some(Self::node),
+            retention_ms: self.maybe(9000),
+        };
+        let order = |request| if let Request::Order(order) = request { Some(order) } else { None };
+        RosterHistory {
+            charter,
+            fleet: self.some(Self::link),
+            orders: self.requests().into_iter().filter_map(order).collect(),
+            receipts: self
+                .some(|it| RosterReceipt { version: it.any(), receipt: it.endorsement() }),
+        }
+    }
+
     fn replies(&self) -> Vec<Reply> {
         let (cursor, receipt) = (self.cursor(), self.endorsement());
         let certificate = Certificate {
@@ -285,6 +307,7 @@ impl Samples {
                 FleetView { network, reports, down, order_epoch: self.maybe(self.epoch()) }.into(),
             ),
             Reply::Ordered { roster_version: self.any() },
+            Reply::Roster(self.history().into()),
         ]
     }
 
@@ -293,6 +316,7 @@ impl Samples {
         let ([epoch, live, number], [node, shard]) = (self.any(), self.any());
         let refusals = [
             Invalid { reason: self.text() },
+            Unauthenticated { reason: self.text() },
             BadSignature,
             NoSuchCommittee,
             NoSuchItem,

@@ -1,12 +1,14 @@
 //! The handle, and one method for each request.
 
 use crate::dispatch::{self, Job, Sink};
+use crate::roster::Knowledge;
 use crate::{ClusterFile, ConfigError, Options};
-use quorate_rules::fleet::SignedOrder;
+use quorate_rules::fleet::{RosterHistory, SignedOrder};
 use quorate_rules::proof::{Certificate, Chain, Trust};
 use quorate_rules::reply::*;
 use quorate_rules::*;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
@@ -15,6 +17,8 @@ use tokio::time::Instant;
 const SUBMIT_WINDOW_MS: Millis = 60_000;
 
 /// Fresh terms for an open or proposal that is sent at once, and expires after `life_ms`.
+///
+/// Read `committee` just before: its generation changes whenever most of its shard restarts.
 pub fn terms(committee: &CommitteeView, life_ms: Millis) -> Terms {
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as Millis;
     Terms {
@@ -29,15 +33,17 @@ pub fn terms(committee: &CommitteeView, life_ms: Millis) -> Terms {
 #[derive(Clone)]
 pub struct Client {
     jobs: mpsc::UnboundedSender<Vec<Job>>,
-    trust: Arc<Trust>,
+    pub(crate) knowledge: Arc<Knowledge>,
+    roster_version: Arc<AtomicU64>,
     deadline: Duration,
     via: Option<NodeId>,
+    resends: bool,
 }
 
-/// Sends a request, and takes from its reply the one kind that it can have.
-macro_rules! ask {
-    ($client:expr, $request:expr, $kind:pat => $value:expr) => {
-        match $client.call($request).await.answer? {
+/// Takes from a reply the one kind that it can have.
+macro_rules! of_kind {
+    ($reply:expr, $kind:pat => $value:expr) => {
+        match $reply {
             $kind => Ok($value),
             _ => Err(Failure::from(quorate_rules::Unknown::Disconnected {
                 reason: "the reply is of the wrong kind".into(),
@@ -45,7 +51,14 @@ macro_rules! ask {
         }
     };
 }
-pub(crate) use ask;
+
+/// Sends a request, and takes the one kind of reply that it can have.
+macro_rules! ask {
+    ($client:expr, $request:expr, $kind:pat => $value:expr) => {
+        crate::client::of_kind!($client.call($request).await.answer?, $kind => $value)
+    };
+}
+pub(crate) use {ask, of_kind};
 
 impl Client {
     /// Connects to no node until a request needs it.
@@ -53,12 +66,25 @@ impl Client {
     /// # Panics
     /// Outside a tokio runtime.
     pub fn new(file: &ClusterFile, options: Options) -> Result<Self, ConfigError> {
-        let jobs = dispatch::spawn(file, options)?;
+        Self::remembering(file, None, options)
+    }
+
+    /// A client that starts from the [`Client::known_history`] of an earlier one, so that it finds
+    /// the network even if every node of `file` has gone. A history that does not verify is ignored.
+    pub fn remembering(
+        file: &ClusterFile,
+        history: Option<RosterHistory>,
+        options: Options,
+    ) -> Result<Self, ConfigError> {
+        let (knowledge, roster_version) = (Knowledge::new(file.trust()), Arc::default());
+        let history = history.filter(|history| knowledge.learn(history.clone()).is_ok());
         Ok(Self {
-            jobs,
-            trust: Arc::new(file.trust()),
+            jobs: dispatch::spawn(file, history.as_ref(), options, Arc::clone(&roster_version))?,
+            knowledge: Arc::new(knowledge),
+            roster_version,
             deadline: options.deadline,
             via: options.via,
+            resends: false,
         })
     }
 
@@ -71,8 +97,20 @@ impl Client {
         Self { via: Some(node), ..self.clone() }
     }
 
+    /// A client for requests that another process, or a call that was dropped, may have sent.
+    /// It reports no refusal that such a copy could still overtake.
+    pub fn resending(&self) -> Self {
+        Self { resends: true, ..self.clone() }
+    }
+
+    /// What the cluster file says. [`Client::trust_for`] also follows the roster.
     pub fn trust(&self) -> &Trust {
-        &self.trust
+        &self.knowledge.from_file
+    }
+
+    /// The newest version of the roster that any node has mentioned to this client. It is a hint.
+    pub fn roster_version(&self) -> u64 {
+        self.roster_version.load(Relaxed)
     }
 
     pub(crate) fn job(
@@ -82,7 +120,9 @@ impl Client {
         sink: Sink,
         now: Instant,
     ) -> Job {
-        Job::new(request, via.or(self.via), sink, now, self.deadline)
+        let mut job = Job::new(request, via.or(self.via), sink, now, self.deadline);
+        job.in_doubt = self.resends && job.request.is_write();
+        job
     }
 
     pub(crate) fn dispatch(&self, jobs: Vec<Job>) {
@@ -145,7 +185,7 @@ impl Client {
         }
     }
 
-    /// Not verified: check it against the epoch that the committee's chain holds.
+    /// Not verified: check it against [`Client::trust_for`] and the epoch that the chain holds.
     pub async fn certificate(&self, committee: Name, id: Id) -> Result<Certificate, Failure> {
         ask!(self, Request::Certificate { committee, id }, Reply::Certificate(it) => *it)
     }
@@ -192,6 +232,7 @@ impl Client {
         ask!(self, request, Reply::Ordered { roster_version } => roster_version)
     }
 
+    /// The view of a node that is in the roster.
     pub async fn network(&self) -> Result<NetworkView, Failure> {
         ask!(self, Request::Network, Reply::Network(view) => *view)
     }

@@ -6,6 +6,7 @@ use quorate_rules::{NodeId, proof::Trust};
 use rustls::RootCertStore;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 const VERSION: u32 = 1;
@@ -24,7 +25,13 @@ pub struct ClusterFile {
     pub ca_file: Option<PathBuf>,
     pub token: Option<String>,
     pub token_file: Option<PathBuf>,
-    /// Where a client starts, and whose receipts it accepts.
+    /// Keys that nodes once had. Their receipts still count.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retired_keys: Vec<PublicKey>,
+    /// Keys whose receipts never count, as of a node that was stolen.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub distrusted_keys: Vec<PublicKey>,
+    /// Where a client starts, and whose receipts it accepts without reading the roster's history.
     pub nodes: Vec<NodeEntry>,
     /// What relative paths start from.
     #[serde(skip)]
@@ -72,6 +79,8 @@ impl ClusterFile {
             ca_file: None,
             token: None,
             token_file: None,
+            retired_keys: Vec::new(),
+            distrusted_keys: Vec::new(),
             nodes: Vec::new(),
             directory: PathBuf::new(),
         };
@@ -102,30 +111,47 @@ impl ClusterFile {
         toml::to_string(self).expect("paths are Unicode")
     }
 
-    /// Trusts these nodes too. Each replaces any entry with its number.
+    /// Trusts these nodes too. Each replaces any entry with its number, whose key is then retired.
     pub fn add_nodes(&mut self, nodes: &[Node]) {
         let entry = |node: &Node| NodeEntry {
             id: node.id,
             key: node.key,
             address: node.client_address.clone(),
         };
+        let before: Vec<_> = self.nodes.iter().map(|node| node.key).collect();
         self.nodes.splice(..0, nodes.iter().map(entry));
         self.nodes.sort_by_key(|node| node.id);
         self.nodes.dedup_by_key(|node| node.id);
+        self.retire(before);
+    }
+
+    /// Trusts these keys too, as retired ones unless a node has them now.
+    pub fn retire(&mut self, keys: impl IntoIterator<Item = PublicKey>) {
+        let mut retired: BTreeSet<_> = self.retired_keys.drain(..).chain(keys).collect();
+        for key in self.nodes.iter().map(|node| &node.key).chain(&self.distrusted_keys) {
+            retired.remove(key);
+        }
+        self.retired_keys.extend(retired);
     }
 
     pub fn trust(&self) -> Trust {
-        let nodes = self.nodes.iter().map(|node| node.key).collect();
-        Trust { network: self.network, nodes, fleet_genesis: self.fleet_genesis }
+        let current = self.nodes.iter().map(|node| node.key);
+        Trust {
+            network: self.network,
+            nodes: current.chain(self.retired_keys.iter().copied()).collect(),
+            fleet_genesis: self.fleet_genesis,
+            distrusted: self.distrusted_keys.clone(),
+        }
     }
 
+    /// The first, if there are several, as in a node's file while its token is being changed.
     pub(crate) fn read_token(&self) -> Result<Option<String>, ConfigError> {
         let token = match (&self.token, &self.token_file) {
             (Some(_), Some(_)) => return Err(ConfigError::TwoTokens),
             (_, Some(path)) => Some(quorate_keys::read_text(self.directory.join(path))?),
             (token, None) => token.clone(),
         };
-        Ok(token.map(|token| token.trim().into()))
+        Ok(token.map(|token| token.trim().lines().next().unwrap_or_default().trim().into()))
     }
 
     /// `None` if the cluster has no TLS.

@@ -13,7 +13,8 @@
 //!
 //! Every request is safe to send twice, so the client resends whatever ends in `Unknown` until its
 //! deadline. A caller therefore sees one of three things: the reply; `Failure::Refused`, which had
-//! no effect; or `Failure::Unknown`, which may have had one and can be sent again.
+//! no effect and will have none; or `Failure::Unknown`, which may have one and can be sent again.
+//! A refusal that could clear while an earlier copy is unanswered is `Unknown::Unsettled`.
 //!
 //! Requests are not ordered. Send a vote only after its open or proposal has been answered.
 //!
@@ -26,6 +27,7 @@ mod cluster_file;
 mod dispatch;
 mod lists;
 mod options;
+mod roster;
 mod watch;
 
 pub use bulk::{BulkReceiver, BulkSender, Finished, Submission};

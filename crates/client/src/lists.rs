@@ -1,12 +1,13 @@
 //! Reads that take several pages or several shards.
 
-use crate::client::ask;
+use crate::client::{ask, of_kind};
 use crate::{Client, Position};
 use futures_util::{StreamExt, stream};
 use quorate_crypto::PublicKey;
 use quorate_rules::proof::{Chain, ProofError};
 use quorate_rules::reply::{Committees, DecisionView, Items, ProposalView};
-use quorate_rules::{Epoch, Failure, MAX_PAGE, Name, Reply, Request, ShardId, Topic};
+use quorate_rules::{Epoch, Failure, MAX_PAGE, Name, Reply, Request, Response, ShardId, Topic};
+use rand::seq::IteratorRandom;
 use std::sync::Arc;
 
 /// Shards whose inboxes are listed at once.
@@ -32,7 +33,7 @@ pub struct Inbox {
 }
 
 impl Client {
-    /// Every link up to the live epoch, verified against [`Client::trust`].
+    /// Every link up to the live epoch, verified against [`Client::trust_for`].
     ///
     /// It starts at the genesis, or just after `trusted`, which must then have a successor.
     pub async fn chain(
@@ -56,7 +57,8 @@ impl Client {
             from = from.saturating_add(page.links.len() as u64);
             // The next page travels while this one is checked.
             let next = (from <= page.live).then(|| fetch(from));
-            parent = Some(page.verify(self.trust(), parent.as_deref().or(trusted))?);
+            let trust = self.trust_for(&page.receipt).await?;
+            parent = Some(page.verify(&trust, parent.as_deref().or(trusted))?);
             links.extend(page.links);
             match next {
                 Some(next) => fetching = next,
@@ -65,12 +67,12 @@ impl Client {
         }
     }
 
-    /// Every live epoch, or those that hold `key`.
+    /// Every live epoch, or those that hold `key`. It is complete only if no shard is `unreachable`.
     pub async fn committees(&self, key: Option<PublicKey>) -> Result<Committees, Failure> {
         let mut all = Committees { epochs: Vec::new(), next: None, unreachable: Vec::new() };
         loop {
             let request = Request::Committees { key, after: all.next, limit: MAX_PAGE };
-            let page = ask!(self, request, Reply::Committees(page) => *page)?;
+            let page = self.committees_page(request).await?;
             all.epochs.extend(page.epochs);
             all.unreachable.extend(page.unreachable);
             all.next = page.next;
@@ -80,6 +82,24 @@ impl Client {
                 return Ok(all);
             }
         }
+    }
+
+    /// A page with shards missing may be the fault of its node, so another is asked too.
+    async fn committees_page(&self, request: Request) -> Result<Committees, Failure> {
+        let Response { answer, served_by } = self.call(request.clone()).await;
+        let page = of_kind!(answer?, Reply::Committees(page) => *page)?;
+        if page.unreachable.is_empty() {
+            return Ok(page);
+        }
+        let second_opinion = async {
+            let others = self.network().await.ok()?.nodes.into_iter().map(|node| node.id);
+            let other = others.filter(|id| *id != served_by).choose(&mut rand::rng())?;
+            let answer = self.via(other).call(request).await.answer.ok()?;
+            of_kind!(answer, Reply::Committees(page) => *page).ok()
+        };
+        let better =
+            second_opinion.await.filter(|it| it.unreachable.len() < page.unreachable.len());
+        Ok(better.unwrap_or(page))
     }
 
     /// Every open decision and pending proposal of a topic, with the cursor to watch it from.
@@ -95,7 +115,7 @@ impl Client {
         Ok(all)
     }
 
-    /// Asks every shard. One that cannot answer is named in the result, and fails nothing.
+    /// Asks every shard. One that cannot answer is named in the result; if none can, this fails.
     pub async fn inbox(&self, key: PublicKey) -> Result<Inbox, Failure> {
         let shards = self.network().await?.shards.len() as ShardId;
         let list = |shard| async move { (shard, self.pending(Topic::Inbox { key, shard }).await) };
@@ -109,11 +129,11 @@ impl Client {
                     inbox.proposals.extend(items.proposals);
                     inbox.position.push_listed(topic, Some(items.cursor));
                 }
-                Err(Failure::Unknown(_)) => {
+                Err(Failure::Unknown(_)) if inbox.unreachable.len() + 1 < shards as usize => {
                     inbox.unreachable.push(shard);
                     inbox.position.push_listed(topic, None);
                 }
-                Err(refused) => return Err(refused),
+                Err(failure) => return Err(failure),
             }
         }
         inbox.decisions.sort_by_key(|view| (view.id.stamp(), view.id));

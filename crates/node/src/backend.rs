@@ -79,7 +79,7 @@ impl Node {
 /// A client that knows only removed nodes finds their successors this way. But the map of a node
 /// that was removed in its absence still lists it, and would pass for the fleet's.
 fn is_for_outsiders(request: &Request, map_shows_removal: bool) -> bool {
-    matches!(request, Request::Network if map_shows_removal)
+    *request == Request::Roster || *request == Request::Network && map_shows_removal
 }
 
 impl Backend for Node {

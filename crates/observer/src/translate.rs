@@ -175,7 +175,9 @@ pub fn refusal(refusal: &Refusal, limits: &Limits) -> Answer {
         Refusal::WrongGeneration { current } => To::WrongGeneration { current },
         Refusal::CursorExpired => To::CursorExpired,
         Refusal::PastRetention => To::PastRetention,
-        Refusal::Invalid { .. } | Refusal::OrderRefused { .. } => return unexpected(),
+        Refusal::Invalid { .. }
+        | Refusal::OrderRefused { .. }
+        | Refusal::Unauthenticated { .. } => return unexpected(),
     })
 }
 

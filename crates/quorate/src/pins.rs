@@ -2,11 +2,13 @@
 //!
 //! The genesis stops a server from passing off another committee under the same name. The last
 //! verified epoch saves checking a long chain again, and exposes a rewind or a fork.
+//! Beside them lies the last history of the roster, which is checked again whenever it is read.
 
 use crate::exit::unverified;
 use crate::files::{self, Draft, Version};
 use anyhow::{Context, Result};
 use quorate_crypto::Hash;
+use quorate_rules::fleet::RosterHistory;
 use quorate_rules::{Epoch, Name};
 use serde::{Deserialize, Serialize};
 use std::{path::PathBuf, sync::Arc};
@@ -69,6 +71,20 @@ impl Pins {
         let mut file = Draft::new(&self.path(epoch.network(), epoch.committee()))?;
         file.append(&serde_json::to_vec(&pin)?)?;
         file.publish_unsynced()
+    }
+
+    /// No committee has this name.
+    fn roster_path(&self, network: Hash) -> PathBuf {
+        self.folder.join(format!("{network}/_roster.json"))
+    }
+
+    /// One that cannot be read is as good as none, since any node has it.
+    pub fn roster(&self, network: Hash) -> Option<RosterHistory> {
+        files::read_json(&self.roster_path(network)).ok()
+    }
+
+    pub fn keep_roster(&self, history: &RosterHistory) -> Result<()> {
+        files::write(&self.roster_path(history.charter.network()), serde_json::to_vec(history)?)
     }
 
     pub fn forget(&self, network: Hash, committee: Name) -> Result<()> {

@@ -12,6 +12,7 @@ use quorate_keys::{Problem, Signer};
 use quorate_rules::{Epoch, Millis, Name, NodeId};
 use serde::Serialize;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 use std::{env, io};
@@ -55,6 +56,8 @@ pub struct Session {
     profile: Profile,
     cluster: OnceLock<ClusterFile>,
     client: OnceLock<Client>,
+    /// The newest version of the roster that is among the pins, or was asked for.
+    roster_kept: AtomicU64,
     signers: OnceLock<Vec<Arc<dyn Signer>>>,
 }
 
@@ -76,6 +79,7 @@ impl Session {
             home,
             cluster: OnceLock::new(),
             client: OnceLock::new(),
+            roster_kept: AtomicU64::new(0),
             signers: OnceLock::new(),
         })
     }
@@ -95,7 +99,24 @@ impl Session {
     pub fn client(&self) -> Result<&Client> {
         let Options { timeout: deadline, via, .. } = self.options;
         let options = quorate_client::Options { deadline, via, ..Default::default() };
-        once(&self.client, || Ok(Client::new(self.cluster()?, options)?))
+        once(&self.client, || {
+            let file = self.cluster()?;
+            let client = Client::remembering(file, self.pins.roster(file.network), options)?;
+            self.roster_kept.store(client.known_history().map_or(0, |it| it.version()), Relaxed);
+            Ok(client)
+        })
+    }
+
+    /// Keeps the roster's history if it has grown, so that later commands find the nodes and know
+    /// their keys even when all those of the cluster file have gone.
+    pub async fn remember_roster(&self) -> Result<()> {
+        let client = self.client()?;
+        let mentioned = client.roster_version();
+        if self.roster_kept.fetch_max(mentioned, Relaxed) >= mentioned {
+            return Ok(());
+        }
+        // The caller has its answer, and the next command tries again.
+        client.roster().await.map_or(Ok(()), |(history, _)| self.pins.keep_roster(&history))
     }
 
     /// Never empty.
@@ -163,7 +184,8 @@ fn once<T>(cell: &OnceLock<T>, make: impl FnOnce() -> Result<T>) -> Result<&T> {
 }
 
 fn open_signer(spec: &str) -> Result<Arc<dyn Signer>> {
-    Ok(quorate_keys::open_signer(spec, || passphrase(&format!("Passphrase of {spec}: ")))?.into())
+    let ask = || passphrase(&format!("Passphrase of {}: ", terminal::escape(spec, |_| false)));
+    Ok(quorate_keys::open_signer(spec, ask)?.into())
 }
 
 /// The public half of whatever `spec` names, with a passphrase only as the last resort.

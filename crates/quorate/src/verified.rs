@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use quorate_client::ChainError;
 use quorate_crypto::BulkVerifier;
 use quorate_rules::proof::{Certificate, Chain};
-use quorate_rules::reply::{CommitteeView, Items, ProposalView};
+use quorate_rules::reply::{CommitteeView, GapCause, Items, ProposalView};
 use quorate_rules::{Epoch, EpochNumber, Id, MAX_PAGE, Name, Refusal, Subject, Topic};
 use std::{str::FromStr, sync::Arc};
 
@@ -24,6 +24,7 @@ impl Session {
         let pin = self.pins.get(self.cluster()?.network, committee)?;
         let view = self.client()?.committee(committee).await.context(committee)?;
         self.check_name(&view.epoch, committee)?;
+        self.remember_roster().await?;
         let pinned = self.pins.check(&view.epoch, pin.as_ref())?;
         let known = pin.and_then(|pin| pin.verified);
         match &known {
@@ -62,10 +63,9 @@ impl Session {
     }
 
     async fn fetch_chain(&self, committee: Name, after: Option<&Epoch>) -> Result<Chain> {
-        let chain = self.client()?.chain(committee, after).await.map_err(|why| match why {
-            ChainError::Failure(why) => failure(why).context(committee),
-            ChainError::Proof(why) => proof_error(why).context(committee),
-        })?;
+        let chain = self.client()?.chain(committee, after).await;
+        let chain = chain.map_err(chain_error).context(committee)?;
+        self.remember_roster().await?;
         self.check_name(&*last_epoch(&chain)?, committee)?;
         Ok(chain)
     }
@@ -137,9 +137,9 @@ impl Session {
             return Err(unverified("the request that the server shows has another id"));
         }
         let captured = self.epoch(committee, certificate.epoch.number()).await?;
-        certificate
-            .verify(&self.cluster()?.trust(), &captured, &BulkVerifier::default())
-            .map_err(proof_error)?;
+        let trust = self.client()?.trust_for(&certificate.receipt).await.map_err(chain_error)?;
+        certificate.verify(&trust, &captured, &BulkVerifier::default()).map_err(proof_error)?;
+        self.remember_roster().await?;
         Ok(certificate)
     }
 
@@ -165,12 +165,18 @@ impl Session {
         let client = self.client()?;
         let pending = client.pending(Topic::Committee(committee)).await.context(committee)?;
         let mut found = id.among(&pending, subject);
+        let mut missing = None;
         if found.is_empty() {
             let _progress = terminal::progress("searching the history", None);
             let mut after = None;
             loop {
                 let page = client.history(committee, after, MAX_PAGE).await?;
                 found.extend(id.among(&page, subject));
+                missing = missing.or(page.gaps.iter().find_map(|gap| match gap.cause {
+                    GapCause::Retention => Some(Refusal::PastRetention),
+                    GapCause::Loss => Some(Refusal::Interrupted),
+                    GapCause::Restart => None,
+                }));
                 after = page.next;
                 if after.is_none() || (id.0.len() >= SHOWN_DIGITS && !found.is_empty()) {
                     break;
@@ -179,7 +185,14 @@ impl Session {
         }
         match found.as_slice() {
             [id] => Ok(*id),
-            [] => Err(failure(Refusal::NoSuchItem).context(format!("{committee} {}", id.0))),
+            // A prefix does not say when its item opened, so it may lie in any gap.
+            [] => Err(match missing {
+                Some(why) => failure(why).context(format!(
+                    "{committee} {}: no id that is still kept starts so, and only a whole id tells more",
+                    id.0
+                )),
+                None => failure(Refusal::NoSuchItem).context(format!("{committee} {}", id.0)),
+            }),
             _ => Err(usage(format!("{} ids start with {}; give more digits", found.len(), id.0))),
         }
     }
@@ -225,10 +238,17 @@ pub fn first_use(epoch: &Epoch) -> String {
     format!("first use of {}: pinned its genesis {}", epoch.committee(), epoch.genesis())
 }
 
+pub fn chain_error(why: ChainError) -> anyhow::Error {
+    match why {
+        ChainError::Failure(why) => failure(why),
+        ChainError::Proof(why) => proof_error(why),
+    }
+}
+
 pub fn proof_error(why: quorate_rules::proof::ProofError) -> anyhow::Error {
     let hint = match why {
         quorate_rules::proof::ProofError::Receipt => {
-            "; if nodes have joined, run `quorate fleet trust`"
+            "; unless its key is distrusted, run `quorate fleet trust` or give `verify` a node's /v1/roster first"
         }
         _ => "",
     };

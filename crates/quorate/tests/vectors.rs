@@ -6,7 +6,7 @@
 use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
 use curve25519_dalek::{Scalar, scalar::clamp_integer};
 use quorate_crypto::{Algorithm, BulkVerifier, Hash, PublicKey, SecretKey, Signature};
-use quorate_rules::fleet::{Charter, Node, Order, SignedOrder};
+use quorate_rules::fleet::{Charter, Node, Order, RosterHistory, RosterReceipt, SignedOrder};
 use quorate_rules::proof::{Certificate, Chain, Trust};
 use quorate_rules::reply::Outcome;
 use quorate_rules::{
@@ -468,4 +468,150 @@ fn certificates() {
         json!({"what": what, "certificate": certificate, "valid": valid})
     });
     check("certificates.json", json!({"trust": trust(), "captured": first, "cases": cases}));
+}
+
+fn order(order: Order, fleet: &Epoch, approvers: &[&str]) -> Arc<SignedOrder> {
+    let (epoch_hash, deadline_ms) = (fleet.hash(), TERMS.deadline_ms);
+    let unsigned = SignedOrder { order, epoch_hash, deadline_ms, approvals: Vec::new() };
+    Arc::new(SignedOrder { approvals: endorse(approvers, &unsigned.message()), ..unsigned })
+}
+
+/// Makes the node numbered `id` that of `who`.
+fn put(from_version: u64, id: u32, who: &str, remove: &[u32]) -> Order {
+    let peer_address = format!("127.0.0.1:{}", 7001 + 2 * id);
+    let put = vec![Node { id, key: key(who).public_key(), peer_address, ..node() }];
+    Order::ChangeRoster { from_version, put, remove: remove.into() }
+}
+
+/// A history, with who gave a receipt for which version.
+fn history(
+    fleet: &[&Link],
+    orders: &[&Arc<SignedOrder>],
+    receipts: &[(u64, &str)],
+) -> RosterHistory {
+    let mut history = RosterHistory {
+        charter: charter(),
+        fleet: fleet.iter().map(|&link| Arc::new(link.clone())).collect(),
+        orders: orders.iter().map(|&order| order.clone()).collect(),
+        receipts: Vec::new(),
+    };
+    let hashes = history.hashes();
+    history.receipts.extend(receipts.iter().map(|&(version, who)| {
+        let message = RosterReceipt::message(&hashes[version as usize]);
+        RosterReceipt { version, receipt: Endorsement::new(&key(who), &message) }
+    }));
+    history
+}
+
+#[test]
+fn rosters() {
+    let first = &charter().fleet_genesis();
+    let second = &first.successor(config(&[("bob", 1), ("carol", 1)], 2)).unwrap();
+    let frozen = &second.successor(Config { frozen: true, ..second.config().clone() }).unwrap();
+    let rotated = &rotation(second, "alice", &["alice", "bob", "carol"]);
+    let froze = &rotation(frozen, "bob", &["bob", "carol"]);
+    let usurped = &rotation(second, "alice", &["bob", "carol"]);
+    let both = &["bob", "carol"];
+
+    // "heir" replaces the founder; the fleet committee rotates; the heir's key becomes "rekeyed".
+    let replace = &order(put(0, 1, "heir", &[0]), first, &["alice"]);
+    let keep = Order::SetRetention { from_version: 1, retention_ms: Some(86_400_000) };
+    let keep = &order(keep, second, both);
+    let rekey = &order(put(2, 1, "rekeyed", &[]), second, both);
+    let whole = |receipts: &[(u64, &str)]| history(&[rotated], &[replace, keep, rekey], receipts);
+    let true_one = whole(&[(1, "node"), (2, "heir"), (3, "heir"), (3, "rekeyed")]);
+    let altered = |alter: &dyn Fn(&mut RosterHistory)| {
+        let mut history = true_one.clone();
+        alter(&mut history);
+        history
+    };
+    let ending = |fleet: &[&Link], last: Arc<SignedOrder>| {
+        history(fleet, &[replace, keep, &last], &[(3, "node")])
+    };
+    let rival = &order(put(1, 2, "mallory", &[]), first, &["alice"]);
+    let mut forged = SignedOrder::clone(rekey);
+    forged.approvals[1].signature = key("carol").sign(b"other");
+
+    let keys = |all: &[&str]| all.iter().map(|who| key(who).public_key()).collect::<Vec<_>>();
+    let reader = |nodes: &[&str], distrusted: &[&str]| Trust {
+        nodes: keys(nodes),
+        distrusted: keys(distrusted),
+        ..trust()
+    };
+    let founding = &trust();
+    let everyone = &["node", "heir", "rekeyed"][..];
+    let valid: [(&str, &Trust, RosterHistory, &[&str]); 10] = [
+        ("no orders", founding, history(&[], &[], &[(0, "node")]), &["node"]),
+        ("every founder has gone", founding, true_one.clone(), everyone),
+        ("a newer file", &reader(&["rekeyed"], &[]), whole(&[(3, "rekeyed")]), everyone),
+        ("one receipt covers the orders before it", founding, whole(&[(3, "node")]), everyone),
+        ("the last order never ran", founding, whole(&[(2, "node")]), &["node", "heir"]),
+        ("a newcomer vouches for itself", founding, whole(&[(1, "heir"), (3, "heir")]), &["node"]),
+        (
+            "receipts count in the order given",
+            founding,
+            whole(&[(3, "heir"), (1, "node")]),
+            &["node", "heir"],
+        ),
+        (
+            "a retired fleet quorum signs a rival order",
+            founding,
+            history(&[], &[replace, rival], &[(1, "node"), (2, "mallory")]),
+            &["node", "heir"],
+        ),
+        (
+            "a distrusted key vouches for nobody",
+            &reader(&[], &["heir"]),
+            true_one.clone(),
+            &["node"],
+        ),
+        (
+            "a distrusted founder",
+            &reader(&["heir"], &["node"]),
+            true_one.clone(),
+            &["heir", "rekeyed"],
+        ),
+    ];
+    let invalid = [
+        ("another charter", altered(&|it| it.charter.nodes[0].key = key("mallory").public_key())),
+        ("a rotation is missing", altered(&|it| it.fleet.clear())),
+        ("a rotation lacks approval", altered(&|it| it.fleet[0] = usurped.clone().into())),
+        ("an order is missing", history(&[rotated], &[replace, rekey], &[(2, "node")])),
+        (
+            "an order lacks approval",
+            ending(&[rotated], order(rekey.order.clone(), second, &["bob"])),
+        ),
+        (
+            "one approval twice",
+            ending(&[rotated], order(rekey.order.clone(), second, &["bob", "bob"])),
+        ),
+        ("a forged approval", ending(&[rotated], forged.into())),
+        (
+            "an epoch before that of the last order",
+            ending(&[rotated], order(rekey.order.clone(), first, &["alice"])),
+        ),
+        ("a frozen epoch", ending(&[rotated, froze], order(rekey.order.clone(), frozen, both))),
+        (
+            "a detached order",
+            ending(&[rotated], order(Order::WriteOff { nodes: vec![1] }, second, both)),
+        ),
+        ("a receipt for another version", altered(&|it| it.receipts[0].version = 3)),
+        ("a receipt for a version past the last", altered(&|it| it.receipts[3].version = 4)),
+        (
+            "a receipt for another order",
+            altered(&|it| it.orders[2] = order(put(2, 1, "mallory", &[]), second, both)),
+        ),
+    ];
+    let valid = valid.map(|(what, trust, history, trusted)| {
+        let mut nodes = keys(trusted);
+        nodes.sort();
+        assert_eq!(trust.extended(&history).map(|it| it.nodes).as_ref(), Ok(&nodes), "{what}");
+        json!({"what": what, "trust": trust, "history": history, "valid": true, "nodes": nodes})
+    });
+    let invalid = invalid.map(|(what, history)| {
+        assert!(founding.extended(&history).is_err(), "{what}");
+        json!({"what": what, "trust": founding, "history": history, "valid": false})
+    });
+    let cases = [&valid[..], &invalid].concat();
+    check("rosters.json", json!({"hashes": true_one.hashes(), "cases": cases}));
 }

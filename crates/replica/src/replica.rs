@@ -347,7 +347,7 @@ impl Replica {
             .into_iter()
             .for_each(|pending| self.dispatch(pending));
         self.router.advance(&mut self.host, &mut self.shards);
-        self.fleet.advance(&mut self.host);
+        self.fleet.advance(&mut self.host)?;
         self.has_input |= self.repairs.advance(&mut self.host, &mut self.shards)?;
         self.has_input |= self.drain_witness()?;
         self.host.disk.hand_out(self.host.clock(), &mut self.host.outbox.output);

@@ -70,6 +70,9 @@ pub enum Refusal {
     PastRetention,
     #[error("the order is refused: {reason}")]
     OrderRefused { reason: String },
+    /// Made by a client that the nodes turned away for its token.
+    #[error("{reason}")]
+    Unauthenticated { reason: String },
 }
 
 impl Refusal {
@@ -100,7 +103,8 @@ impl Refusal {
                 | Self::Frozen { .. }
                 | Self::TooFarAhead { .. }
                 | Self::LimitReached { .. }
-                | Self::OrderRefused { .. } => true,
+                | Self::OrderRefused { .. }
+                | Self::Unauthenticated { .. } => true,
                 // An order names no generation, and may name an epoch that is yet to come.
                 Self::TooLate { .. } | Self::WrongEpoch { .. } => is_order,
                 // A proposal that is yet to come looks like one that has been dropped.

@@ -18,7 +18,8 @@ use std::sync::Arc;
 /// A node's signature over what the service did.
 pub type Receipt = Endorsement;
 
-/// What a reader knows beforehand, and never takes from a proof.
+/// What a reader knows beforehand, and never takes from a proof. [`Trust::extended`] adds the keys
+/// that the fleet committee has put in the roster.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trust {
     pub network: Hash,
@@ -26,6 +27,9 @@ pub struct Trust {
     pub nodes: Vec<PublicKey>,
     /// The fleet committee's first epoch. It comes from the charter, so no founder signs it.
     pub fleet_genesis: Hash,
+    /// Keys whose receipts never count, whatever the roster's history says.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub distrusted: Vec<PublicKey>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -50,14 +54,32 @@ pub enum ProofError {
     BadSignature(PublicKey),
     #[error("the signatures do not support the outcome `{0}`")]
     Unsupported(Outcome),
+    #[error("the roster's history starts from the charter of another network")]
+    OtherCharter,
+    #[error("the order that makes version {0} of the roster: {1}")]
+    Order(u64, String),
 }
 
 impl Trust {
+    /// Whether receipts by `key` count.
+    pub fn accepts(&self, key: &PublicKey) -> bool {
+        self.nodes.contains(key) && !self.distrusted.contains(key)
+    }
+
     fn check_receipt(&self, receipt: &Receipt, message: &[u8]) -> Result<(), ProofError> {
-        let valid =
-            self.nodes.contains(&receipt.key) && receipt.key.verify(message, &receipt.signature);
+        let valid = self.accepts(&receipt.key) && receipt.key.verify(message, &receipt.signature);
         valid.then_some(()).ok_or(ProofError::Receipt)
     }
+}
+
+pub(crate) fn check_link(
+    link: &Link,
+    parent: Option<&Epoch>,
+    verifier: &BulkVerifier,
+) -> Result<(), ProofError> {
+    let number = link.epoch().number();
+    link.epoch().check_new_keys(parent).map_err(|why| ProofError::Epoch(number, why))?;
+    link.check(parent, verifier).map_err(|why| ProofError::Link(number, why))
 }
 
 /// Consecutive links of one committee. Pages join by appending links and keeping the last receipt.
@@ -112,9 +134,8 @@ impl Chain {
             if epoch.network() != trust.network {
                 return Err(ProofError::OtherNetwork(number));
             }
-            epoch.check_new_keys(parent).map_err(|why| ProofError::Epoch(number, why))?;
             if parent.is_some() || epoch.hash() != trust.fleet_genesis {
-                link.check(parent, &verifier).map_err(|why| ProofError::Link(number, why))?;
+                check_link(link, parent, &verifier)?;
             }
             parent = Some(epoch);
         }

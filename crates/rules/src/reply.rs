@@ -1,6 +1,6 @@
 //! Everything that the service can answer.
 
-use crate::fleet::Node;
+use crate::fleet::{Node, RosterHistory};
 use crate::proof::{Certificate, Chain};
 use crate::{
     Choice, Cursor, Epoch, EpochNumber, Failure, Generation, Id, JointTally, Limits, Millis, Name,
@@ -38,6 +38,7 @@ pub enum Reply {
     Ordered {
         roster_version: u64,
     },
+    Roster(Box<RosterHistory>),
 }
 
 /// Where a decision or proposal stands. Every value but `Open` is final.

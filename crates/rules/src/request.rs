@@ -43,6 +43,8 @@ pub enum Request {
     Network,
     /// `Fleet`.
     Fleet,
+    /// `Roster`: the signed orders that made the roster, as far as this node knows them.
+    Roster,
 }
 
 /// What a list or a watch is about.
@@ -98,7 +100,7 @@ impl Request {
             Self::Found(link) => Some(link.epoch().committee()),
             Self::Order(signed) => (!signed.order.is_detached()).then(Name::fleet),
             Self::Pending { topic, .. } | Self::Events { topic, .. } => topic.committee(),
-            Self::Committees { .. } | Self::Network | Self::Fleet => None,
+            Self::Committees { .. } | Self::Network | Self::Fleet | Self::Roster => None,
         }
     }
 

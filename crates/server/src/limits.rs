@@ -116,7 +116,9 @@ pub(crate) fn weight(request: &Request) -> u32 {
         | Request::History { limit, .. }
         | Request::Committees { limit, .. } => *limit as usize,
         Request::Events { .. } => 1,
-        Request::Certificate { .. } | Request::Network | Request::Fleet => LARGE_REPLY,
+        Request::Certificate { .. } | Request::Network | Request::Fleet | Request::Roster => {
+            LARGE_REPLY
+        }
         Request::Order(_) => quorate_api::MAX_REQUEST_BYTES / UNIT_BYTES,
     };
     extra.saturating_add(1).min(crate::ticket::MAX_WEIGHT as usize) as u32

@@ -213,7 +213,13 @@ impl Oracle {
                 self.count(request);
                 self.check_proposal(world, before, view);
             }
-            Ok(Reply::Items(_) | Reply::Network(_) | Reply::Fleet(_) | Reply::Ordered { .. }) => {}
+            Ok(
+                Reply::Items(_)
+                | Reply::Network(_)
+                | Reply::Fleet(_)
+                | Reply::Roster(_)
+                | Reply::Ordered { .. },
+            ) => {}
         }
     }
 

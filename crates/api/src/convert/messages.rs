@@ -3,7 +3,7 @@
 use super::{Malformed, Wire};
 use crate::pb;
 use quorate_crypto::Hash;
-use quorate_rules::fleet::{Node, Order, SignedOrder};
+use quorate_rules::fleet::{Charter, Node, Order, RosterHistory, RosterReceipt, SignedOrder};
 use quorate_rules::proof::{Certificate, Chain};
 use quorate_rules::reply::*;
 use quorate_rules::*;
@@ -133,6 +133,9 @@ structs! {
     Config { members, threshold, rotation_threshold, max_life_ms, frozen }
     Node { id, key, peer_address, client_address, zone }
     SignedOrder { order, epoch_hash, deadline_ms, approvals }
+    Charter { nonce, shards, replicas, limits, fleet, nodes, retention_ms }
+    RosterHistory { charter, fleet, orders, receipts }
+    RosterReceipt { version, receipt }
     Tally { epoch, outcome, approvals, rejections, threshold }
     JointTally { old_weight, old_needed, new_weight, new_needed, consents_missing }
     Opened { epoch_hash, tally }
@@ -176,6 +179,7 @@ oneofs! {
         Committees { key, after, limit }
         Network {}
         Fleet {}
+        Roster {}
     }
     Topic in topic {
         Committee;
@@ -193,7 +197,7 @@ oneofs! {
     }
     Reply in reply {
         Voted, Opened, Committee, Decision, Proposal, Chain, Certificate, Items, Events, Committees,
-        Network, Fleet;
+        Network, Fleet, Roster;
         Ordered { roster_version }
     }
     Change in change {;
@@ -224,6 +228,7 @@ oneofs! {
         CursorExpired {}
         PastRetention {}
         OrderRefused { reason }
+        Unauthenticated { reason }
     }
     Unknown in unknown {;
         Busy {}

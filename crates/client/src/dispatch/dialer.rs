@@ -31,25 +31,30 @@ pub(super) struct News {
 
 pub(super) struct Broken {
     pub reason: String,
-    /// The node turned the client away before reading any request, and will again.
-    pub denied: bool,
+    pub extent: Extent,
+}
+
+/// How far a stream got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Extent {
+    /// No connection was made, or a node of another network turned it away. No request was read.
+    Unread,
+    /// The node turned the client's credentials away before reading any request.
+    Denied,
+    /// Any request may have been read.
+    Open,
 }
 
 #[derive(Clone)]
 pub(super) struct Dialer {
     tls: Option<TlsConnector>,
-    metadata: MetadataMap,
+    file: Arc<ClusterFile>,
 }
 
 impl Dialer {
     pub fn new(file: &ClusterFile) -> Result<Self, ConfigError> {
         let tls = file.read_authorities()?.map(connector);
-        let mut metadata = MetadataMap::new();
-        metadata.insert(NETWORK_HEADER, file.network.to_string().parse().expect("hex is ASCII"));
-        if let Some(token) = file.read_token()? {
-            let header = format!("Bearer {token}").parse().map_err(|_| ConfigError::Token)?;
-            metadata.insert("authorization", header);
-        }
+        metadata(file)?;
         let has_port = |address: &str| {
             let authority = address.parse::<tonic::codegen::http::uri::Authority>();
             authority.is_ok_and(|authority| authority.port_u16().is_some())
@@ -57,7 +62,7 @@ impl Dialer {
         match file.nodes.iter().find(|node| !has_port(&node.address)) {
             Some(node) => Err(ConfigError::Address(node.id)),
             None if file.nodes.is_empty() => Err(ConfigError::NoNodes),
-            None => Ok(Self { tls, metadata }),
+            None => Ok(Self { tls, file: Arc::new(file.clone()) }),
         }
     }
 
@@ -71,33 +76,51 @@ impl Dialer {
     ) {
         // The dispatcher aborts this task before it stops listening.
         let tell = |what| drop(news.send(News { node, serial, what }));
-        let Err(error) = self.exchange(&address, batches, |batch| tell(Ok(batch))).await;
+        let mut extent = Extent::Unread;
+        let deliver = |batch| tell(Ok(batch));
+        let Err(error) = self.exchange(&address, batches, &mut extent, deliver).await;
         let status = error.downcast_ref::<Status>();
         let cause = match status.filter(|status| status.source().is_none()) {
             Some(status) => status.message().into(),
             None => root_cause(&*error).to_string(),
         };
-        let denied = status.is_some_and(|status| {
-            matches!(status.code(), Code::Unauthenticated | Code::PermissionDenied)
-        });
-        tell(Err(Broken { reason: format!("node {node} at {address}: {cause}"), denied }));
+        tell(Err(Broken { reason: format!("node {node} at {address}: {cause}"), extent }));
     }
 
     async fn exchange(
         self,
         address: &str,
         mut batches: UnboundedReceiver<RequestBatch>,
+        extent: &mut Extent,
         deliver: impl Fn(ResponseBatch),
     ) -> Result<Infallible, BoxError> {
+        // The token is read for each stream, so that a running client follows a change of it.
+        let metadata = metadata(&self.file)?;
         let channel = connect(address, self.tls).await?;
         let mut client = QuorateClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
         let requests = stream::poll_fn(move |cx| batches.poll_recv(cx));
-        let call = tonic::Request::from_parts(self.metadata, Extensions::new(), requests);
-        let mut responses = client.exchange(call).await?.into_inner();
+        let call = tonic::Request::from_parts(metadata, Extensions::new(), requests);
+        *extent = Extent::Open;
+        let answer = client.exchange(call).await.inspect_err(|status| match status.code() {
+            Code::Unauthenticated | Code::PermissionDenied => *extent = Extent::Denied,
+            Code::FailedPrecondition => *extent = Extent::Unread,
+            _ => {}
+        });
+        let mut responses = answer?.into_inner();
         loop {
             deliver(responses.message().await?.ok_or("it ended the stream")?);
         }
     }
+}
+
+fn metadata(file: &ClusterFile) -> Result<MetadataMap, ConfigError> {
+    let mut metadata = MetadataMap::new();
+    metadata.insert(NETWORK_HEADER, file.network.to_string().parse().expect("hex is ASCII"));
+    if let Some(token) = file.read_token()? {
+        let header = format!("Bearer {token}").parse().map_err(|_| ConfigError::Token)?;
+        metadata.insert("authorization", header);
+    }
+    Ok(metadata)
 }
 
 /// TLS is set up here because tonic's own offers P-384 first, whose handshake takes milliseconds.

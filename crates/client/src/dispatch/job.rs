@@ -35,6 +35,10 @@ pub(crate) struct State {
     pub attempts: u32,
     /// Attempts that were given up because their node made no progress.
     pub stalls: u32,
+    /// Attempts that were turned away for the token.
+    pub denials: u32,
+    /// This is a write, and a copy of it that got no answer may yet take effect.
+    pub in_doubt: bool,
     /// Why the request is unfinished, as far as the client knows.
     obstacle: Unknown,
     sink: Sink,
@@ -73,6 +77,8 @@ impl Job {
             entry: None,
             attempts: 0,
             stalls: 0,
+            denials: 0,
+            in_doubt: false,
             obstacle: Unknown::TimedOut,
             sink,
             waits_until: now + wait,
@@ -160,6 +166,7 @@ fn telling(why: &Unknown) -> u8 {
         Unknown::TimedOut => 0,
         Unknown::Disconnected { .. } => 1,
         Unknown::NoLeader { .. } => 2,
+        Unknown::Unsettled { .. } => 4,
         _ => 3,
     }
 }

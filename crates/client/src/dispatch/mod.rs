@@ -11,6 +11,7 @@
 
 mod backlog;
 mod dialer;
+mod doubts;
 mod job;
 mod link;
 mod routes;
@@ -18,13 +19,16 @@ mod routes;
 use crate::{ClusterFile, ConfigError, Options};
 use backlog::Backlog;
 use bytes::BytesMut;
-use dialer::{Broken, Dialer, News};
+use dialer::{Broken, Dialer, Extent, News};
+use doubts::Doubts;
 use foldhash::HashMap;
 use link::{Condition, Link};
 use quorate_api::{Wire, encode_request, pb};
-use quorate_rules::{Failure, NodeId, Refusal, Reply, Request, Response, Route, Unknown};
+use quorate_rules::fleet::RosterHistory;
+use quorate_rules::{Answer, Failure, NodeId, Refusal, Reply, Request, Response, Route, Unknown};
 use routes::Routes;
-use std::{collections::BTreeMap, mem, pin::pin, time::Duration};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{collections::BTreeMap, mem, pin::pin, sync::Arc, time::Duration};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep_until};
 
@@ -33,21 +37,31 @@ pub(crate) use job::{Job, Sink};
 /// How often links are looked over.
 const TICK: Duration = Duration::from_millis(50);
 const LONG_TURN: Duration = Duration::from_millis(1);
-/// How long a map is used when nothing speaks against it, and when something does.
-const MAP_LIFE: Duration = Duration::from_secs(20);
+/// How long a map is used when nothing speaks against it. A small fleet's is cheap to read, and all
+/// of its nodes can be replaced within seconds.
+const MAP_LIFE_PER_NODE: Duration = Duration::from_millis(200);
+const SHORTEST_MAP_LIFE: Duration = Duration::from_secs(1);
+const LONGEST_MAP_LIFE: Duration = Duration::from_secs(20);
+/// How long requests go on using a map that something speaks against.
 const DOUBTED_MAP_LIFE: Duration = Duration::from_millis(500);
+/// Nodes that must turn a request away for its token before it is given up.
+const MOST_DENIALS: u32 = 8;
 /// Requests are encoded into shared buffers of this size.
 const ENCODING_BYTES: usize = 64 << 10;
 
 /// The task ends when every sender is gone and every job is finished.
 pub(crate) fn spawn(
     file: &ClusterFile,
+    remembered: Option<&RosterHistory>,
     options: Options,
+    roster_version: Arc<AtomicU64>,
 ) -> Result<UnboundedSender<Vec<Job>>, ConfigError> {
     let ((jobs, submitted), (news, arrived)) = (unbounded_channel(), unbounded_channel());
     let dispatcher = Dispatcher {
         dialer: Dialer::new(file)?,
-        routes: Routes::new(file, options.spread_above_per_s),
+        routes: Routes::new(file, remembered, options.spread_above_per_s),
+        roster_version,
+        doubts: Doubts::new(options.max_pending),
         options,
         news,
         now: Instant::now(),
@@ -58,6 +72,7 @@ pub(crate) fn spawn(
         unflushed: Vec::new(),
         flush_at: None,
         tick_at: None,
+        has_clients: true,
         map_asked: None,
         map_doubted: true,
         encoding: BytesMut::new(),
@@ -70,6 +85,9 @@ pub(crate) fn spawn(
 struct Dispatcher {
     dialer: Dialer,
     routes: Routes,
+    /// The newest that any map has shown, for the clients to read.
+    roster_version: Arc<AtomicU64>,
+    doubts: Doubts,
     options: Options,
     news: UnboundedSender<News>,
     now: Instant,
@@ -82,6 +100,7 @@ struct Dispatcher {
     unflushed: Vec<NodeId>,
     flush_at: Option<Instant>,
     tick_at: Option<Instant>,
+    has_clients: bool,
     map_asked: Option<Instant>,
     map_doubted: bool,
     encoding: BytesMut,
@@ -96,16 +115,16 @@ impl Dispatcher {
         mut arrived: UnboundedReceiver<News>,
     ) {
         let mut alarm = pin!(sleep_until(self.now));
-        let mut has_clients = true;
-        while has_clients || self.unsent() > 0 || self.links.values().any(Link::has_jobs) {
+        while self.has_clients || self.unsent() > 0 || self.links.values().any(Link::has_jobs) {
             let retry_at = self.pausing.first_key_value().map(|((at, _), _)| *at);
-            let wake_at = [retry_at, self.flush_at, self.tick_at].into_iter().flatten().min();
+            let wake_at =
+                [retry_at, self.flush_at, self.tick_at, self.map_due()].into_iter().flatten().min();
             if let Some(at) = wake_at.filter(|at| *at != alarm.deadline()) {
                 alarm.as_mut().reset(at);
             }
             let (jobs, news) = tokio::select! {
-                jobs = submitted.recv(), if has_clients => {
-                    has_clients = jobs.is_some();
+                jobs = submitted.recv(), if self.has_clients => {
+                    self.has_clients = jobs.is_some();
                     (jobs, None)
                 }
                 news = arrived.recv() => (None, news),
@@ -222,17 +241,32 @@ impl Dispatcher {
             let reason = format!("node {node} sent a malformed response: {why}");
             Response { answer: Err(Unknown::Disconnected { reason }.into()), served_by: node }
         });
+        if let Ok(Reply::Network(view)) = &answer {
+            self.routes.adopt(view);
+            self.roster_version.fetch_max(view.roster_version, Relaxed);
+        }
+        let answer = self.sift(&job, answer, served_by);
         let obstacle = match &answer {
             Err(Failure::Unknown(why)) => Some(why),
             _ => None,
         };
-        self.backlog.settle(&job, obstacle);
+        // The shard has answered an unsettled request, so neither its window nor the node is at fault.
+        self.backlog.settle(&job, obstacle.filter(|why| !matches!(why, Unknown::Unsettled { .. })));
+        if obstacle.is_some() {
+            self.doubt(&mut job);
+        } else if job.in_doubt {
+            self.doubts.remove(&job.request);
+        }
         let answer = match answer {
             Err(Failure::Unknown(Unknown::Busy))
                 if self.options.retry_busy_opens || !matches!(job.request, Request::Open(_)) =>
             {
                 self.retry(job, Unknown::Busy);
                 return false;
+            }
+            Err(Failure::Unknown(why @ Unknown::Unsettled { .. })) => {
+                self.retry(job, why);
+                return true;
             }
             Err(Failure::Unknown(why)) if why != Unknown::Busy => {
                 job.via = None;
@@ -244,10 +278,7 @@ impl Dispatcher {
             answer => answer,
         };
         match (&answer, job.shard) {
-            (Ok(Reply::Network(view)), _) => {
-                self.routes.adopt(view);
-                self.map_doubted = false;
-            }
+            (Ok(Reply::Network(_)), _) => self.map_doubted = false,
             // Only a leader does a write. A read or a refusal may come from any node.
             (Ok(_), Some(shard)) if job.is_signed() => {
                 self.map_doubted |= !self.routes.learn_leader(shard, served_by);
@@ -264,6 +295,34 @@ impl Dispatcher {
         progress
     }
 
+    /// Turns an answer that must not be passed on into the unknown that it is.
+    fn sift(&self, job: &Job, answer: Answer, served_by: NodeId) -> Answer {
+        match answer {
+            Err(Failure::Refused(refusal))
+                if refusal.can_clear(&job.request) && self.is_in_doubt(job) =>
+            {
+                Err(Failure::from(refusal).with_copy_in_flight(&job.request))
+            }
+            // A node that was removed, or never admitted, hears no news.
+            Ok(Reply::Network(view)) if view.nodes.iter().all(|node| node.id != served_by) => {
+                let reason = format!("node {served_by} is not in the roster");
+                Err(Unknown::Disconnected { reason }.into())
+            }
+            answer => answer,
+        }
+    }
+
+    /// Notes that the job's last attempt may yet take effect.
+    fn doubt(&mut self, job: &mut Job) {
+        if job.request.is_write() && !mem::replace(&mut job.in_doubt, true) {
+            self.doubts.add(&job.request);
+        }
+    }
+
+    fn is_in_doubt(&self, job: &Job) -> bool {
+        job.in_doubt || job.request.is_write() && self.doubts.holds(&job.request)
+    }
+
     fn retry(&mut self, mut job: Job, why: Unknown) {
         let pause = job.fail(why, self.now).mul_f32(rand::random_range(0.5..1.5));
         self.serial += 1;
@@ -271,7 +330,7 @@ impl Dispatcher {
     }
 
     /// Gives up a node's stream, and sends its jobs elsewhere.
-    fn close(&mut self, node: NodeId, Broken { reason, denied }: Broken, stalled: bool) {
+    fn close(&mut self, node: NodeId, Broken { reason, extent }: Broken, stalled: bool) {
         let Some(mut link) = self.links.remove(&node) else { return };
         self.tags_in_use -= link.len();
         self.routes.mark_down(node, self.now);
@@ -280,11 +339,22 @@ impl Dispatcher {
             job.stalls += u32::from(stalled);
             let why = Unknown::Disconnected { reason: reason.clone() };
             self.backlog.settle(&job, Some(&why));
-            match (denied, job.attempts) {
-                (false, _) => self.retry(job, why),
-                (true, 1) => job.finish(Err(Refusal::invalid(&reason).into()), None),
-                // An earlier attempt may have had an effect, so this is no refusal.
-                (true, _) => job.finish(Err(why.into()), None),
+            match extent {
+                Extent::Unread => self.retry(job, why),
+                Extent::Open => {
+                    self.doubt(&mut job);
+                    self.retry(job, why);
+                }
+                // While a token is being changed, other nodes may take it.
+                Extent::Denied if job.denials + 1 < self.routes.nodes().min(MOST_DENIALS) => {
+                    job.denials += 1;
+                    self.retry(job, why);
+                }
+                Extent::Denied => {
+                    let refusal = Refusal::Unauthenticated { reason: reason.clone() };
+                    let answer = self.sift(&job, Err(refusal.into()), node);
+                    job.finish(answer, None);
+                }
             }
         }
     }
@@ -307,10 +377,20 @@ impl Dispatcher {
         }
     }
 
-    /// Only alongside other requests, so that an idle client sends nothing.
+    /// Once it has been used, even an idle client reads the map, or all its nodes could go unseen.
+    fn map_due(&self) -> Option<Instant> {
+        let life = MAP_LIFE_PER_NODE * self.routes.nodes();
+        Some(
+            self.map_asked.filter(|_| self.has_clients)?
+                + life.clamp(SHORTEST_MAP_LIFE, LONGEST_MAP_LIFE),
+        )
+    }
+
     fn refresh_map(&mut self) {
-        let life = if self.map_doubted { DOUBTED_MAP_LIFE } else { MAP_LIFE };
-        if self.flush_at.is_some() && self.map_asked.is_none_or(|asked| asked + life <= self.now) {
+        let is_sending = self.flush_at.is_some();
+        let is_doubted = self.map_doubted
+            && self.map_asked.is_none_or(|asked| asked + DOUBTED_MAP_LIFE <= self.now);
+        if is_sending && is_doubted || self.map_due().is_some_and(|due| due <= self.now) {
             self.map_asked = Some(self.now);
             self.attempt(Job::new(
                 Request::Network,
@@ -325,16 +405,18 @@ impl Dispatcher {
     fn tick(&mut self) {
         let patience = self.options.patience.div_duration_f32(TICK).round() as u32;
         self.backlog.expire(self.now);
-        let mut troubled = Vec::new();
+        let (mut expired, mut troubled) = (Vec::new(), Vec::new());
         for (node, link) in &mut self.links {
-            for job in link.take_expired(self.now) {
-                self.backlog.settle(&job, Some(&Unknown::TimedOut));
-                job.give_up();
-            }
+            expired.extend(link.take_expired(self.now));
             match link.tick(patience) {
                 Condition::Fine => {}
                 condition => troubled.push((*node, condition)),
             }
+        }
+        for mut job in expired {
+            self.backlog.settle(&job, Some(&Unknown::TimedOut));
+            self.doubt(&mut job);
+            job.give_up();
         }
         for (node, condition) in troubled {
             match condition {
@@ -343,7 +425,7 @@ impl Dispatcher {
                 Condition::Fruitless => self.evacuate(node),
                 Condition::Silent => {
                     let reason = format!("node {node} at {} is silent", self.routes.address(node));
-                    self.close(node, Broken { reason, denied: false }, true);
+                    self.close(node, Broken { reason, extent: Extent::Open }, true);
                 }
             }
         }
@@ -358,6 +440,7 @@ impl Dispatcher {
             job.stalls += 1;
             self.routes.doubt(node, job.shard, self.now);
             self.backlog.settle(&job, Some(&Unknown::TimedOut));
+            self.doubt(&mut job);
             self.retry(job, Unknown::TimedOut);
         }
     }

@@ -3,6 +3,7 @@
 use super::{Job, TICK};
 use crate::ClusterFile;
 use foldhash::HashMap;
+use quorate_rules::fleet::RosterHistory;
 use quorate_rules::reply::NetworkView;
 use quorate_rules::{NodeId, ShardId};
 use rand::seq::IteratorRandom;
@@ -64,11 +65,30 @@ impl Node {
 }
 
 impl Routes {
-    pub fn new(file: &ClusterFile, spread_above_per_s: u32) -> Self {
-        let nodes = file.nodes.iter();
+    pub fn new(
+        file: &ClusterFile,
+        remembered: Option<&RosterHistory>,
+        spread_above_per_s: u32,
+    ) -> Self {
         let node = |address: &String| Node { address: address.clone(), ..Node::default() };
+        let mut nodes: HashMap<_, _> =
+            file.nodes.iter().map(|entry| (entry.id, node(&entry.address))).collect();
+        if let Some(history) = remembered {
+            let roster = history.nodes();
+            let has_left = |id| roster.binary_search_by_key(&id, |it| it.id).is_err();
+            for entry in history.entries().filter(|entry| has_left(entry.id)) {
+                nodes.entry(entry.id).and_modify(|node| node.retired = true);
+            }
+            // The file's nodes are tried first, since they may be the only ones within reach.
+            let suspect_until = Some(Instant::now() + SUSPICION);
+            for entry in roster {
+                nodes
+                    .entry(entry.id)
+                    .or_insert(Node { suspect_until, ..node(&entry.client_address) });
+            }
+        }
         Self {
-            nodes: nodes.map(|entry| (entry.id, node(&entry.address))).collect(),
+            nodes,
             shards: Vec::new(),
             roster_version: 0,
             home: None,
@@ -82,6 +102,10 @@ impl Routes {
     /// Zero until a node has sent its map.
     pub fn shards(&self) -> u32 {
         self.shards.len() as u32
+    }
+
+    pub fn nodes(&self) -> u32 {
+        self.nodes.len() as u32
     }
 
     pub fn address(&self, node: NodeId) -> &str {

@@ -37,6 +37,7 @@ struct Status {
 pub(crate) struct Fleet {
     to_refresh: BTreeMap<Option<ShardId>, Vec<Pending>>,
     to_survey: Vec<Pending>,
+    to_show_history: Vec<Caller>,
     asked: BTreeMap<Token, Vec<Pending>>,
     waiting: usize,
     surveying: Option<Token>,
@@ -58,6 +59,7 @@ impl Fleet {
                 let network = map::network(host, shards, &self.losses);
                 return host.reply(pending.caller, Ok(Reply::Network(network.into())));
             }
+            Request::Roster => return self.to_show_history.push(pending.caller),
             _ if !readiness::is_member(host) => {
                 let reason = format!("node {} is not in the roster", host.id());
                 return host.reply(pending.caller, Err(Unknown::Disconnected { reason }.into()));
@@ -72,7 +74,11 @@ impl Fleet {
         self.waiting += 1;
     }
 
-    pub fn advance(&mut self, host: &mut Host) {
+    pub fn advance(&mut self, host: &mut Host) -> Result<(), Stop> {
+        if !self.to_show_history.is_empty() {
+            let history = Reply::Roster(reads::roster_history(host)?.into());
+            self.to_show_history.drain(..).for_each(|to| host.reply(to, Ok(history.clone())));
+        }
         self.lookout.advance(host);
         for (shard, group) in std::mem::take(&mut self.to_refresh) {
             let shards = shard
@@ -83,6 +89,7 @@ impl Fleet {
             let token = *self.surveying.insert(host.witness.survey(host.clock()));
             self.asked.insert(token, std::mem::take(&mut self.to_survey));
         }
+        Ok(())
     }
 
     fn take(&mut self, token: Token) -> impl Iterator<Item = (Caller, Verified)> + use<> {

@@ -3,7 +3,8 @@
 use crate::Stop;
 use crate::host::Host;
 use quorate_crypto::PublicKey;
-use quorate_rules::ledger::Head;
+use quorate_rules::fleet::{Charter, RosterHistory, RosterReceipt};
+use quorate_rules::ledger::{Head, Record};
 use quorate_rules::proof::Chain;
 use quorate_rules::reply::{CommitteeView, Committees};
 use quorate_rules::{Answer, MAX_PAGE_SEATS, Name, Refusal, Reply, Request, ShardId, Unknown};
@@ -21,6 +22,10 @@ pub(super) fn answer(
             None => unreachable.push(shard),
         }
     }
+    // With nothing to go by, an empty list would claim that there are no committees.
+    let Some(view) = views.first() else {
+        return Ok(Err(Unknown::WaitingForWitnesses { shard: heads[0].0 }.into()));
+    };
     if let Request::Committees { key, after, limit } = request {
         return Ok(Ok(Reply::Committees(Box::new(list(
             &views,
@@ -30,8 +35,8 @@ pub(super) fn answer(
             *limit,
         )?))));
     }
-    let (Some(view), Some(committee)) = (views.first(), request.committee()) else {
-        return Ok(Err(Unknown::WaitingForWitnesses { shard: heads[0].0 }.into()));
+    let Some(committee) = request.committee() else {
+        return Ok(Err(Refusal::invalid("the request names no committee").into()));
     };
     let Some(epoch) = view.epoch(&committee)? else {
         // Until its shard first serves, the fleet committee is in the charter only.
@@ -51,6 +56,28 @@ pub(super) fn answer(
         |number: u64| links.get((number - first) as usize).cloned().ok_or(Unknown::Busy.into());
     let chain = Chain::page(first, limit, epoch.number(), link, |message| host.receipt(message));
     Ok(chain.map(|chain| Reply::Chain(Box::new(chain))))
+}
+
+/// This needs no majority: it proves itself, and a short one only leaves newer keys unknown.
+pub(super) fn roster_history(host: &Host) -> Result<RosterHistory, Stop> {
+    let (charter, name) = (Charter::clone(&host.settings.charter), Name::fleet());
+    let ledger = host.witness.witnessed(name.shard(charter.shards));
+    let (mut orders, receipts) = (Vec::new(), Vec::new());
+    for record in ledger.landmarks() {
+        if let Record::Roster(order) = record {
+            orders.push(order.clone());
+        }
+    }
+    let mut fleet = ledger.links(&name, 2, ledger.epoch_number(&name)?.unwrap_or(1))?;
+    let last_epoch = orders.last().map(|order| order.epoch_hash);
+    let last_needed = fleet.iter().position(|link| Some(link.epoch().hash()) == last_epoch);
+    fleet.truncate(last_needed.map_or(0, |at| at + 1));
+
+    let mut history = RosterHistory { charter, fleet, orders, receipts };
+    let version = history.version();
+    let receipt = host.receipt(&RosterReceipt::message(&history.hashes()[version as usize]));
+    history.receipts.push(RosterReceipt { version, receipt });
+    Ok(history)
 }
 
 fn list(

@@ -77,7 +77,7 @@ impl Book {
                 self.history(*committee, *after, *limit, past).map(Some)
             }
             Request::Events { topic, after, .. } => return Some(self.answer_events(topic, *after)),
-            Request::Committees { .. } | Request::Network | Request::Fleet => {
+            Request::Committees { .. } | Request::Network | Request::Fleet | Request::Roster => {
                 Err(Refusal::invalid("no shard answers this request").into())
             }
         };

@@ -6,13 +6,14 @@ use crate::canonical::Canonical;
 use crate::proof::Trust;
 use crate::{Config, Epoch, EpochError, Limits, MAX_EXACT_NUMBER, Millis, Name, Nonce};
 use quorate_crypto::Hash;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 const MAX_SHARDS: u32 = 4096;
 const DEFAULT_LEAST_SHARDS: u32 = 20;
 
 /// Every node holds the same charter for ever. Its hash is the network's id.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Charter {
     pub nonce: Nonce,
@@ -93,6 +94,11 @@ impl Charter {
     pub fn trust(&self) -> Trust {
         let genesis = self.fleet_genesis();
         let nodes = self.nodes.iter().map(|node| node.key).collect();
-        Trust { network: genesis.network(), nodes, fleet_genesis: genesis.hash() }
+        Trust {
+            network: genesis.network(),
+            nodes,
+            fleet_genesis: genesis.hash(),
+            distrusted: Vec::new(),
+        }
     }
 }

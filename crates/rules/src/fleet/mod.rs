@@ -1,11 +1,13 @@
 //! Which nodes make up a network, and how its fleet committee changes that.
 
 mod charter;
+mod history;
 mod order;
 mod plan;
 mod roster;
 
 pub use charter::Charter;
+pub use history::{RosterHistory, RosterReceipt};
 pub use order::{Order, SignedOrder};
 pub(crate) use plan::Plan;
 pub use roster::{FleetError, MAX_NODES, Node, Roster};

@@ -3,6 +3,7 @@
 use super::table::{Route, Table};
 use quorate_api::json::{LiveEpoch, Ordered};
 use quorate_crypto::PublicKey;
+use quorate_rules::fleet::RosterHistory;
 use quorate_rules::proof::{Certificate, Chain};
 use quorate_rules::reply::*;
 use quorate_rules::*;
@@ -123,10 +124,12 @@ fn fleet(table: Table) -> Table {
     let order = Route("order", "/v1/orders", "Submit an order of the fleet committee");
     let network = Route("getNetwork", "/v1/network", "Read the limits, roster and map of shards");
     let fleet = Route("getFleet", "/v1/fleet", "Read the health of every node");
+    let roster = Route("getRoster", "/v1/roster", "Read the signed orders that made the roster");
     table
         .post::<_, Ordered>(order, Request::Order)
         .get::<_, NetworkView>(network, |Nothing {}| Request::Network)
         .get::<_, FleetView>(fleet, |Nothing {}| Request::Fleet)
+        .get::<_, RosterHistory>(roster, |Nothing {}| Request::Roster)
 }
 
 fn watch(topic: Topic, generation: Generation, sequence: Option<u64>, wait: WaitMs) -> Request {

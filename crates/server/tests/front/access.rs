@@ -48,7 +48,9 @@ async fn a_client_off_loopback_needs_the_token_and_checks_the_certificate() {
 
     for token in [None, Some("fedcba9876543210".into())] {
         file.token = token;
-        let Err(Failure::Refused(Refusal::Invalid { reason })) = try_vote(&file, long).await else {
+        let Err(Failure::Refused(Refusal::Unauthenticated { reason })) =
+            try_vote(&file, long).await
+        else {
             panic!("the vote was not refused");
         };
         assert!(reason.contains("needs its token"), "{reason}");

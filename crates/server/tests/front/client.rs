@@ -1,123 +1,15 @@
 //! Routing and failover. A faulty node here never answers, so an answer shows that the client left it.
 
+use crate::cluster::*;
 use crate::fixtures::*;
 use crate::mock::*;
 use quorate_client::*;
-use quorate_rules::fleet::Node;
+use quorate_rules::fleet::RosterHistory;
 use quorate_rules::proof::{Chain, ProofError};
 use quorate_rules::reply::*;
 use quorate_rules::*;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
-use std::{net::SocketAddr, sync::Arc, time::Duration};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
-
-const DEADLINE: Duration = Duration::from_secs(60);
-
-#[derive(Clone, Copy, PartialEq)]
-enum Path {
-    Clear,
-    /// Bytes go nowhere, as to a paused process.
-    Frozen,
-    /// Connections close, as to a killed one.
-    Cut,
-}
-
-/// Stands between the client and a node.
-async fn relay(to: SocketAddr) -> (SocketAddr, watch::Sender<Path>) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (address, (path, state)) = (listener.local_addr().unwrap(), watch::channel(Path::Clear));
-    tokio::spawn(async move {
-        while let Ok((mut near, _)) = listener.accept().await {
-            let mut state = state.clone();
-            tokio::spawn(async move {
-                let mut far = TcpStream::connect(to).await?;
-                tokio::select! {
-                    biased;
-                    _ = state.wait_for(|path| *path != Path::Clear) => {}
-                    copied = tokio::io::copy_bidirectional(&mut near, &mut far) => return copied.map(drop),
-                }
-                drop(state.wait_for(|path| *path != Path::Frozen).await);
-                Ok(())
-            });
-        }
-    });
-    (address, path)
-}
-
-/// Nodes that count every vote as themselves, unless `leader` names the one that they forward to.
-struct Cluster {
-    nodes: Vec<TestNode>,
-    paths: Vec<watch::Sender<Path>>,
-    file: ClusterFile,
-    map: NetworkView,
-}
-
-impl Cluster {
-    async fn of(size: u32) -> Self {
-        let (mut nodes, mut relays) = (Vec::new(), Vec::new());
-        for _ in 0..size {
-            let node = TestNode::start().await;
-            relays.push(relay(node.address).await);
-            nodes.push(node);
-        }
-        let (addresses, paths): (Vec<_>, _) = relays.into_iter().unzip();
-        let file = cluster_file(addresses);
-        let listed = |NodeEntry { id, key, address }| Node {
-            id,
-            key,
-            peer_address: String::new(),
-            client_address: address,
-            zone: String::new(),
-        };
-        let map = NetworkView {
-            retention_ms: None,
-            network: NETWORK,
-            limits: Limits::default(),
-            replicas: size,
-            roster_version: 0,
-            next_node: size,
-            nodes: file.nodes.iter().cloned().map(listed).collect(),
-            written_off: Vec::new(),
-            shards: vec![ShardView { lineage: 0, lost: false, replicas: (0..size).collect() }],
-        };
-        let cluster = Self { nodes, paths, file, map };
-        (0..size).for_each(|id| cluster.script(id, move |_| Some(counted(id))));
-        cluster
-    }
-
-    /// The node still gives out the map.
-    fn script(&self, id: NodeId, script: impl Fn(&Request) -> Option<Response> + Send + 'static) {
-        let map = Response { answer: Ok(Reply::Network(self.map.clone().into())), served_by: id };
-        let mock = &self.nodes[id as usize].mock;
-        mock.script(
-            move |request| {
-                if *request == Request::Network { Some(map.clone()) } else { script(request) }
-            },
-        );
-    }
-
-    fn answer(&self, script: impl Fn(&Request) -> Option<Answer> + Send + 'static) {
-        self.script(0, move |request| {
-            script(request).map(|answer| Response { answer, served_by: 0 })
-        });
-    }
-
-    /// A client that has the map, and mistakes no slow test machine for a stalled node.
-    async fn client(&self) -> Client {
-        self.client_with(Options { patience: DEADLINE, ..Options::default() }).await
-    }
-
-    async fn client_with(&self, options: Options) -> Client {
-        let client = Client::new(&self.file, Options { deadline: DEADLINE, ..options }).unwrap();
-        client.network().await.unwrap();
-        client
-    }
-
-    fn seen(&self) -> Vec<usize> {
-        self.nodes.iter().map(|node| node.mock.seen().len()).collect()
-    }
-}
+use std::{sync::Arc, time::Duration};
 
 async fn server_of_vote(client: &Client) -> NodeId {
     let Response { answer, served_by } = client.call(Request::Vote(vote())).await;
@@ -196,17 +88,20 @@ async fn a_client_outlives_every_node_in_its_file() {
 }
 
 #[tokio::test]
-async fn unknowns_are_retried_and_refusals_are_not() {
+async fn unknowns_are_retried_and_final_refusals_are_not() {
     let cluster = Cluster::of(1).await;
     let tries = AtomicU32::new(0);
     cluster.answer(move |_| {
         Some(Err(match tries.fetch_add(1, SeqCst) {
             0 => Unknown::Busy.into(),
             1 => Unknown::NoLeader { shard: 0 }.into(),
-            _ => Refusal::NoSuchItem.into(),
+            _ => Refusal::NotAVoter { epoch: 1 }.into(),
         }))
     });
-    assert_eq!(cluster.client().await.vote(vote()).await, Err(Refusal::NoSuchItem.into()));
+    assert_eq!(
+        cluster.client().await.vote(vote()).await,
+        Err(Refusal::NotAVoter { epoch: 1 }.into())
+    );
     assert_eq!(cluster.seen(), [3]);
 }
 
@@ -289,7 +184,11 @@ async fn a_full_client_and_an_oversized_request_answer_at_once() {
 /// Serves `links` in pages of two.
 fn serve_chain(cluster: &Cluster, links: Vec<Arc<Link>>, receipt_seed: u8) {
     cluster.answer(move |request| {
-        let Request::Chain { from, .. } = request else { return None };
+        let Request::Chain { from, .. } = request else {
+            let (fleet, orders, receipts) = Default::default();
+            let history = RosterHistory { charter: charter(), fleet, orders, receipts };
+            return Some(Ok(Reply::Roster(history.into())));
+        };
         let page: Vec<_> = links.iter().skip(*from as usize - 1).take(2).cloned().collect();
         let receipt =
             Endorsement::new(&key(receipt_seed), &Chain::receipt_message(page.last()?.epoch()));
@@ -310,8 +209,9 @@ async fn a_chain_is_joined_from_pages_and_verified() {
     let other = client.chain("other".parse().unwrap(), None).await;
     assert!(matches!(other, Err(ChainError::Proof(_))));
 
+    // A stranger's receipt, with a history of its own making to back it.
     serve_chain(&cluster, links.clone(), 99);
-    assert_eq!(client.chain(treasury(), None).await, Err(ProofError::Receipt.into()));
+    assert_eq!(client.chain(treasury(), None).await, Err(ProofError::OtherCharter.into()));
     links[2] =
         Link::Rotation { proposal: proposal(links[1].epoch()), approvals: Vec::new() }.into();
     serve_chain(&cluster, links, 100);
@@ -346,6 +246,10 @@ async fn a_watch_follows_every_shard_and_resumes_from_a_saved_position() {
             let event = Event { cursor, committee: treasury(), epoch, epoch_hash: NETWORK, change };
             Some(Ok(Reply::Events(Events { events: vec![event], cursor, time_ms: 0 }.into())))
         }
+        Request::Committees { .. } => {
+            let none = Committees { epochs: Vec::new(), next: None, unreachable: Vec::new() };
+            Some(Ok(Reply::Committees(none.into())))
+        }
         _ => None,
     });
     let client = cluster.client().await;
@@ -360,4 +264,57 @@ async fn a_watch_follows_every_shard_and_resumes_from_a_saved_position() {
     }
     seen.sort_by_key(|(shard, _)| *shard);
     assert_eq!(seen, [(0, 1), (0, 2), (0, 3), (1, 1), (1, 2), (1, 3)]);
+}
+
+#[tokio::test]
+async fn an_idle_client_follows_a_wholly_replaced_set_of_nodes() {
+    let mut cluster = Cluster::of(2).await;
+    let heir = cluster.map.nodes.pop().unwrap();
+    cluster.file.nodes.truncate(1);
+    cluster.script(0, |_| None);
+    let client = cluster.client().await;
+
+    (cluster.map.nodes, cluster.map.roster_version) = (vec![heir], 1);
+    cluster.map.shards[0].replicas = vec![1];
+    cluster.script(0, |_| None);
+    cluster.script(1, |_| Some(counted(1)));
+    while client.roster_version() == 0 {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    cluster.paths[0].send_replace(Path::Cut);
+    assert_eq!(server_of_vote(&client).await, 1);
+}
+
+#[tokio::test]
+async fn the_map_of_a_node_outside_the_roster_is_no_answer() {
+    let mut cluster = Cluster::of(2).await;
+    cluster.map.nodes.remove(0);
+    cluster.script(0, |_| None);
+    cluster.map.roster_version = 1;
+    cluster.script(1, |_| None);
+    let client = Client::new(&cluster.file, Options { via: Some(0), ..patient() }).unwrap();
+    assert_eq!(client.network().await.unwrap(), cluster.map);
+}
+
+#[tokio::test]
+async fn a_list_with_shards_missing_is_asked_of_another_node() {
+    let cluster = Cluster::of(2).await;
+    let page = |epochs, unreachable| Committees { epochs, next: None, unreachable };
+    let whole = page(vec![genesis().into()], Vec::new());
+    for (served_by, page) in (0..).zip([page(Vec::new(), vec![0]), whole.clone()]) {
+        let response = Response { answer: Ok(Reply::Committees(page.into())), served_by };
+        cluster.script(served_by, move |_| Some(response.clone()));
+    }
+    assert_eq!(cluster.client().await.via(0).committees(None).await, Ok(whole));
+}
+
+#[tokio::test]
+async fn an_inbox_that_no_shard_answers_is_unknown_and_not_empty() {
+    let cluster = Cluster::of(1).await;
+    cluster.answer(|_| Some(Err(Unknown::NoLeader { shard: 0 }.into())));
+    let client = cluster.client().await;
+    let call = tokio::spawn(async move { client.inbox(key(1).public_key()).await });
+    cluster.nodes[0].mock.until_seen(2).await;
+    tokio::time::pause();
+    assert_eq!(call.await.unwrap(), Err(Unknown::NoLeader { shard: 0 }.into()));
 }

@@ -2,8 +2,10 @@
 
 mod access;
 mod client;
+mod cluster;
 mod fixtures;
 mod grpc;
 mod http;
 mod mock;
 mod overload;
+mod refusals;

@@ -228,10 +228,10 @@ impl Exchange {
     }
 }
 
-/// The nodes are numbered from 0, and node `n` has `key(100 + n)`.
-pub fn cluster_file(addresses: impl IntoIterator<Item = SocketAddr>) -> ClusterFile {
+/// Not that of [`NETWORK`].
+pub fn charter() -> Charter {
     let fleet = crate::fixtures::genesis().config().clone();
-    let charter = Charter {
+    Charter {
         retention_ms: None,
         nonce: Nonce::ZERO,
         shards: 1,
@@ -239,8 +239,12 @@ pub fn cluster_file(addresses: impl IntoIterator<Item = SocketAddr>) -> ClusterF
         limits: Limits::default(),
         fleet,
         nodes: Vec::new(),
-    };
-    let mut file = ClusterFile::new(&charter);
+    }
+}
+
+/// The nodes are numbered from 0, and node `n` has `key(100 + n)`.
+pub fn cluster_file(addresses: impl IntoIterator<Item = SocketAddr>) -> ClusterFile {
+    let mut file = ClusterFile::new(&charter());
     file.network = NETWORK;
     let entry = |(id, address): (u8, SocketAddr)| NodeEntry {
         id: id.into(),

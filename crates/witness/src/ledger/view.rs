@@ -89,6 +89,11 @@ impl<'a> View<'a> {
         Ok(committees)
     }
 
+    /// The records that are not links, in order.
+    pub fn landmarks(&self) -> impl Iterator<Item = &'a Record> + 'a {
+        self.directory.landmarks(0, self.head.length)
+    }
+
     /// The newest placement, or `None` while the charter's plan holds.
     pub fn placement(&self) -> Option<&'a Placement> {
         self.directory.placements(self.head.length).next()

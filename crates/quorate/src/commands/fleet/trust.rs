@@ -1,58 +1,81 @@
-//! Keeps the nodes in `cluster.toml`, whose receipts count, in step with the roster.
+//! Writes what the fleet committee's orders say into `cluster.toml`.
+//!
+//! No client needs this to follow the roster. It serves a machine that is never online, and one
+//! that is to stop trusting nodes that have gone.
 
-use crate::exit::unverified;
 use crate::session::Session;
+use crate::verified::chain_error;
 use crate::{files, terminal};
-use anyhow::{Context, Result};
+use anyhow::Result;
 use quorate_client::{ClusterFile, NodeEntry};
 use quorate_rules::fleet::Node;
 use serde_json::json;
 
-/// The roster that a node shows is not signed, so a person confirms it.
 pub async fn run(session: &Session, prune: bool) -> Result<()> {
-    let network = session.client()?.network().await?;
-    let old = session.cluster()?;
-    if network.network != old.network {
-        return Err(unverified("the nodes belong to another network than the cluster file"));
-    }
-    let serving: Vec<_> =
-        network.nodes.into_iter().filter(|it| !network.written_off.contains(&it.id)).collect();
+    let (client, old) = (session.client()?, session.cluster()?);
+    let written_off = client.network().await?.written_off;
+    let (history, trust) = client.roster().await.map_err(chain_error)?;
+    session.remember_roster().await?;
+    let mut serving = history.nodes();
+    serving.retain(|node| !written_off.contains(&node.id) && !trust.distrusted.contains(&node.key));
+
     let mut new = old.clone();
     new.add_nodes(&serving);
-    new.nodes.retain(|entry| !prune || serving.iter().any(|node| node.id == entry.id));
+    new.retire(trust.nodes.iter().copied());
+    if prune {
+        new.nodes.retain(|entry| serving.iter().any(|node| node.id == entry.id));
+        new.retire(trust.nodes.iter().copied());
+        new.distrusted_keys.append(&mut new.retired_keys);
+    }
+
     let only_in = |file: &ClusterFile, other: &ClusterFile| -> Vec<NodeEntry> {
         file.nodes.iter().filter(|entry| !other.nodes.contains(entry)).cloned().collect()
     };
     let (added, dropped) = (only_in(&new, old), only_in(old, &new));
-    let changed = !added.is_empty() || !dropped.is_empty();
+    let distrusted = &new.distrusted_keys[old.distrusted_keys.len()..];
     let path = session.cluster_path()?;
+    let changed = new != *old;
     if changed {
         let row = |mark: &str, it: &NodeEntry| {
             [format!("{mark} node {}", it.id), it.address.clone(), it.key.to_string()]
         };
         let rows = dropped.iter().map(|it| row("-", it)).chain(added.iter().map(|it| row("+", it)));
-        terminal::note(
-            terminal::table(rows)
-                + "This is one node's word. Compare it with the fleet committee's orders.",
-        );
-        session.confirm("Trust receipts from these nodes?")?;
+        let mut shown = terminal::table(rows);
+        for key in distrusted {
+            shown += &format!("Receipts by {key} will no longer count.\n");
+        }
+        shown += if serving.iter().all(|node| trust.accepts(&node.key)) {
+            "The fleet committee's orders for this roster verify."
+        } else {
+            "WARNING: a fleet quorum signed for these nodes, but no node that you trust says that the order ran."
+        };
+        terminal::note(shown);
+        session.confirm("Update the cluster file?")?;
         files::write(path, new.to_toml())?;
     }
-    session
-        .print(&json!({"file": path.to_string_lossy(), "added": added, "dropped": dropped}), || {
-            format!("{} {}", path.display(), if changed { "is updated" } else { "is up to date" })
-        })
+    let json = json!({
+        "file": path.to_string_lossy(), "added": added, "dropped": dropped, "distrusted": distrusted,
+    });
+    session.print(&json, || {
+        format!("{} {}", path.display(), if changed { "is updated" } else { "is up to date" })
+    })
 }
 
 impl Session {
-    /// For nodes that an accepted order of the fleet committee names.
+    /// For nodes that an accepted order of the fleet committee names, so that the file stays a good
+    /// place to start from.
     pub fn trust_nodes(&self, nodes: &[Node]) -> Result<()> {
         if nodes.is_empty() {
             return Ok(());
         }
-        let mut file = self.cluster()?.clone();
+        let path = self.cluster_path()?;
+        let mut file = ClusterFile::load(path)?;
         file.add_nodes(nodes);
-        files::write(self.cluster_path()?, file.to_toml())
-            .context("the order is accepted, but the cluster file does not trust its nodes yet")
+        match files::write(path, file.to_toml()) {
+            Ok(()) => {}
+            // Clients follow the order all the same.
+            Err(why) => terminal::note(format!("the cluster file stays as it was: {why:#}")),
+        }
+        Ok(())
     }
 }
