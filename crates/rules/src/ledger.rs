@@ -1,7 +1,7 @@
 //! Everything irreplaceable about one shard, as a single hash-chained sequence that every node witnesses.
 
 use crate::canonical::Canonical;
-use crate::fleet::SignedOrder;
+use crate::fleet::{RosterReceipt, SignedOrder};
 use crate::stored::V1;
 use crate::{Generation, Link, NodeId};
 use quorate_crypto::Hash;
@@ -23,6 +23,8 @@ pub enum Record {
     Roster(Arc<SignedOrder>),
     /// The shard's log reached this entry. Any log whose ledger has the record holds all before it.
     Mark(EntryId),
+    /// Follows a roster change: the word of the node that took it, which outlasts that node.
+    RosterReceipt(RosterReceipt),
 }
 
 impl Serialize for Record {

@@ -5,7 +5,8 @@ use quorate_cluster::{LocalCluster, LocalOptions};
 use quorate_crypto::{Algorithm, SecretKey};
 use quorate_rules::reply::{CommitteeView, Outcome};
 use quorate_rules::{
-    Choice, Config, Epoch, Id, Link, Member, Name, NodeId, Open, Payload, Proposal, Subject, Vote,
+    Choice, Config, Epoch, Failure, Id, Link, Member, Name, NodeId, Open, Payload, Proposal,
+    Refusal, Subject, Vote,
 };
 use std::io::{Read, Write};
 use std::net::TcpStream;

@@ -62,10 +62,12 @@ pub(super) fn answer(
 pub(super) fn roster_history(host: &Host) -> Result<RosterHistory, Stop> {
     let (charter, name) = (Charter::clone(&host.settings.charter), Name::fleet());
     let ledger = host.witness.witnessed(name.shard(charter.shards));
-    let (mut orders, receipts) = (Vec::new(), Vec::new());
+    let (mut orders, mut receipts) = (Vec::new(), Vec::new());
     for record in ledger.landmarks() {
-        if let Record::Roster(order) = record {
-            orders.push(order.clone());
+        match record {
+            Record::Roster(order) => orders.push(order.clone()),
+            Record::RosterReceipt(receipt) => receipts.push(*receipt),
+            _ => {}
         }
     }
     let mut fleet = ledger.links(&name, 2, ledger.epoch_number(&name)?.unwrap_or(1))?;

@@ -263,7 +263,10 @@ impl Leader {
             let mut votes = Vec::with_capacity(taken);
             for command in requests().map(|request| core.book.prepare(request, time)) {
                 votes.push(command.as_ref().and_then(Command::as_vote));
+                let sign = |message: &[u8]| host.receipt(message);
+                let receipt = command.as_ref().and_then(|it| core.book.receipt_for(it, sign));
                 commands.extend(command);
+                commands.extend(receipt);
             }
             let barrier = if has_chores || !commands.is_empty() {
                 core.propose(&batch)?.map(|index| (index, 0))

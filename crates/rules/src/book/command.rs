@@ -1,7 +1,7 @@
 //! What a shard's log holds.
 
 use super::{LogIndex, Serial};
-use crate::fleet::{Roster, SignedOrder};
+use crate::fleet::{Roster, RosterReceipt, SignedOrder};
 use crate::ledger::{Ballot, Head, Placement, Record};
 use crate::stored::{V2, Write};
 use crate::{Choice, Epoch, Generation, Link, Millis, Open, Proposal, Seat, Signed, Vote};
@@ -71,6 +71,8 @@ pub enum Command {
     },
     /// Most clocks are far behind the log's time. The entry has theirs.
     SetTimeBack,
+    /// Follows an order, and counts only if that made the roster that it names.
+    RosterReceipt(Box<RosterReceipt>),
 }
 
 /// What a logged vote is known by, without its id and key.

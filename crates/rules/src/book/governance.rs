@@ -1,8 +1,9 @@
 //! What changes a shard rather than one committee: foundings and roster orders.
 
-use super::{Book, Committee, Slot};
-use crate::fleet::{Roster, SignedOrder};
+use super::{Book, Command, Committee, Slot};
+use crate::fleet::{Roster, RosterReceipt, SignedOrder};
 use crate::ledger::Record;
+use crate::proof::Receipt;
 use crate::{Epoch, Link, Millis, Name, Refusal};
 use std::sync::Arc;
 
@@ -49,6 +50,26 @@ impl Book {
         if let Ok(roster) = self.check_order(&signed, self.state.time_ms) {
             self.state.roster = Some(roster);
             self.state.ledger.append(Record::Roster(signed));
+        }
+    }
+
+    /// What a leader logs right after `command`, if that is an order. It shares the order's entry,
+    /// so that no roster is made without the receipt of a node that was trusted before it.
+    pub fn receipt_for(
+        &self,
+        command: &Command,
+        sign: impl FnOnce(&[u8]) -> Receipt,
+    ) -> Option<Command> {
+        let Command::Order(signed) = command else { return None };
+        let next = self.state.roster.as_ref()?.apply(&signed.order).ok()?;
+        let receipt = sign(&RosterReceipt::message(&next.hash(self.fleet_genesis.network())));
+        Some(Command::RosterReceipt(Box::new(RosterReceipt { version: next.version(), receipt })))
+    }
+
+    pub(super) fn apply_roster_receipt(&mut self, receipt: RosterReceipt) {
+        let network = self.fleet_genesis.network();
+        if self.state.roster.as_ref().is_some_and(|roster| receipt.is_for(&roster.hash(network))) {
+            self.state.ledger.append(Record::RosterReceipt(receipt));
         }
     }
 }

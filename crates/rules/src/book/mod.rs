@@ -200,6 +200,7 @@ impl Book {
                 Command::VoteOnProposal(vote) => self.apply_proposal_vote(&vote),
                 Command::Found(link) => self.apply_founding(link),
                 Command::Order(order) => self.apply_order(order),
+                Command::RosterReceipt(receipt) => self.apply_roster_receipt(*receipt),
                 Command::Adopt(adoption) => self.apply_adoption(*adoption, times),
                 Command::Witnessed { ballot, length } => {
                     self.state.ledger.mark_witnessed(ballot, length);

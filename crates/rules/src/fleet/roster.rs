@@ -197,6 +197,11 @@ impl Roster {
         self.retention_ms
     }
 
+    /// Names this version of the roster of `network`, and every order that led to it.
+    pub fn hash(&self, network: Hash) -> Hash {
+        self.changes.iter().fold(network, super::history::hash_after)
+    }
+
     pub fn nodes(&self) -> &[Node] {
         &self.nodes
     }

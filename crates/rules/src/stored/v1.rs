@@ -28,6 +28,7 @@ layouts! {
     fleet::Node => Node,
     fleet::Order => Order,
     fleet::SignedOrder => SignedOrder,
+    fleet::RosterReceipt => RosterReceipt,
     ledger::Placement => Placement,
     ledger::Head => Head,
     ledger::Ballot => Ballot,
@@ -245,6 +246,14 @@ struct SignedOrder {
 }
 
 #[derive(Serialize, Deserialize)]
+#[serde(remote = "fleet::RosterReceipt")]
+struct RosterReceipt {
+    version: u64,
+    #[serde(with = "V1")]
+    receipt: crate::Endorsement,
+}
+
+#[derive(Serialize, Deserialize)]
 #[serde(remote = "ledger::Placement")]
 struct Placement {
     lineage: u32,
@@ -285,4 +294,6 @@ enum Record {
     Roster(#[serde(with = "V1")] Arc<fleet::SignedOrder>),
     /// Since version 2.
     Mark(#[serde(with = "V1")] ledger::EntryId),
+    /// Since version 2.
+    RosterReceipt(#[serde(with = "V1")] fleet::RosterReceipt),
 }
