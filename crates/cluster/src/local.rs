@@ -3,7 +3,7 @@
 use crate::files::{self, *};
 use crate::founding::{LocalOptions, found_local};
 use crate::health::Health;
-use crate::process::Process;
+use crate::process::{Environment, Process};
 use anyhow::{Context, Result, bail, ensure};
 use quorate_client::{Client, ClusterFile};
 use quorate_node::config::{Config, read_charter, read_json, read_toml};
@@ -29,6 +29,7 @@ pub struct LocalCluster {
     charter: Charter,
     /// Hears why a long wait goes on.
     pub(crate) on_delay: fn(&str),
+    environments: RwLock<BTreeMap<NodeId, Environment>>,
     /// Those that live in this directory.
     pub(crate) nodes: RwLock<BTreeMap<NodeId, Resident>>,
 }
@@ -67,8 +68,9 @@ impl LocalCluster {
         ensure!(Self::exists(dir), "there is no cluster in {}", dir.display());
         let dir = dir.canonicalize()?;
         let charter = read_charter(&dir.join(CHARTER))?;
-        let nodes = RwLock::default();
-        let cluster = Self { binary: binary.into(), dir, charter, on_delay: |_| (), nodes };
+        let (environments, nodes) = Default::default();
+        let cluster =
+            Self { binary: binary.into(), dir, charter, on_delay: |_| (), environments, nodes };
         cluster.reload()?;
         Ok(cluster)
     }
@@ -173,7 +175,9 @@ impl LocalCluster {
         let path = self.dir.join(NODES);
         let gate = File::open(&path)?;
         gate.lock()?;
-        ids.iter().try_for_each(|id| self.process(*id).start(&self.binary, &path))
+        let environments = self.environments.read().expect("no holder panics");
+        ids.iter()
+            .try_for_each(|id| self.process(*id).start(&self.binary, &path, environments.get(id)))
     }
 
     /// A planned stop: the node hands over what it leads. Returns when it has exited.
@@ -220,6 +224,11 @@ impl LocalCluster {
     /// From its next start, node `id` reaches these peers at these addresses.
     pub fn set_dial(&self, id: NodeId, dial: BTreeMap<NodeId, String>) -> Result<()> {
         self.configure(id, |config| config.dial = dial)
+    }
+
+    /// Whenever this handle starts node `id`, it gets these variables too.
+    pub fn set_environment(&self, id: NodeId, variables: Environment) {
+        self.environments.write().expect("no holder panics").insert(id, variables);
     }
 
     /// Keeps the state of each node in `root/ID`. Refused for a node that has state elsewhere.

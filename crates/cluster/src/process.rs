@@ -6,6 +6,7 @@
 use crate::files::{NODE_CONFIG, NODE_LOG, NODE_PID};
 use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
+use std::ffi::OsString;
 use std::fs::{File, TryLockError};
 use std::io::{Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -18,13 +19,15 @@ const POLL: Duration = Duration::from_millis(2);
 /// How long someone else's look at the pid file may keep a node from starting.
 const LOCK_PATIENCE: Duration = Duration::from_secs(5);
 
+pub type Environment = Vec<(&'static str, OsString)>;
+
 pub struct Process {
     pub dir: PathBuf,
 }
 
 impl Process {
     /// Does nothing if the node is running. It calls nobody while `gate` is locked.
-    pub fn start(&self, binary: &Path, gate: &Path) -> Result<()> {
+    pub fn start(&self, binary: &Path, gate: &Path, extra: Option<&Environment>) -> Result<()> {
         let path = self.dir.join(NODE_PID);
         let open = |path: &Path| {
             let opened =
@@ -52,6 +55,7 @@ impl Process {
             .env_remove("QUORATE_PASSPHRASE_FILE")
             .env_remove("PKCS11_PIN")
             .env_remove("SSH_AUTH_SOCK")
+            .envs(extra.into_iter().flatten().cloned())
             .stdin(pid_file.try_clone()?)
             .stdout(log.try_clone()?)
             .stderr(log)
