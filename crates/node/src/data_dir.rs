@@ -10,21 +10,26 @@ use std::io::ErrorKind;
 use std::path::Path;
 
 const OWNER: &str = "owner";
+/// Recorded before anything else is written, so that an older release refuses the directory. It
+/// would take newer records for damage, and set them aside.
+const FORMAT: u32 = 2;
 
 /// Creates and locks the directory, and makes it private. Another node's state would make two replicas of one.
 pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
     let attempt = || {
         let disk = RealDisk::open(dir)?;
-        let ours = format!("quorate/1 node {id} of network {network}\n");
-        match fs::read(dir.join(OWNER)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                private::write(&dir.join(OWNER), &ours)?
-            }
-            found => {
-                let found = String::from_utf8_lossy(&found?).into_owned();
-                let (ours, found) = (ours.trim(), found.trim());
-                ensure!(found == ours, "its file `{OWNER}` says {found:?}, and this is {ours:?}");
-            }
+        let owner = |format| format!("quorate/{format} node {id} of network {network}");
+        let (ours, path) = (owner(FORMAT), dir.join(OWNER));
+        let found = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            found => Some(String::from_utf8_lossy(&found?).trim().to_owned()),
+        };
+        if let Some(found) = &found {
+            let is_ours = (1..=FORMAT).any(|format| *found == owner(format));
+            ensure!(is_ours, "its file `{OWNER}` says {found:?}, and this is {ours:?}");
+        }
+        if found.as_ref() != Some(&ours) {
+            private::write(&path, &(ours + "\n"))?;
         }
         private::restrict_all(dir)?;
         Ok(disk)
@@ -47,5 +52,16 @@ mod tests {
         assert!(refusal(1, 8).contains("node 7"));
         assert!(refusal(2, 7).contains("network 0101"));
         assert!(open(1, 7).is_ok());
+    }
+
+    #[test]
+    fn an_older_directory_is_claimed_for_this_format_and_a_newer_one_is_left_alone() {
+        for (found, left, opens) in [(1, FORMAT, true), (FORMAT + 1, FORMAT + 1, false)] {
+            let dir = tempfile::tempdir().unwrap();
+            let owner = |format| format!("quorate/{format} node 7 of network {}\n", Hash::ZERO);
+            fs::write(dir.path().join(OWNER), owner(found)).unwrap();
+            assert_eq!(open(dir.path(), Hash::ZERO, 7).is_ok(), opens);
+            assert_eq!(fs::read_to_string(dir.path().join(OWNER)).unwrap(), owner(left));
+        }
     }
 }
