@@ -1,7 +1,15 @@
-# Example Prometheus rules, for a scrape job named `quorate`.
+# Prometheus rules for one fleet, scraped by a job named `quorate`. alerts.test.yml makes each fire.
 groups:
   - name: quorate
     rules:
+      # This also fires when the job has no targets. With no metrics, every rule below is silent.
+      - alert: QuorateFleetDown
+        expr: absent(up{job="quorate"} == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: No node answers.
+
       - alert: QuorateNodeDown
         expr: up{job="quorate"} == 0
         for: 2m
@@ -9,26 +17,44 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer. Restart it, or have it removed."
 
+      # Against the roster and not the targets, since a node that nobody scrapes still counts there.
       - alert: QuorateFleetMajorityAtRisk
-        expr: count(quorate_witness_sure == 1) / count(up{job="quorate"}) < 0.7
+        expr: >
+          (count(quorate_witness_sure == 1 unless on (instance) quorate_unready) or vector(0))
+          <= 0.75 * max(quorate_roster_nodes unless on (instance) quorate_unready{reason="removed"})
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: Rotations stop once only half of the nodes are up and caught up.
+          summary: A quarter of the roster or more is down or not ready. At half, rotations stop.
 
+      # By the leaders, since nobody reports on a shard whose replicas are all down.
       - alert: QuorateShardWithoutLeader
-        expr: quorate_replicas_leaderless > 0
-        for: 30s
+        expr: sum(quorate_replicas_leading) < max(quorate_shards)
+        for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "A shard on {{ $labels.instance }} has no leader. `quorate fleet status` says whom it waits for."
+          summary: A shard has no leader. `quorate fleet status` says whom it waits for.
 
-      - alert: QuorateNodeNotCatchingUp
-        expr: quorate_replicas_unsure > 0 or quorate_witness_sure == 0
+      - alert: QuorateShardAtRisk
+        expr: sum(quorate_shards_at_risk) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: A shard would stop if it lost one more replica. Restart no node that is up.
+
+      - alert: QuorateNodeNotReady
+        expr: quorate_ready == 0 unless on (instance) quorate_unready{reason="removed"}
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} does not count towards majorities yet."
+          summary: "{{ $labels.instance }} does not carry its share. The metric quorate_unready says why."
+
+      - alert: QuorateRemovedNodeRunning
+        expr: quorate_unready{reason="removed"}
+        for: 1h
+        labels: { severity: info }
+        annotations:
+          summary: "{{ $labels.instance }} was removed. Stop it once `quorate fleet status` is healthy."
 
       - alert: QuorateEpochsNotWitnessed
         expr: min_over_time(quorate_held_at_gate[2m]) > 0
@@ -40,13 +66,20 @@ groups:
         expr: quorate_disk_low == 1
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} is short of space, so its shards may refuse decisions. Add space, or set a retention."
+          summary: "{{ $labels.instance }} is short of space, so its shards may refuse decisions. Add space, or shorten the retention."
 
       - alert: QuorateDiskDamaged
         expr: increase(quorate_repairs_total[1d]) > 0
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found damaged data. It repairs itself; check the disk."
+
+      - alert: QuorateDamageNotRepaired
+        expr: quorate_damaged_records > 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} reaches no good copy of a damaged record. Wipe no disk, and start any node that is down."
 
       - alert: QuorateFrequentElections
         expr: delta(quorate_elections_won[10m]) / quorate_replicas > 1

@@ -158,7 +158,10 @@ impl Health {
                 _ => return Err(format!("shard {shard} has no serving leader")),
             }
         }
-        for ShardHealth { shard, unsure, .. } in &self.shards {
+        for ShardHealth { shard, unsure, unheard, .. } in &self.shards {
+            if let Some(node) = first_of(unheard) {
+                return Err(format!("shard {shard} does not hear node {node}"));
+            }
             if let Some(node) = first_of(unsure) {
                 return Err(format!("node {node} is catching up on shard {shard}"));
             }

@@ -34,7 +34,6 @@ pub struct Report {
     pub stopping: bool,
     pub steps: u64,
     pub busy_seconds: f64,
-    pub repairs: u64,
 }
 
 impl Node {

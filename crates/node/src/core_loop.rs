@@ -6,18 +6,15 @@ use crate::known_peers::{Admitted, PeerList};
 use crate::lanes::Lanes;
 use crate::readiness::{Moment, Sample};
 use crate::transport::Transport;
-use anyhow::{Result, bail};
+use anyhow::Result;
 use quorate_replica::{Metrics, Now, Output, Replica, Settings, Stop};
 use quorate_store::Disk;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
-use tracing::{error, info};
+use tracing::info;
 
 /// `/readyz` and `/metrics` are refreshed on this beat.
 const REPORT_EVERY_MS: u64 = 100;
-/// Damage that comes back this often, each time within [`REPAIR_HOLDS`], means a failing disk.
-const MAX_REPAIRS: u32 = 5;
-const REPAIR_HOLDS: Duration = Duration::from_secs(600);
 
 pub struct Core {
     pub node: Arc<Node>,
@@ -47,30 +44,16 @@ impl Clock {
 impl Core {
     /// Returns after [`Input::Exit`], or with the reason why the node cannot go on.
     pub fn run(&self) -> Result<()> {
-        let mut repairs = 0;
-        loop {
-            let began = Instant::now();
-            let lanes = Lanes::start(&self.node.inbox)?;
-            let ended = self.serve(&lanes);
-            // No job of the old replica may touch the disk once the next one opens it.
-            drop(lanes);
-            self.node.inbox.drop_finished_jobs();
-            self.node.report().replica = None;
-            self.node.responder.abandon();
-            let Err(damage @ Stop::Damaged { .. }) = ended else { return Ok(ended?) };
-            repairs = if began.elapsed() < REPAIR_HOLDS { repairs + 1 } else { 1 };
-            if repairs > MAX_REPAIRS {
-                bail!("{damage}, after {MAX_REPAIRS} repairs in a row; replace the disk");
-            }
-            error!("{damage}; it is set aside, and will be refilled from other nodes");
-            self.node.report().repairs += 1;
-        }
+        // Dropping the lanes waits for the writes that are under way.
+        let ended = self.serve(&Lanes::start(&self.node.inbox)?);
+        self.node.report().replica = None;
+        self.node.responder.abandon();
+        Ok(ended?)
     }
 
     fn serve(&self, lanes: &Lanes) -> Result<(), Stop> {
         let Self { node, clock, .. } = self;
-        let (settings, began) =
-            (Settings { seed: rand::random(), ..self.settings.clone() }, Instant::now());
+        let (settings, began) = (self.settings.clone(), Instant::now());
         let mut replica =
             Replica::open(settings, self.disk.clone(), node.verifier.clone(), clock.now())?;
         info!(took = ?began.elapsed(), "opened the data directory");

@@ -59,11 +59,6 @@ impl Inbox {
         inputs.append(&mut state.inputs);
     }
 
-    /// Forgets the finished jobs of a replica that is gone.
-    pub fn drop_finished_jobs(&self) {
-        self.lock().inputs.retain(|input| !matches!(input, Input::Done(_)));
-    }
-
     fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder panics")
     }

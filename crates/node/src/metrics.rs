@@ -24,7 +24,6 @@ pub fn collect(
         ready = u8::from(unready.is_none()), "1 while /readyz passes.";
         core_steps_total = report.steps, "Turns of the core thread.";
         core_busy_seconds_total = report.busy_seconds, "Time that the core thread spent working.";
-        repairs_total = report.repairs, "Times that damage was found while running.";
         verifier_cached_keys = verifier.cached_keys(), "Keys with tables in the verifier's cache.";
     };
     let why = Metric::new("quorate_unready", "1, with the reason, while /readyz fails.", 1.0);
@@ -39,7 +38,15 @@ fn of_replica(it: &Metrics) -> Vec<Metric> {
     samples! {
         witness_sure = u8::from(it.witness_sure), "1 if the witness has caught up since it started.";
         disk_low = u8::from(it.disk_low), "1 if the disk is so full that decisions are refused.";
+        damaged_records = it.health.damaged, "Damaged records that await repair.";
+        repairs_total = it.health.repaired, "Damaged records that were repaired.";
+        scrub_bytes_total = it.health.scrubbed_bytes, "Bytes that the scrubber has checked.";
+        scrub_passes_total = it.health.scrub_passes, "Passes that the scrubber has finished.";
+        scrub_files_left = it.health.scrub_left_files, "Files that its present pass has yet to check.";
         roster_version = it.roster_version, "The newest roster that this node knows.";
+        roster_nodes = it.roster_nodes, "Nodes in that roster.";
+        shards = it.network_shards, "Shards in the network.";
+        shards_at_risk = it.at_risk, "Shards led here that would stop with one more replica down.";
         replicas = it.shards, "Shards with a replica here.";
         replicas_leading = it.leading, "Shards that this node leads.";
         replicas_unsure = it.unsure, "Shards placed here that have not caught up since the start.";

@@ -1,4 +1,4 @@
-//! Follows `docs/recovery.md` through two disasters, on fifteen node processes.
+//! Follows `docs/recovery.md` through a lost disk and two disasters, on fifteen node processes.
 
 mod desk;
 
@@ -201,6 +201,7 @@ async fn lose_power(desk: &Desk) -> Result<()> {
     let waiting: BTreeSet<u32> =
         shards.filter(|(_, it)| it.replicas.contains(&DEAD)).map(|(shard, _)| shard).collect();
     let approved: Vec<_> = committees.iter().map(|it| (it.name(), it.approved.unwrap())).collect();
+    desk.follow(RUNBOOK, "Replacing a disk");
     let power_cut = || {
         cluster.ids().into_iter().try_for_each(|node| cluster.kill(node))?;
         cluster

@@ -23,6 +23,8 @@ pub struct Metrics {
     /// Shards placed here that it does not hold as a sure replica.
     pub unsure: usize,
     pub leaderless: usize,
+    /// Shards led here that are short of a replica, and would stop without one more.
+    pub at_risk: usize,
     /// Since it started. This one is a counter.
     pub elections_won: u64,
     /// Decisions and proposals that are open.
@@ -39,6 +41,8 @@ pub struct Metrics {
     /// Damage, repairs and the scrubber's progress.
     pub health: Health,
     pub roster_version: u64,
+    pub roster_nodes: usize,
+    pub network_shards: u32,
     /// The lowest number that its roster has not given out.
     pub next_node: NodeId,
 }
@@ -57,6 +61,7 @@ impl Metrics {
             leading: sum(|shard| shard.leads().into()),
             unsure: readiness::lacks(host, shards).len(),
             leaderless,
+            at_risk: shards.values().filter(|it| readiness::is_at_risk(host, it)).count(),
             elections_won: host.elections_won,
             open_items: sum(|shard| shard.core.book.open_items()),
             resident_items: sum(|shard| shard.core.book.resident_items()),
@@ -67,6 +72,8 @@ impl Metrics {
             disk_low: host.disk.is_low,
             health: host.health(),
             roster_version: host.witness.roster().version(),
+            roster_nodes: host.witness.roster().nodes().len(),
+            network_shards: host.settings.charter.shards,
             next_node: host.witness.roster().next_id(),
         }
     }

@@ -46,9 +46,13 @@ fn scripts_start_inspect_and_stop_a_local_cluster() {
 fn the_example_alerts_name_only_metrics_that_exist() {
     let network = Network::up(1, 1);
     network.found_committees();
-    let metrics = network.get(0, "/metrics");
+    // Only a node that is not ready says why.
+    network.cluster.prepare(1).unwrap();
+    network.cluster.start(1).unwrap();
+    let metrics = network.get(0, "/metrics") + &network.get(1, "/metrics");
     let alerts = include_str!("../../../../deploy/alerts.yml");
-    let words = alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    let rules = alerts.lines().filter(|line| !line.contains("summary:"));
+    let words = rules.flat_map(|line| line.split(|c: char| !c.is_ascii_alphanumeric() && c != '_'));
     for name in words.filter(|word| word.starts_with("quorate_")) {
         assert!(metrics.contains(&format!("# TYPE {name} ")), "{name} is not in:\n{metrics}");
     }

@@ -64,7 +64,7 @@ fn a_wiped_and_a_rolled_back_node_catch_up_and_then_carry_the_cluster() {
 }
 
 #[test]
-fn a_unreadable_log_is_refilled_from_the_other_nodes() {
+fn a_log_damaged_past_its_framing_is_kept_aside_and_refilled() {
     let network = Network::up(3, 3);
     let mut committees = network.found_committees();
     network.work(&mut committees);
@@ -76,7 +76,7 @@ fn a_unreadable_log_is_refilled_from_the_other_nodes() {
     fs::write(oldest, bytes).unwrap();
 
     network.heal();
-    assert!(network.log(0).contains("is damaged"), "{}", network.log(0));
+    assert!(network.data_dir(0).join("log.aside-1").is_dir(), "{}", network.log(0));
     network.kill([1]);
     network.work(&mut committees);
     network.check(&committees);

@@ -85,3 +85,34 @@ fn a_node_that_wakes_from_a_pause_does_not_repeat_its_last_word() {
     network.cluster.resume(0).unwrap();
     assert!(!network.is_ready(0));
 }
+
+#[test]
+fn leaders_count_the_shards_that_could_not_bear_another_failure() {
+    let network = Network::up(5, 5);
+    let at_risk = |up: NodeId| -> f64 {
+        (0..up).map(|id| network.metric(id, "quorate_shards_at_risk").unwrap()).sum()
+    };
+    network.kill([3, 4]);
+    until("all four are at risk", || at_risk(3) == 4.0);
+    network.cluster.start(3).unwrap();
+    until("it is ready", || network.is_ready(3));
+    until("none is", || at_risk(4) == 0.0);
+}
+
+#[test]
+fn damage_that_awaits_repair_shows_in_readyz_and_in_the_fleets_status() {
+    // With one replica there is no copy to repair from, so the damage stays to be seen.
+    let network = Network::up(1, 1);
+    network.work(&mut network.found_committees());
+    network.cluster.down().unwrap();
+    let segment = network.data_dir(0).join("log/000000000000.log");
+    let mut bytes = fs::read(&segment).unwrap();
+    let payload = bytes.windows(3).position(|it| it == b"pay").expect("the first decision");
+    bytes[payload] ^= 1;
+    fs::write(segment, bytes).unwrap();
+
+    network.cluster.start(0).unwrap();
+    network.assert_unready(0, "damaged");
+    assert!(network.metric(0, "quorate_damaged_records") > Some(0.0));
+    until("the status says so", || network.quorate("fleet status").contains("awaiting repair"));
+}

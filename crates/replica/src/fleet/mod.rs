@@ -7,11 +7,14 @@ mod reads;
 
 use crate::host::{Caller, Host, Pending};
 use crate::router::Shards;
+use crate::stop::unless_damaged;
 use crate::{Stop, format, map};
 use bytes::Bytes;
 use quorate_rules::ledger::Head;
 use quorate_rules::reply::{FleetView, NodeReport};
-use quorate_rules::{EpochNumber, Name, NodeId, Reply, Request, ShardId, Unknown, Verified};
+use quorate_rules::{
+    Answer, EpochNumber, Name, NodeId, Reply, Request, ShardId, Unknown, Verified,
+};
 use quorate_witness::{MAX_STATUS_BYTES, Token};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -24,8 +27,8 @@ const MAX_WAITING: usize = 20_000;
 /// What a node tells a survey.
 #[derive(Serialize, Deserialize)]
 struct Status {
-    /// The newest epoch of the fleet committee that it holds.
-    fleet_epoch: EpochNumber,
+    /// The newest epoch of the fleet committee that it holds, unless that record is damaged.
+    fleet_epoch: Option<EpochNumber>,
     roster_version: u64,
     /// Shards for which its own log names voters that are mostly written off.
     stuck: Vec<ShardId>,
@@ -105,7 +108,7 @@ impl Fleet {
         heads: &[(ShardId, Option<Head>)],
     ) -> Result<(), Stop> {
         for (caller, request) in self.take(token) {
-            let answer = reads::answer(host, &request, heads)?;
+            let answer = or_busy(reads::answer(host, &request, heads))?;
             host.reply(caller, answer);
         }
         Ok(())
@@ -132,7 +135,7 @@ impl Fleet {
                 let reason = format!("node {} has an old roster", host.id());
                 Err(Unknown::Disconnected { reason }.into())
             } else if let Request::Order(signed) = &*request {
-                orders::carry_out(host, signed, &statuses, &self.losses)?
+                or_busy(orders::carry_out(host, signed, &statuses, &self.losses))?
             } else {
                 let network = map::network(host, shards, &self.losses);
                 let down = network
@@ -142,7 +145,7 @@ impl Fleet {
                     .filter(|id| !statuses.contains_key(id))
                     .collect();
                 let reports = statuses.values().map(|status| status.report.clone()).collect();
-                let order_epoch = orders::authority(host, &statuses)?;
+                let order_epoch = unless_damaged(orders::authority(host, &statuses))?.flatten();
                 Ok(Reply::Fleet(Box::new(FleetView { network, reports, down, order_epoch })))
             };
             host.reply(caller, answer);
@@ -151,11 +154,18 @@ impl Fleet {
     }
 }
 
+/// A damaged record is being repaired, and the caller must hear something meanwhile.
+fn or_busy(answer: Result<Answer, Stop>) -> Result<Answer, Stop> {
+    Ok(unless_damaged(answer)?.unwrap_or(Err(Unknown::Busy.into())))
+}
+
 /// Sets what this node tells surveys.
 pub(crate) fn publish_status(host: &mut Host, shards: &Shards) -> Result<(), Stop> {
     let fleet = Name::fleet();
-    let fleet_epoch =
-        host.witness.witnessed(fleet.shard(host.settings.charter.shards)).epoch_number(&fleet)?;
+    let held =
+        host.witness.witnessed(fleet.shard(host.settings.charter.shards)).epoch_number(&fleet);
+    // Giving up here would leave the last status standing, which says that nothing is damaged.
+    let fleet_epoch = unless_damaged(held.map_err(Stop::from))?.map(|held| held.unwrap_or(1));
     // A replica's report is under 64 bytes, and the two lists of shards take up to 4 bytes a shard.
     // So this leaves out nothing below 750 shards on a node.
     let room = MAX_STATUS_BYTES - 4 * host.settings.charter.shards as usize;
@@ -170,13 +180,13 @@ pub(crate) fn publish_status(host: &mut Host, shards: &Shards) -> Result<(), Sto
         disk_low: host.disk.is_low,
         witness_sure: host.witness_is_sure(),
         lacks: readiness::lacks(host, shards),
-        damaged: 0,
+        damaged: host.health().damaged,
         replicas,
     };
     let stuck =
         shards.iter().filter(|(_, it)| it.is_stuck(host)).map(|(shard, _)| *shard).collect();
     let mut bytes = Vec::new();
-    let (fleet_epoch, roster_version) = (fleet_epoch.unwrap_or(1), host.witness.roster().version());
+    let roster_version = host.witness.roster().version();
     format::encode(&Status { fleet_epoch, roster_version, stuck, report }, &mut bytes);
     host.witness.set_status(bytes.into());
     Ok(())

@@ -21,11 +21,10 @@ pub(super) fn authority(
     let (roster, charter) = (host.witness.roster(), &host.settings.charter);
     let fleet = host.witness.witnessed(Name::fleet().shard(charter.shards)).epoch(&Name::fleet())?;
     let fleet = fleet.unwrap_or_else(|| Arc::new(charter.fleet_genesis()));
+    let held = || reached.iter().filter_map(|(id, status)| Some((*id, status.fleet_epoch?)));
     let is_majority =
-        reached.keys().filter(|id| roster.node(**id).is_some()).count() * 2 > roster.nodes().len();
-    Ok(Some(fleet).filter(|fleet| {
-        is_majority && reached.values().all(|status| status.fleet_epoch <= fleet.number())
-    }))
+        held().filter(|(id, _)| roster.node(*id).is_some()).count() * 2 > roster.nodes().len();
+    Ok(Some(fleet).filter(|fleet| is_majority && held().all(|(_, epoch)| epoch <= fleet.number())))
 }
 
 pub(super) fn carry_out(

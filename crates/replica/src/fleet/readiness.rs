@@ -11,8 +11,10 @@
 use crate::frame::Message;
 use crate::host::Host;
 use crate::router::Shards;
-use quorate_rules::ShardId;
+use crate::shard::Shard;
 use quorate_rules::ledger::Placement;
+use quorate_rules::{NodeId, ShardId};
+use std::collections::BTreeSet;
 
 const PING_EVERY_MS: u64 = 500;
 /// How long a node counts as in touch after it was heard.
@@ -27,6 +29,8 @@ pub(crate) fn unready(host: &Host, shards: &Shards) -> Option<&'static str> {
         "stopping"
     } else if !is_member(host) {
         "not_in_roster"
+    } else if host.health().damaged > 0 {
+        "damaged"
     } else if !host.witness_is_sure() {
         "witness_unsure"
     } else if !lacks(host, shards).is_empty() {
@@ -69,9 +73,34 @@ pub(crate) fn lacks(host: &Host, shards: &Shards) -> Vec<ShardId> {
         let local = shards.get(shard).filter(|it| it.core.group.lineage >= placement.lineage);
         let raft = local.map(|local| &local.core.raft);
         let votes = raft.and_then(|it| it.membership()).is_some_and(|it| it.is_voter(host.id()));
-        !raft.is_some_and(|raft| raft.is_sure()) && (votes || names_us(&placement))
+        // A witness that has just caught up may not yet know that the newest placement was witnessed.
+        let is_named = || {
+            names_us(&placement)
+                || host
+                    .witness
+                    .accepted(*shard)
+                    .placement()
+                    .is_some_and(|it| it.lineage >= placement.lineage && names_us(it))
+        };
+        !raft.is_some_and(|raft| raft.is_sure()) && (votes || is_named())
     };
     (0..host.settings.charter.shards).filter(is_lacking).collect()
+}
+
+/// Whether this node leads `shard`, and counts on a bare majority of its voters for want of the rest.
+pub(crate) fn is_at_risk(host: &Host, shard: &Shard) -> bool {
+    let raft = &shard.core.raft;
+    let Some(membership) = raft.membership().filter(|_| shard.leads()) else { return false };
+    let followers = raft.status().followers;
+    let counts = |node: &&NodeId| {
+        let is_sure = followers.iter().any(|it| it.id == **node && it.sure);
+        **node == host.id() || is_sure && host.peers.heard_within(host.clock(), **node, IN_TOUCH_MS)
+    };
+    let is_bare = |voters: &BTreeSet<NodeId>| {
+        let counted = voters.iter().filter(counts).count();
+        counted < voters.len() && counted <= voters.len() / 2 + 1
+    };
+    is_bare(&membership.voters) || is_bare(&membership.outgoing)
 }
 
 /// A replica notices by its leader's silence that it is cut off. A node that only witnesses has no

@@ -1,0 +1,129 @@
+# `promtool test rules deploy/alerts.test.yml`. Each case lists every alert that fires.
+rule_files: [alerts.yml]
+
+tests:
+  - name: a healthy fleet is silent
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x90 }
+      - { series: 'quorate_ready{instance="a"}', values: 1x90 }
+      - { series: 'quorate_witness_sure{instance="a"}', values: 1x90 }
+      - { series: 'quorate_roster_nodes{instance="a"}', values: 1x90 }
+      - { series: 'quorate_shards{instance="a"}', values: 20x90 }
+      - { series: 'quorate_replicas{instance="a"}', values: 20x90 }
+      - { series: 'quorate_replicas_leading{instance="a"}', values: 20x90 }
+      - { series: 'quorate_shards_at_risk{instance="a"}', values: 0x90 }
+      - { series: 'quorate_elections_won{instance="a"}', values: 20x90 }
+      - { series: 'quorate_held_at_gate{instance="a"}', values: 0x88 3 3 }
+      - { series: 'quorate_core_busy_seconds_total{instance="a"}', values: 0+30x90 }
+    promql_expr_test:
+      - expr: &firing group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples: []
+
+  - name: every node is down
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 0x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="QuorateFleetDown"}', value: 1 }
+          - { labels: '{alertname="QuorateNodeDown"}', value: 1 }
+
+  - name: the job has no targets
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="QuorateFleetDown"}', value: 1 }
+
+  - name: the only node is up and not ready
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x20 }
+      - { series: 'quorate_ready{instance="a"}', values: 0x20 }
+      - { series: 'quorate_unready{instance="a",reason="witness_unsure"}', values: 1x20 }
+      - { series: 'quorate_witness_sure{instance="a"}', values: 0x20 }
+      - { series: 'quorate_roster_nodes{instance="a"}', values: 1x20 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="QuorateFleetMajorityAtRisk"}', value: 1 }
+          - { labels: '{alertname="QuorateNodeNotReady"}', value: 1 }
+
+  - name: a removed node does not stand in for one of the roster that nobody scrapes
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x90 }
+      - { series: 'quorate_witness_sure{instance="a"}', values: 1x90 }
+      - { series: 'quorate_roster_nodes{instance="a"}', values: 2x90 }
+      - { series: 'quorate_ready{instance="old"}', values: 0x90 }
+      - { series: 'quorate_witness_sure{instance="old"}', values: 1x90 }
+      - { series: 'quorate_unready{instance="old",reason="removed"}', values: 1x90 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 90m
+        exp_samples:
+          - { labels: '{alertname="QuorateFleetMajorityAtRisk"}', value: 1 }
+          - { labels: '{alertname="QuorateRemovedNodeRunning"}', value: 1 }
+
+  - name: one shard has no replica left to report, and another a bare majority
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x10 }
+      - { series: 'quorate_shards{instance="a"}', values: 20x10 }
+      - { series: 'quorate_replicas_leading{instance="a"}', values: 19x10 }
+      - { series: 'quorate_shards_at_risk{instance="a"}', values: 1x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="QuorateShardWithoutLeader"}', value: 1 }
+          - { labels: '{alertname="QuorateShardAtRisk"}', value: 1 }
+
+  - name: a disk is failing
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x40 }
+      - { series: 'quorate_disk_low{instance="a"}', values: 1x40 }
+      - { series: 'quorate_damaged_records{instance="a"}', values: 0x5 2x34 }
+      - { series: 'quorate_repairs_total{instance="a"}', values: 0x5 1x34 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 40m
+        exp_samples:
+          - { labels: '{alertname="QuorateDiskLow"}', value: 1 }
+          - { labels: '{alertname="QuorateDiskDamaged"}', value: 1 }
+          - { labels: '{alertname="QuorateDamageNotRepaired"}', value: 1 }
+
+  - name: a node is overloaded
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x40 }
+      - { series: 'quorate_held_at_gate{instance="a"}', values: 7x40 }
+      - { series: 'quorate_replicas{instance="a"}', values: 4x40 }
+      - { series: 'quorate_elections_won{instance="a"}', values: 0+1x40 }
+      - { series: 'quorate_api_shed_total{instance="a",class="new_work"}', values: 0+9x40 }
+      - { series: 'quorate_core_busy_seconds_total{instance="a"}', values: 0+57x40 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 40m
+        exp_samples:
+          - { labels: '{alertname="QuorateEpochsNotWitnessed"}', value: 1 }
+          - { labels: '{alertname="QuorateFrequentElections"}', value: 1 }
+          - { labels: '{alertname="QuorateSheddingLoad"}', value: 1 }
+          - { labels: '{alertname="QuorateCoreSaturated"}', value: 1 }
+
+  - name: a stranger keeps calling
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x40 }
+      - { series: 'quorate_peer_refusals_total{instance="a"}', values: 0+60x40 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 40m
+        exp_samples:
+          - { labels: '{alertname="QuorateStrangerCalling"}', value: 1 }
