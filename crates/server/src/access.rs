@@ -13,7 +13,7 @@ use quorate_crypto::Hash;
 use rustls::crypto::ring;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, RwLock};
 use subtle::ConstantTimeEq;
 use tokio_rustls::TlsAcceptor;
 
@@ -24,6 +24,7 @@ pub(crate) const MIN_TOKEN_CHARS: usize = 16;
 pub struct Security {
     pub tls: Option<Tls>,
     /// What clients must present, as a bearer token or as the password of Basic authentication.
+    /// Each line is a token and any will do, so that a new one can overlap the old.
     pub token: Option<String>,
 }
 
@@ -35,7 +36,7 @@ pub struct Tls {
 }
 
 impl Tls {
-    pub(crate) fn acceptor(&self) -> Result<TlsAcceptor, SetupError> {
+    fn acceptor(&self) -> Result<TlsAcceptor, SetupError> {
         let chain = CertificateDer::pem_slice_iter(self.certificate_pem.as_bytes())
             .collect::<Result<_, _>>()
             .map_err(SetupError::Certificate)?;
@@ -68,30 +69,50 @@ pub(crate) enum Denial {
     Network,
 }
 
-pub(crate) struct Access {
-    /// Comparing digests keeps even the token's length out of the timing.
-    token_digest: Option<Hash>,
-    network: Hash,
+/// A listener's certificate and tokens, which can be replaced while it runs.
+#[derive(Clone)]
+pub struct Credentials {
+    address: SocketAddr,
+    access: Arc<RwLock<Arc<Access>>>,
 }
 
-impl Access {
-    pub fn new(
+impl Credentials {
+    pub(crate) fn new(
         security: &Security,
         address: SocketAddr,
         network: Hash,
     ) -> Result<Self, SetupError> {
+        let access = Arc::new(Access::new(security, address, network)?);
+        Ok(Self { address, access: Arc::new(access.into()) })
+    }
+
+    /// Later handshakes and calls use `security`. On an error, nothing changes.
+    pub fn replace(&self, security: &Security) -> Result<(), SetupError> {
+        let access = Access::new(security, self.address, self.access().network)?;
+        *self.access.write().expect("no holder of this lock panics") = Arc::new(access);
+        Ok(())
+    }
+
+    pub(crate) fn access(&self) -> Arc<Access> {
+        self.access.read().expect("no holder of this lock panics").clone()
+    }
+}
+
+pub(crate) struct Access {
+    pub tls: Option<TlsAcceptor>,
+    /// Comparing digests keeps even a token's length out of the timing.
+    token_digests: Option<Vec<Hash>>,
+    network: Hash,
+}
+
+impl Access {
+    fn new(security: &Security, address: SocketAddr, network: Hash) -> Result<Self, SetupError> {
         let Security { tls, token } = security;
         if !address.ip().to_canonical().is_loopback() && (tls.is_none() || token.is_none()) {
             return Err(SetupError::Exposed(address));
         }
-        let token = token.as_deref().map(str::trim);
-        let sound = |token: &str| {
-            token.len() >= MIN_TOKEN_CHARS && token.bytes().all(|byte| byte.is_ascii_graphic())
-        };
-        if !token.is_none_or(sound) {
-            return Err(SetupError::WeakToken);
-        }
-        Ok(Self { token_digest: token.map(|token| Hash::of(token.as_bytes())), network })
+        let token_digests = token.as_deref().map(digests).transpose()?;
+        Ok(Self { tls: tls.as_ref().map(Tls::acceptor).transpose()?, token_digests, network })
     }
 
     /// A hostile page can post to this port, which `Origin` gives away, or rebind its own name to
@@ -99,10 +120,11 @@ impl Access {
     pub fn check(&self, uri: &Uri, headers: &HeaderMap) -> Result<(), Denial> {
         let text = |name: &str| headers.get(name).map(|value| value.to_str().unwrap_or_default());
         let host = uri.authority().map(Authority::as_str).or_else(|| text(HOST.as_str()));
-        match self.token_digest {
+        match &self.token_digests {
             Some(expected) => {
                 let given = text(AUTHORIZATION.as_str()).and_then(presented_token_digest);
-                if !given.is_some_and(|given| given.0.ct_eq(&expected.0).into()) {
+                let is_known = |given: Hash| expected.iter().any(|it| given.0.ct_eq(&it.0).into());
+                if !given.is_some_and(is_known) {
                     return Err(Denial::Token);
                 }
             }
@@ -119,6 +141,17 @@ impl Access {
         }
         Ok(())
     }
+}
+
+fn digests(lines: &str) -> Result<Vec<Hash>, SetupError> {
+    let tokens: Vec<_> = lines.lines().map(str::trim).filter(|line| !line.is_empty()).collect();
+    let is_sound = |token: &&str| {
+        token.len() >= MIN_TOKEN_CHARS && token.bytes().all(|byte| byte.is_ascii_graphic())
+    };
+    if tokens.is_empty() || !tokens.iter().all(is_sound) {
+        return Err(SetupError::WeakToken);
+    }
+    Ok(tokens.iter().map(|token| Hash::of(token.as_bytes())).collect())
 }
 
 fn presented_token_digest(authorization: &str) -> Option<Hash> {

@@ -1,7 +1,11 @@
 //! The gRPC services: Quorate, health and reflection.
 
+use crate::body::{self, Unread};
 use crate::intake::Intake;
-use crate::responder::{Ended, Session};
+use crate::responder::Session;
+use crate::room::Room;
+use axum::body::Body;
+use axum::{extract, response};
 use futures_util::{Stream, StreamExt, stream};
 use prost::Message;
 use quorate_api::pb::quorate_server::{Quorate, QuorateServer, SERVICE_NAME};
@@ -17,6 +21,7 @@ use tonic::{Status, Streaming, service::Routes};
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_server::{self, HealthServer};
 use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
+use tower::ServiceExt;
 
 /// A batch of responses ends with the one that takes it past this size.
 const RESPONSE_BATCH_BYTES: usize = 256 << 10;
@@ -24,6 +29,10 @@ const RESPONSE_BATCH_BYTES: usize = 256 << 10;
 const MAX_HEALTH_BYTES: usize = 1024;
 /// How often a health watch looks for a change.
 const HEALTH_POLL: Duration = Duration::from_secs(1);
+
+const CALL_PATH: &str = "/quorate.v1.Quorate/Call";
+/// A flag and a length come before each message.
+const FRAME_HEAD_BYTES: usize = 5;
 
 type Rpc<T> = Result<tonic::Response<T>, Status>;
 
@@ -40,6 +49,27 @@ pub(crate) fn routes(intake: &Arc<Intake>, streams: Arc<Semaphore>) -> Routes {
         .add_service(reflection().build_v1().expect("the descriptors were compiled in"))
         .add_service(reflection().build_v1alpha().expect("the descriptors were compiled in"))
         .prepare()
+}
+
+/// The body of a single call is read here, so that it shares the budget of HTTP's.
+pub(crate) async fn serve(
+    routes: Routes,
+    call: extract::Request,
+    body_bytes: &Arc<Room>,
+) -> response::Response {
+    let (head, mut body) = call.into_parts();
+    let mut _share = None;
+    if head.uri.path() == CALL_PATH {
+        match body::read(body, FRAME_HEAD_BYTES + MAX_MESSAGE_BYTES, body_bytes).await {
+            Ok((bytes, share)) => (body, _share) = (bytes.into(), Some(share)),
+            Err(why @ Unread::TooLarge) => {
+                return Status::out_of_range(why.to_string()).into_http();
+            }
+            Err(why) => return Status::unavailable(why.to_string()).into_http(),
+        }
+    }
+    let Ok(response) = routes.oneshot(extract::Request::from_parts(head, body)).await;
+    response.map(Body::new)
 }
 
 struct Service {
@@ -140,7 +170,7 @@ impl Stream for Exchange {
             let read = self.read(cx)?;
             match self.session.poll_responses(cx) {
                 Poll::Ready(Ok(responses)) => self.unsent = responses.into_iter(),
-                Poll::Ready(Err(Ended)) => Err(Status::unavailable(Ended::REASON))?,
+                Poll::Ready(Err(ended)) => Err(Status::unavailable(ended.to_string()))?,
                 Poll::Pending => match read {
                     Some(0) => break,
                     Some(_) => {}

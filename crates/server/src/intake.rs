@@ -6,14 +6,14 @@
 
 use crate::limits::{Class, effort, weight};
 use crate::pace::Pace;
-use crate::responder::{Ended, Session};
+use crate::responder::Session;
 use crate::{Backend, Options, Responder, ServerLimits, Ticket};
 use quorate_crypto::BulkVerifier;
 use quorate_rules::{Failure, NodeId, Refusal, Request, Response, Unknown, admit};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
-use std::{collections::VecDeque, future::poll_fn};
+use std::{collections::VecDeque, future::poll_fn, ops::Range};
 
 /// About a millisecond of work, after which a worker turns to its sockets again.
 const SLICE_EFFORT: usize = 256;
@@ -89,6 +89,7 @@ impl Queue {
 
 impl Intake {
     pub fn new(options: &Options, backend: Arc<dyn Backend>) -> Self {
+        options.responder.limit_unread(options.limits.reply_bytes as usize);
         Self {
             backend,
             responder: options.responder.clone(),
@@ -147,26 +148,18 @@ impl Intake {
         }
     }
 
-    /// The responses to a few requests, in their order.
-    pub async fn call_many(self: &Arc<Self>, requests: Vec<Decoded>) -> Vec<Response> {
-        let Some(session) = self.responder.open_session() else {
-            return vec![self.fail(Unknown::Busy); requests.len()];
-        };
-        let mut responses = vec![None; requests.len()];
-        let mut missing = requests.len();
-        self.enter(&session, (0..).zip(requests).collect());
-        while missing > 0 {
-            let Ok(arrived) = poll_fn(|cx| session.poll_responses(cx)).await else { break };
-            missing -= arrived.len();
-            for (tag, response) in arrived {
-                responses[tag as usize] = Some(response);
-            }
+    /// Returns once every request has its response.
+    pub async fn call_many(self: &Arc<Self>, requests: Vec<Decoded>) -> InOrder {
+        let (session, tags) = (self.responder.open_session(), 0..requests.len() as u32);
+        if let Some(session) = &session {
+            self.enter(session, tags.clone().zip(requests).collect());
+            poll_fn(|cx| session.poll_sorted(cx)).await;
         }
-        responses.into_iter().map(|each| each.unwrap_or_else(|| self.fail(Ended))).collect()
+        InOrder { node: self.node, session, tags }
     }
 
     pub async fn call(self: &Arc<Self>, request: Decoded) -> Response {
-        self.call_many(vec![request]).await.pop().expect("one response for each request")
+        self.call_many(vec![request]).await.next().expect("one response for each request")
     }
 
     async fn check_until_empty(self: Arc<Self>) {
@@ -213,8 +206,30 @@ impl Intake {
     }
 }
 
-impl From<Ended> for Failure {
-    fn from(_: Ended) -> Self {
-        Unknown::Disconnected { reason: Ended::REASON.into() }.into()
+/// The responses of one call. They stay in its mailbox, where they are counted, until they are taken.
+pub(crate) struct InOrder {
+    node: NodeId,
+    /// `None` if the node had no session to spare.
+    session: Option<Session>,
+    tags: Range<u32>,
+}
+
+impl Iterator for InOrder {
+    type Item = Response;
+
+    fn next(&mut self) -> Option<Response> {
+        let tag = self.tags.next()?;
+        let why = match self.session.as_ref().map(|session| session.take(tag)) {
+            Some(Ok(response)) => return Some(response),
+            Some(Err(ended)) => Unknown::Disconnected { reason: ended.to_string() },
+            None => Unknown::Busy,
+        };
+        Some(Response { answer: Err(why.into()), served_by: self.node })
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        self.tags.size_hint()
     }
 }
+
+impl ExactSizeIterator for InOrder {}

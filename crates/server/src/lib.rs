@@ -13,6 +13,7 @@
 
 mod access;
 mod backend;
+mod body;
 mod grpc;
 mod http;
 mod intake;
@@ -21,9 +22,10 @@ mod listener;
 mod metrics;
 mod pace;
 mod responder;
+mod room;
 mod ticket;
 
-pub use access::{Security, Tls};
+pub use access::{Credentials, Security, Tls};
 pub use backend::{Backend, Metric, Ticket};
 pub use limits::ServerLimits;
 pub use listener::{Options, Server, SetupError};

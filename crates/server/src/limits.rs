@@ -1,15 +1,17 @@
 //! What a server holds at most, and whom it turns away first.
 
 use quorate_crypto::{Algorithm, PublicKey};
-use quorate_rules::Request;
+use quorate_rules::reply::{DecisionView, ProposalView};
+use quorate_rules::{Answer, Epoch, Link, Reply, Request};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 /// The ceilings that an operator may change.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ServerLimits {
-    /// Client connections. Further ones wait in the kernel's queue.
+    /// Client connections, though never more than half the limit on open files. A further one takes
+    /// the place of the longest idle, or else waits.
     pub connections: u32,
     /// Open `Exchange` streams.
     pub streams: u32,
@@ -18,8 +20,10 @@ pub struct ServerLimits {
     /// Reads that wait for a change, and items asked for in pages. They are counted apart, so that
     /// no number of watchers or auditors makes a node refuse an open.
     pub waiting: u32,
-    /// Bytes of HTTP bodies being read or answered.
+    /// Bytes of the bodies of single calls, being read or answered.
     pub body_bytes: u32,
+    /// Memory of replies that their clients have yet to read. Past it, the client with most loses them.
+    pub reply_bytes: u32,
 }
 
 impl Default for ServerLimits {
@@ -30,6 +34,7 @@ impl Default for ServerLimits {
             in_flight: 128 * 1024,
             waiting: 256 * 1024,
             body_bytes: 128 << 20,
+            reply_bytes: 256 << 20,
         }
     }
 }
@@ -122,6 +127,36 @@ pub(crate) fn weight(request: &Request) -> u32 {
         Request::Order(_) => quorate_api::MAX_REQUEST_BYTES / UNIT_BYTES,
     };
     extra.saturating_add(1).min(crate::ticket::MAX_WEIGHT as usize) as u32
+}
+
+/// Roughly the bytes that an answer holds. An epoch is shared with its shard, if that is on this
+/// node, and is counted all the same.
+pub(crate) fn footprint(answer: &Answer) -> usize {
+    /// A member, a vote, a signature, an event or a node.
+    const ENTRY_BYTES: usize = 128;
+    let epoch = |epoch: &Arc<Epoch>| epoch.members().len();
+    let link = |link: &Arc<Link>| 2 * epoch(link.epoch());
+    let decision = |view: &DecisionView| 2 + view.votes.len();
+    let proposal = |view: &ProposalView| 2 + view.votes.len() + epoch(&view.proposal.body.next);
+    let entries: usize = match answer {
+        Err(_) | Ok(Reply::Voted(_) | Reply::Opened(_) | Reply::Ordered { .. }) => 0,
+        Ok(Reply::Committee(view)) => epoch(&view.epoch),
+        Ok(Reply::Decision(view)) => decision(view),
+        Ok(Reply::Proposal(view)) => proposal(view),
+        Ok(Reply::Chain(chain)) => chain.links.iter().map(link).sum(),
+        Ok(Reply::Certificate(it)) => {
+            2 * epoch(&it.epoch) + it.open.body.payload.0.len() / ENTRY_BYTES
+        }
+        Ok(Reply::Items(page)) => {
+            page.decisions.iter().map(decision).chain(page.proposals.iter().map(proposal)).sum()
+        }
+        Ok(Reply::Events(page)) => page.events.len(),
+        Ok(Reply::Committees(page)) => page.epochs.iter().map(epoch).sum(),
+        Ok(Reply::Network(view)) => view.nodes.len() + view.shards.len(),
+        Ok(Reply::Fleet(view)) => view.reports.iter().map(|it| 2 + it.replicas.len()).sum(),
+        Ok(Reply::Roster(history)) => history.charter.nodes.len() + history.receipts.len(),
+    };
+    ENTRY_BYTES * (1 + entries)
 }
 
 /// Roughly the time that admitting a request takes, in Ed25519 signatures checked in bulk.

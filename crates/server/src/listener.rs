@@ -1,16 +1,19 @@
 //! Connections: accepting them, bounding them, and giving each call to gRPC or HTTP.
 
-use crate::access::{Access, Denial, MIN_TOKEN_CHARS};
+use crate::access::{Credentials, Denial, MIN_TOKEN_CHARS};
 use crate::intake::Intake;
 use crate::metrics::Gauges;
+use crate::room::{Job, Room, Share};
 use crate::{Backend, Responder, Security, ServerLimits, grpc, http};
 use axum::http::{Request, header::CONTENT_TYPE};
-use axum::response::Response;
+use axum::{body::Body, response::Response};
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use quorate_crypto::{BulkVerifier, Hash};
 use quorate_rules::NodeId;
+use rustix::process::{Resource, getrlimit};
 use rustls::pki_types::pem;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -20,7 +23,6 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
-use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 use tower::ServiceExt;
 
@@ -28,11 +30,16 @@ use tower::ServiceExt;
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// For a client that neither sends nor reads. It outlasts the longest wait.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// An HTTP/2 client answers a ping, so a quiet stream such as a health watch is not taken for idle.
+const PING_INTERVAL: Duration = Duration::from_secs(20);
 /// For the calls on a connection that is closing.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
-/// After `accept` fails, as it does when the process has no file descriptor left.
+/// After `accept` fails, as it does when the process has no file descriptor left, and while every
+/// connection is in a call.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-const CALLS_PER_CONNECTION: u32 = 256;
+/// Further calls are told `busy`. HTTP/2's own limit is set higher, because a client that reaches
+/// it queues its calls in silence, quick ones behind long waits.
+const CALLS_PER_CONNECTION: u32 = 4096;
 const MAX_HEAD_BYTES: u32 = 16 << 10;
 /// Unread bytes on one HTTP/2 stream. A connection may hold twice as many.
 const WINDOW_BYTES: u32 = 2 << 20;
@@ -73,8 +80,7 @@ pub struct Server {
 
 /// What all connections share.
 struct Front {
-    tls: Option<TlsAcceptor>,
-    access: Access,
+    credentials: Credentials,
     protocols: Builder<TokioExecutor>,
     grpc: tonic::service::Routes,
     http: axum::Router,
@@ -89,17 +95,17 @@ impl Server {
         options: Options,
         backend: Arc<dyn Backend>,
     ) -> Result<Self, SetupError> {
-        let access = Access::new(&options.security, listener.local_addr()?, options.network)?;
-        let tls = options.security.tls.as_ref().map(|tls| tls.acceptor()).transpose()?;
+        let address = listener.local_addr()?;
+        let credentials = Credentials::new(&options.security, address, options.network)?;
         let intake = Arc::new(Intake::new(&options, backend));
         let gauges = Arc::new(Gauges {
-            connections: Arc::new(Semaphore::new(options.limits.connections as usize)),
+            connections: Room::new(options.limits.connections.min(files_for_clients())),
+            body_bytes: Room::new(options.limits.body_bytes),
             streams: Arc::new(Semaphore::new(options.limits.streams as usize)),
             denied: AtomicU64::default(),
         });
         let front = Front {
-            tls,
-            access,
+            credentials,
             protocols: protocols(),
             grpc: grpc::routes(&intake, gauges.streams.clone()),
             http: http::router(intake, gauges.clone()),
@@ -107,6 +113,10 @@ impl Server {
             responder: options.responder,
         };
         Ok(Self { listener, front: Arc::new(front) })
+    }
+
+    pub fn credentials(&self) -> Credentials {
+        self.front.credentials.clone()
     }
 
     /// Serves until `shutdown`, then takes no new request and lets those in flight finish.
@@ -125,6 +135,12 @@ impl Server {
     }
 }
 
+/// The rest are for the node's disk and peers. A node that cannot open a file stops.
+fn files_for_clients() -> u32 {
+    let half = getrlimit(Resource::Nofile).current.map(|files| files / 2);
+    half.and_then(|half| half.try_into().ok()).unwrap_or(u32::MAX)
+}
+
 fn protocols() -> Builder<TokioExecutor> {
     let mut builder = Builder::new(TokioExecutor::new());
     builder
@@ -135,7 +151,9 @@ fn protocols() -> Builder<TokioExecutor> {
     builder
         .http2()
         .timer(TokioTimer::new())
-        .max_concurrent_streams(CALLS_PER_CONNECTION)
+        .keep_alive_interval(PING_INTERVAL)
+        .keep_alive_timeout(IDLE_TIMEOUT - PING_INTERVAL)
+        .max_concurrent_streams(2 * CALLS_PER_CONNECTION)
         .max_header_list_size(MAX_HEAD_BYTES)
         .max_frame_size(256 << 10)
         .initial_stream_window_size(WINDOW_BYTES)
@@ -160,20 +178,34 @@ impl Front {
                     continue;
                 }
             };
-            let place = self.gauges.connections.clone().acquire_owned().await;
+            let place = self.place().await;
             let (front, stopping) = (self.clone(), stopping.subscribe());
             tokio::spawn(async move {
-                if let Err(error) = front.greet(socket, stopping).await {
+                let ended = tokio::select! {
+                    ended = front.greet(socket, place.clone(), stopping) => ended,
+                    () = place.evicted() => Err("it was idle, and its place was needed".into()),
+                };
+                if let Err(error) = ended {
                     tracing::debug!(%error, "a client's connection failed");
                 }
-                drop(place);
             });
+        }
+    }
+
+    async fn place(&self) -> Arc<Share> {
+        loop {
+            let place = self.gauges.connections.enter();
+            if place.grow(1) {
+                return place;
+            }
+            sleep(ACCEPT_PAUSE).await;
         }
     }
 
     async fn greet(
         self: Arc<Self>,
         socket: TcpStream,
+        place: Arc<Share>,
         mut stopping: watch::Receiver<()>,
     ) -> ConnectionResult {
         socket.set_nodelay(true)?;
@@ -181,25 +213,30 @@ impl Front {
         socket.set_read_timeout(Some(IDLE_TIMEOUT));
         socket.set_write_timeout(Some(IDLE_TIMEOUT));
         let socket = Box::pin(socket);
-        let Some(tls) = &self.tls else { return self.converse(socket, stopping).await };
+        let Some(tls) = self.credentials.access().tls.clone() else {
+            return self.converse(socket, place, stopping).await;
+        };
         let socket = tokio::select! {
             secured = timeout(GREETING_TIMEOUT, tls.accept(socket)) => secured??,
             _ = stopping.changed() => return Ok(()),
         };
-        self.converse(socket, stopping).await
+        self.converse(socket, place, stopping).await
     }
 
     async fn converse(
         self: &Arc<Self>,
         socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        place: Arc<Share>,
         mut stopping: watch::Receiver<()>,
     ) -> ConnectionResult {
         let welcome = Arc::new(AtomicBool::new(false));
         let (front, flag) = (self.clone(), welcome.clone());
         let service = hyper::service::service_fn(move |call: Request<Incoming>| {
-            let access = front.access.check(call.uri(), call.headers());
+            let access = front.credentials.access().check(call.uri(), call.headers());
             flag.fetch_or(access.is_ok(), Relaxed);
-            front.clone().dispatch(call, access)
+            // A stranger's calls do not keep its place.
+            let job = access.is_ok().then(|| place.begin_job());
+            front.clone().dispatch(call.map(Body::new), access, job)
         });
         // A stranger must not hold a place for long, however busy it keeps the connection.
         let unwelcome = async {
@@ -220,19 +257,31 @@ impl Front {
 
     async fn dispatch(
         self: Arc<Self>,
-        call: Request<Incoming>,
+        call: Request<Body>,
         access: Result<(), Denial>,
+        job: Option<Job>,
     ) -> Result<Response, Infallible> {
         let content_type = call.headers().get(CONTENT_TYPE);
         let is_grpc = content_type.is_some_and(|it| it.as_bytes().starts_with(b"application/grpc"));
-        match access {
+        let response = match access {
             Err(denial) if !OPEN_PATHS.contains(&call.uri().path()) => {
                 self.gauges.denied.fetch_add(1, Relaxed);
-                Ok(if is_grpc { grpc_denial(denial).into_http() } else { http::denial(denial) })
+                if is_grpc { grpc_denial(denial).into_http() } else { http::denial(denial) }
             }
-            _ if is_grpc => Ok(self.grpc.clone().oneshot(call).await?.map(axum::body::Body::new)),
-            _ => self.http.clone().oneshot(call).await,
-        }
+            _ if job.as_ref().is_some_and(|job| job.rank > CALLS_PER_CONNECTION) => {
+                let status = Status::unavailable("this connection has too many calls");
+                if is_grpc { status.into_http() } else { http::busy() }
+            }
+            _ if is_grpc => grpc::serve(self.grpc.clone(), call, &self.gauges.body_bytes).await,
+            _ => self.http.clone().oneshot(call).await?,
+        };
+        // The call lasts as long as its response's body, which the closure gives the job to.
+        Ok(response.map(|body| {
+            Body::new(body.map_err(move |error| {
+                let _ = &job;
+                error
+            }))
+        }))
     }
 }
 

@@ -3,13 +3,15 @@
 use crate::Metric;
 use crate::intake::Intake;
 use crate::limits::Class;
+use crate::room::Room;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tokio::sync::Semaphore;
 
 /// What the listener's resources have left, and what it has turned away.
 pub(crate) struct Gauges {
-    pub connections: Arc<Semaphore>,
+    pub connections: Arc<Room>,
+    pub body_bytes: Arc<Room>,
     pub streams: Arc<Semaphore>,
     pub denied: AtomicU64,
 }
@@ -54,10 +56,12 @@ fn own_metrics(intake: &Intake, gauges: &Gauges) -> impl Iterator<Item = Metric>
             "How long the oldest unverified request has waited.",
             intake.delay().as_secs_f64(),
         ),
+        ("quorate_api_connections", "Open client connections.", gauges.connections.used() as f64),
+        ("quorate_api_body_bytes", "Bytes of bodies in hand.", gauges.body_bytes.used() as f64),
         (
-            "quorate_api_connections",
-            "Open client connections.",
-            taken(limits.connections, &gauges.connections),
+            "quorate_api_unread_bytes",
+            "Memory of replies that clients have yet to read.",
+            intake.responder.unread() as f64,
         ),
         ("quorate_api_streams", "Open Exchange streams.", taken(limits.streams, &gauges.streams)),
     ];

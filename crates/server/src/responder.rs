@@ -2,15 +2,22 @@
 //!
 //! One lock covers both, and is taken once for each batch. A request is counted until the backend
 //! answers it, even if its client has gone, so reconnecting wins a client no room.
+//!
+//! Responses are counted too, until they are taken to be sent. When they pass their limit, the
+//! session that has most of them is ended, so a client that does not read harms only itself.
 
 use crate::Ticket;
-use crate::limits::Load;
+use crate::limits::{Load, footprint};
 use crate::ticket::{SESSION_IDS, Stub};
 use foldhash::HashMap;
 use quorate_rules::Response;
+use std::collections::{VecDeque, hash_map::Entry};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
-use std::{collections::hash_map::Entry, mem, time::Duration};
+use std::time::Duration;
+
+/// A stream takes responses from its mailbox until they pass this size.
+const TAKEN_BYTES: usize = 256 << 10;
 
 /// Takes a backend's responses to their clients. It may be used from any thread.
 #[derive(Clone, Default)]
@@ -21,6 +28,9 @@ struct Mailboxes {
     by_session: HashMap<u32, Mailbox>,
     last_session: u32,
     owed: Owed,
+    /// The footprint of all responses in mailboxes, and its limit.
+    unread: usize,
+    most_unread: usize,
     stopping: bool,
 }
 
@@ -33,10 +43,17 @@ pub(crate) struct Owed {
 
 #[derive(Default)]
 struct Mailbox {
-    responses: Vec<(u32, Response)>,
+    responses: VecDeque<Letter>,
+    unread: usize,
     owed: Owed,
     waker: Option<Waker>,
     state: State,
+}
+
+struct Letter {
+    tag: u32,
+    footprint: usize,
+    response: Response,
 }
 
 #[derive(Default, Clone, Copy, PartialEq, Eq)]
@@ -47,6 +64,50 @@ enum State {
     Left,
     /// The backend has forgotten its requests.
     Abandoned,
+    /// Its responses were dropped, since its client did not read them.
+    Overflowed,
+}
+
+impl Mailbox {
+    /// `unread` is the count for all mailboxes.
+    fn put(&mut self, tag: u32, response: Response, unread: &mut usize) {
+        let footprint = footprint(&response.answer);
+        self.unread += footprint;
+        *unread += footprint;
+        self.responses.push_back(Letter { tag, footprint, response });
+    }
+
+    fn pop(&mut self, unread: &mut usize) -> Option<Letter> {
+        let letter = self.responses.pop_front()?;
+        self.unread -= letter.footprint;
+        *unread -= letter.footprint;
+        Some(letter)
+    }
+
+    /// Why nothing more will come, if that is so.
+    fn ended(&self, stopping: bool) -> Option<Ended> {
+        match self.state {
+            State::Overflowed => Some(Ended::Overflowed),
+            State::Abandoned => Some(Ended::Stopping),
+            _ => (stopping && self.owed.in_flight == 0).then_some(Ended::Stopping),
+        }
+    }
+}
+
+impl Mailboxes {
+    /// Returns who must be woken to hear of it.
+    fn shed_unread(&mut self) -> Vec<Waker> {
+        let mut wakers = Vec::new();
+        while self.unread > self.most_unread {
+            let fullest = self.by_session.values_mut().max_by_key(|mailbox| mailbox.unread);
+            let fullest = fullest.expect("what is unread lies in a mailbox");
+            self.unread -= fullest.unread;
+            (fullest.responses, fullest.unread) = (VecDeque::new(), 0);
+            fullest.state = State::Overflowed;
+            wakers.extend(fullest.waker.take());
+        }
+        wakers
+    }
 }
 
 impl Owed {
@@ -73,12 +134,13 @@ impl Responder {
             *mailbox.owed.of(stub) = rest;
             *all.owed.of(stub) -= stub.weight;
             if mailbox.state == State::Open {
-                mailbox.responses.push((stub.tag, response));
+                mailbox.put(stub.tag, response, &mut all.unread);
                 wakers.extend(mailbox.waker.take());
-            } else if mailbox.owed == Owed::default() {
+            } else if mailbox.state == State::Left && mailbox.owed == Owed::default() {
                 entry.remove();
             }
         }
+        wakers.extend(all.shed_unread());
         drop(guard);
         wakers.into_iter().for_each(Waker::wake);
     }
@@ -100,6 +162,14 @@ impl Responder {
         let mut all = self.lock();
         all.stopping = true;
         all.by_session.values_mut().filter_map(|each| each.waker.take()).for_each(Waker::wake);
+    }
+
+    pub(crate) fn limit_unread(&self, bytes: usize) {
+        self.lock().most_unread = bytes;
+    }
+
+    pub(crate) fn unread(&self) -> usize {
+        self.lock().unread
     }
 
     pub(crate) fn is_stopping(&self) -> bool {
@@ -138,13 +208,20 @@ pub(crate) struct Session {
 }
 
 /// The node will not answer what this session still waits for.
-pub(crate) struct Ended;
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Ended {
+    #[error("the node is stopping or restarting")]
+    Stopping,
+    #[error("the node has no room for the replies that this client has yet to read")]
+    Overflowed,
+}
 
 /// A session's view of the books while it enters a batch.
 pub(crate) struct Desk<'a> {
     session: u32,
     mailbox: &'a mut Mailbox,
     node: &'a mut Owed,
+    unread: &'a mut usize,
 }
 
 impl Session {
@@ -153,28 +230,59 @@ impl Session {
         let all = &mut *self.responder.lock();
         let mailbox = all.by_session.get_mut(&self.id).expect("a session keeps its mailbox");
         if mailbox.state == State::Open && !all.stopping {
-            enter(&mut Desk { session: self.id, mailbox, node: &mut all.owed });
+            let (node, unread) = (&mut all.owed, &mut all.unread);
+            enter(&mut Desk { session: self.id, mailbox, node, unread });
         }
     }
 
-    /// Takes every response that has arrived, with its tag.
+    /// Takes the next few responses that have arrived, with their tags.
     pub fn poll_responses(&self, cx: &Context<'_>) -> Poll<Result<Vec<(u32, Response)>, Ended>> {
         let all = &mut *self.responder.lock();
         let mailbox = all.by_session.get_mut(&self.id).expect("a session keeps its mailbox");
-        if !mailbox.responses.is_empty() {
-            return Poll::Ready(Ok(mem::take(&mut mailbox.responses)));
+        let (mut taken, mut bytes) = (Vec::new(), 0);
+        while bytes < TAKEN_BYTES
+            && let Some(Letter { tag, footprint, response }) = mailbox.pop(&mut all.unread)
+        {
+            bytes += footprint;
+            taken.push((tag, response));
         }
-        if mailbox.state == State::Abandoned || all.stopping && mailbox.owed.in_flight == 0 {
-            return Poll::Ready(Err(Ended));
+        if !taken.is_empty() {
+            return Poll::Ready(Ok(taken));
+        }
+        if let Some(ended) = mailbox.ended(all.stopping) {
+            return Poll::Ready(Err(ended));
         }
         mailbox.waker = Some(cx.waker().clone());
         Poll::Pending
+    }
+
+    /// Waits until nothing more will come, and puts the responses in the order of their tags.
+    pub fn poll_sorted(&self, cx: &Context<'_>) -> Poll<()> {
+        let all = &mut *self.responder.lock();
+        let mailbox = all.by_session.get_mut(&self.id).expect("a session keeps its mailbox");
+        if mailbox.owed != Owed::default() && mailbox.ended(all.stopping).is_none() {
+            mailbox.waker = Some(cx.waker().clone());
+            return Poll::Pending;
+        }
+        mailbox.responses.make_contiguous().sort_by_key(|letter| letter.tag);
+        Poll::Ready(())
+    }
+
+    /// After [`Session::poll_sorted`], the response to each tag in turn.
+    pub fn take(&self, tag: u32) -> Result<Response, Ended> {
+        let all = &mut *self.responder.lock();
+        let mailbox = all.by_session.get_mut(&self.id).expect("a session keeps its mailbox");
+        let is_next = mailbox.responses.front().is_some_and(|letter| letter.tag == tag);
+        let letter = is_next.then(|| mailbox.pop(&mut all.unread)).flatten();
+        letter.map(|it| it.response).ok_or(mailbox.ended(true).unwrap_or(Ended::Stopping))
     }
 }
 
 impl Drop for Session {
     fn drop(&mut self) {
-        if let Entry::Occupied(mut entry) = self.responder.lock().by_session.entry(self.id) {
+        let all = &mut *self.responder.lock();
+        if let Entry::Occupied(mut entry) = all.by_session.entry(self.id) {
+            all.unread -= entry.get().unread;
             match entry.get().owed {
                 Owed { in_flight: 0, waiting: 0 } => drop(entry.remove()),
                 owed => {
@@ -200,10 +308,6 @@ impl Desk<'_> {
     }
 
     pub fn answer(&mut self, tag: u32, response: Response) {
-        self.mailbox.responses.push((tag, response));
+        self.mailbox.put(tag, response, self.unread);
     }
-}
-
-impl Ended {
-    pub const REASON: &str = "the node is stopping or restarting";
 }

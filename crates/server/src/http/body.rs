@@ -1,26 +1,21 @@
 //! Reading bodies and parameters, within bounds and with errors that name the field.
 
 use super::problem::Problem;
-use axum::body::HttpBody;
+use crate::body::{self, Unread};
+use crate::room::{Job, Room};
 use axum::extract::Request;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use bytes::Bytes;
-use http_body_util::{BodyExt, LengthLimitError, Limited};
 use quorate_api::MAX_MESSAGE_BYTES;
 use quorate_rules::{Refusal, Unknown};
 use serde::{Deserialize, de::DeserializeOwned};
-use std::{fmt::Display, time::Duration};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use std::{fmt::Display, sync::Arc};
 
-const BODY_TIMEOUT: Duration = Duration::from_secs(20);
 /// An error may quote its input, which may be huge.
 const MAX_REASON_CHARS: usize = 400;
 
 /// The body, and its share of `budget`.
-pub(super) async fn read(
-    call: Request,
-    budget: &Semaphore,
-) -> Result<(Bytes, SemaphorePermit<'_>), Problem> {
+pub(super) async fn read(call: Request, budget: &Arc<Room>) -> Result<(Bytes, Job), Problem> {
     // A browser sends this type to another origin only if that origin agrees, and none here does.
     let content_type = call.headers().get(CONTENT_TYPE).and_then(|it| it.to_str().ok());
     let essence = content_type.and_then(|it| it.split(';').next()).unwrap_or_default();
@@ -28,22 +23,12 @@ pub(super) async fn read(
         let advice = "send the header `Content-Type: application/json`";
         return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "not_json", advice));
     }
-    let too_large = || {
-        let limit = format!("a body holds at most {MAX_MESSAGE_BYTES} bytes");
-        Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", limit)
-    };
-    let most = call.body().size_hint().upper().unwrap_or(MAX_MESSAGE_BYTES as u64);
-    if most > MAX_MESSAGE_BYTES as u64 {
-        return Err(too_large());
-    }
-    let share = budget.try_acquire_many(most as u32).map_err(|_| Problem::of(Unknown::Busy))?;
-    let body = Limited::new(call.into_body(), MAX_MESSAGE_BYTES).collect();
-    match tokio::time::timeout(BODY_TIMEOUT, body).await {
-        Ok(Ok(body)) => Ok((body.to_bytes(), share)),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(too_large()),
-        Ok(Err(error)) => Err(Problem::of(Refusal::invalid(error))),
-        Err(_) => Err(Problem::new(StatusCode::REQUEST_TIMEOUT, "too_slow", "the body is overdue")),
-    }
+    body::read(call.into_body(), MAX_MESSAGE_BYTES, budget).await.map_err(|why| match why {
+        Unread::TooLarge => Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", why),
+        Unread::TooSlow => Problem::new(StatusCode::REQUEST_TIMEOUT, "too_slow", why),
+        Unread::NoRoom => Problem::of(Unknown::Busy),
+        Unread::Broken(why) => Problem::of(Refusal::invalid(why)),
+    })
 }
 
 pub(super) fn parse_json<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<T, Refusal> {

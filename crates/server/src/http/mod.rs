@@ -1,5 +1,6 @@
 //! The HTTP side: JSON routes under `/v1`, their description, probes, metrics and the console.
 
+mod batch;
 mod body;
 mod console;
 mod problem;
@@ -11,25 +12,21 @@ use crate::metrics::{self, Gauges};
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use axum::{Router, extract::State, routing::get};
+use axum::{Router, body::Body, extract::State, routing::get};
 use problem::Problem;
 use serde::Serialize;
 use std::sync::{Arc, LazyLock};
-use tokio::sync::Semaphore;
 
 pub(crate) use problem::denial;
 
 struct Shared {
     intake: Arc<Intake>,
     gauges: Arc<Gauges>,
-    /// One permit for each byte of a body.
-    body_bytes: Semaphore,
 }
 
 type App = State<Arc<Shared>>;
 
 pub(crate) fn router(intake: Arc<Intake>, gauges: Arc<Gauges>) -> Router {
-    let body_bytes = Semaphore::new(intake.limits.body_bytes as usize);
     routes::table()
         .into_router()
         .merge(console::router())
@@ -41,12 +38,16 @@ pub(crate) fn router(intake: Arc<Intake>, gauges: Arc<Gauges>) -> Router {
         .method_not_allowed_fallback(async || {
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", ROUTES_HINT)
         })
-        .with_state(Arc::new(Shared { intake, gauges, body_bytes }))
+        .with_state(Arc::new(Shared { intake, gauges }))
 }
 
 static DESCRIPTION: LazyLock<serde_json::Value> = LazyLock::new(|| routes::table().describe());
 
 const ROUTES_HINT: &str = "no route has this method and path; /openapi.json lists them";
+
+pub(crate) fn busy() -> Response {
+    Problem::of(quorate_rules::Unknown::Busy).into_response()
+}
 
 async fn readiness(State(app): App) -> (StatusCode, &'static str) {
     if app.intake.is_ready() {
@@ -61,14 +62,18 @@ async fn metrics_page(State(app): App) -> impl IntoResponse {
     (text_format, metrics::page(&app.intake, &app.gauges))
 }
 
-/// No cache may keep an answer, or it could show an epoch older than one already reported.
 fn json(status: StatusCode, body: &impl Serialize) -> Response {
     let mut bytes = serde_json::to_vec(body).expect("replies have string keys only");
     bytes.push(b'\n');
+    encoded_json(status, bytes.into())
+}
+
+/// No cache may keep an answer, or it could show an epoch older than one already reported.
+fn encoded_json(status: StatusCode, body: Body) -> Response {
     let headers = [
         (CONTENT_TYPE, HeaderValue::from_static("application/json")),
         (CACHE_CONTROL, HeaderValue::from_static("no-store")),
         (X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff")),
     ];
-    (status, headers, bytes).into_response()
+    (status, headers, body).into_response()
 }

@@ -2,7 +2,7 @@
 
 use super::body::{parse_json, parse_parameters, read};
 use super::problem::Problem;
-use super::{App, Shared, json};
+use super::{App, Shared, batch, json};
 use crate::intake::Decoded;
 use axum::extract::rejection::RawPathParamsRejection;
 use axum::extract::{self, RawPathParams, RawQuery, State};
@@ -15,7 +15,7 @@ use quorate_rules::{Refusal, Request};
 use schemars::transform::{RecursiveTransform, Transform};
 use schemars::{JsonSchema, Schema, SchemaGenerator, generate::SchemaSettings};
 use serde::de::DeserializeOwned;
-use serde_json::{Value, json, value::RawValue};
+use serde_json::{Value, json};
 use std::sync::Arc;
 
 const SERVED_BY: HeaderName = HeaderName::from_static("quorate-served-by");
@@ -62,7 +62,7 @@ impl Table {
         R: JsonSchema,
     {
         let handler = move |State(app): App, call: extract::Request| async move {
-            let (body, _share) = read(call, &app.body_bytes).await?;
+            let (body, _share) = read(call, &app.gauges.body_bytes).await?;
             let decoded = parse_json(&body).map(request);
             Ok::<_, Problem>(answer(&app, decoded).await)
         };
@@ -79,7 +79,7 @@ impl Table {
             list.insert("maxItems".into(), MAX_BATCH_REQUESTS.into());
             list
         });
-        self.add::<Vec<BatchAnswer>>(route, body, routing::post(answer_batch))
+        self.add::<Vec<BatchAnswer>>(route, body, routing::post(batch::answer))
     }
 
     fn add<R: JsonSchema>(
@@ -172,18 +172,4 @@ async fn answer(app: &Shared, request: Decoded) -> Response {
     };
     response.headers_mut().insert(SERVED_BY, served_by.into());
     response
-}
-
-async fn answer_batch(State(app): App, call: extract::Request) -> Result<Response, Problem> {
-    let (body, _share) = read(call, &app.body_bytes).await?;
-    let items: Vec<&RawValue> = parse_json(&body).map_err(Problem::of)?;
-    if items.len() > MAX_BATCH_REQUESTS {
-        let reason = format!("a batch holds at most {MAX_BATCH_REQUESTS} requests");
-        return Err(Problem::of(Refusal::invalid(reason)));
-    }
-    let decode =
-        |item: &RawValue| parse_json::<BatchRequest>(item.get().as_bytes()).map(Into::into);
-    let responses = app.intake.call_many(items.into_iter().map(decode).collect()).await;
-    let answers: Vec<BatchAnswer> = responses.into_iter().map(|each| each.answer.into()).collect();
-    Ok(json(StatusCode::OK, &answers))
 }

@@ -116,3 +116,36 @@ async fn a_node_of_another_network_gives_no_answer() {
     assert!(matches!(try_vote(&file, Duration::from_millis(300)).await, Err(Failure::Unknown(_))));
     assert_eq!(node.mock.seen(), []);
 }
+
+#[tokio::test]
+async fn a_token_is_changed_under_a_running_client_and_one_node_at_a_time() {
+    const NEXT: &str = "fedcba9876543210";
+    let security = |token: &str| Security { tls: None, token: Some(token.into()) };
+    let start = || TestNode::with(Setup { security: security(TOKEN), ..Setup::default() });
+    let nodes = [start().await.unwrap(), start().await.unwrap()];
+    let token_file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&token_file, TOKEN).unwrap();
+    let mut file = cluster_file(nodes.iter().map(|node| node.address));
+    file.token_file = Some(token_file.path().into());
+    let client = Client::new(&file, crate::cluster::patient()).unwrap();
+
+    let both = format!("{NEXT}\r\n\r\n {TOKEN}\r\n");
+    nodes[1].credentials.replace(&security(&both)).unwrap();
+    for weak in [format!("{NEXT}\nshort"), "\n".into()] {
+        assert!(matches!(
+            nodes[1].credentials.replace(&security(&weak)),
+            Err(SetupError::WeakToken)
+        ));
+    }
+    let status = async |token| {
+        let headers = ["Host: localhost", &format!("Authorization: Bearer {token}")];
+        nodes[1].http("GET /v1/fleet", &headers, "").await.status
+    };
+    assert_eq!([status(TOKEN).await, status(NEXT).await], [200, 200]);
+
+    std::fs::write(&token_file, both).unwrap();
+    assert_eq!(client.via(0).vote(vote()).await, Ok(TALLY));
+    assert_eq!(nodes[0].mock.seen(), []);
+    nodes[1].credentials.replace(&security(NEXT)).unwrap();
+    assert_eq!([status(TOKEN).await, status(NEXT).await], [401, 200]);
+}

@@ -108,6 +108,7 @@ pub struct TestNode {
     /// Dropping it stops the server.
     pub stop: oneshot::Sender<()>,
     pub stopped: JoinHandle<()>,
+    pub credentials: Credentials,
 }
 
 impl TestNode {
@@ -138,9 +139,10 @@ impl TestNode {
             responder,
         };
         let server = Server::new(listener, options, mock.clone())?;
+        let credentials = server.credentials();
         let (stop, told) = oneshot::channel();
         let stopped = tokio::spawn(server.run(async { drop(told.await) }));
-        Ok(Self { mock, address, stop, stopped })
+        Ok(Self { mock, address, stop, stopped, credentials })
     }
 
     pub async fn channel(&self) -> Channel {
