@@ -1,0 +1,26 @@
+# Clients that hold a resource and do nothing
+
+A review found three ways for one client to stop a node. 32 connections that each announced 4 MiB took the whole budget for bodies,
+for 20 s. Idle connections took every file descriptor, and the node stopped when its store could not open a file. A batch of 3.6 MiB that
+repeated one vote on a 1,000-member proposal made a reply of 1.1 GB.
+
+## Whoever has dawdled longest gives way
+
+Charging bodies as they arrive is not enough: a client sends all but the last byte. Shorter timeouts only make it reconnect, and limits
+for each address mean nothing behind a load balancer. So when a budget is full, the holder that the server has waited for longest loses
+its share. An honest body or handshake takes a round trip, so it is never the oldest for long. Connections and bodies use the same code.
+
+Closing strangers before idle clients that had shown a token looked safer. It is not: with the places full of such clients, each
+newcomer would evict the one before it in the middle of its handshake.
+
+## Replies
+
+| Option | Why not |
+|---|---|
+| Weigh a proposal's votes by their largest reply | An honest rotation of 1,000 members would be shed, and one batch would fill the share kept for governance |
+| Cut a batch's reply at some size, and say `busy` for the rest | That rotation would resend its votes for many rounds |
+| Count a request as in flight until its reply is read | A client that does not read would hold everyone's capacity |
+| Encode a reply as it is read, count what waits, and end the session that has most | Chosen |
+
+Not covered: the encoded reply to a single call, which waits in its connection's buffer, and the answers that a shard builds in one
+step before the front can count them.
