@@ -27,7 +27,8 @@ pub(super) async fn read(call: Request, budget: &Arc<Room>) -> Result<(Bytes, Jo
         Unread::TooLarge => Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", why),
         Unread::TooSlow => Problem::new(StatusCode::REQUEST_TIMEOUT, "too_slow", why),
         Unread::NoRoom => Problem::of(Unknown::Busy),
-        Unread::Broken(why) => Problem::of(Refusal::invalid(why)),
+        // `invalid` would pass judgement on the request, and so on any earlier copy of it.
+        Unread::Broken(why) => Problem::of(Unknown::Disconnected { reason: why.to_string() }),
     })
 }
 

@@ -64,6 +64,14 @@ async fn an_unfinished_body_gives_way_to_a_later_one() {
 }
 
 #[tokio::test]
+async fn a_body_that_breaks_off_is_no_verdict_on_its_request() {
+    let node = TestNode::start().await;
+    let mut socket = begin_post(&node, "/v1/votes", 1000, "{").await;
+    socket.shutdown().await.unwrap();
+    assert_eq!(reply(socket).await["error"], "unknown");
+}
+
+#[tokio::test]
 async fn an_idle_connection_gives_way_and_one_in_a_call_does_not() {
     let node = TestNode::limited(ServerLimits { connections: 3, ..Default::default() }).await;
     let mut stream = node.exchange().await.unwrap();
