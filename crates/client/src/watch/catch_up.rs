@@ -1,0 +1,375 @@
+//! The reads behind a watch: a page of events, a first look at what is open, and a recovery.
+//!
+//! After a cursor has expired, whatever ended unseen either was open at that cursor, and so is in
+//! the memory, or opened later. The history is ordered by `submit_by_ms`, which is after an item's
+//! opening, so everything of the second kind lies past the memory's time.
+
+use super::Missing;
+use super::memory::Memory;
+use crate::Client;
+use crate::client::ask;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use quorate_crypto::{Hash, PublicKey};
+use quorate_rules::reply::{
+    Change, Committees, DecisionView, Event, Events, Gap, GapCause, Items, Outcome, ProposalView,
+};
+use quorate_rules::{
+    Cursor, Epoch, EpochNumber, Failure, Id, MAX_PAGE, MAX_WAIT_MS, Millis, Name, Refusal, Reply,
+    Request, Subject, Topic, Unknown,
+};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+/// Committees of one shard that are read at once.
+const FAN_OUT: usize = 8;
+/// Before a shard that a listing could not reach is reported, so that its caller does not spin.
+const UNREACHABLE_PAUSE: Duration = Duration::from_millis(500);
+
+pub(super) struct Finding {
+    pub page: Events,
+    pub survey: Option<Survey>,
+    /// If the page was made from the history: the shard's time once all of it had been read.
+    pub recovered_at_ms: Option<Millis>,
+    pub missing: Vec<Missing>,
+}
+
+/// How things stand, apart from the page's events.
+pub(super) struct Survey {
+    pub epochs: Vec<(Name, EpochNumber)>,
+    pub open: Vec<Sighting>,
+    pub gaps: Vec<Gap>,
+}
+
+/// An item as a list shows it.
+pub(super) struct Sighting {
+    pub id: Id,
+    pub committee: Name,
+    pub subject: Subject,
+    pub epoch: EpochNumber,
+    epoch_hash: Hash,
+    outcome: Outcome,
+    opened_by_ms: Millis,
+    /// What a proposal would bring.
+    next: Option<Arc<Epoch>>,
+}
+
+impl From<DecisionView> for Sighting {
+    fn from(view: DecisionView) -> Self {
+        let DecisionView { id, committee, epoch_hash, tally, opened_ms: opened_by_ms, .. } = view;
+        let (subject, epoch, outcome) = (Subject::Decision, tally.epoch, tally.outcome);
+        Self { id, committee, subject, epoch, epoch_hash, outcome, opened_by_ms, next: None }
+    }
+}
+
+impl From<ProposalView> for Sighting {
+    fn from(ProposalView { id, proposal, outcome, .. }: ProposalView) -> Self {
+        let next = proposal.body.next;
+        Self {
+            id,
+            committee: next.committee(),
+            subject: Subject::Proposal,
+            epoch: next.number() - 1,
+            epoch_hash: next.parent(),
+            outcome,
+            opened_by_ms: id.submit_by_ms(),
+            next: Some(next),
+        }
+    }
+}
+
+fn sightings(items: Items) -> impl Iterator<Item = Sighting> {
+    items.decisions.into_iter().map(Into::into).chain(items.proposals.into_iter().map(Into::into))
+}
+
+/// Every committee of the network. The topics of an inbox all need it at once, so they share it.
+#[derive(Clone, Default)]
+pub(super) struct Listing(Arc<Mutex<Option<Listed>>>);
+
+struct Listed {
+    began: Instant,
+    shards: u32,
+    committees: Committees,
+}
+
+pub(super) struct Reader {
+    pub client: Client,
+    pub listing: Listing,
+    pub topic: Topic,
+    pub memory: Arc<Memory>,
+}
+
+/// What all the committees of a topic share in one recovery.
+struct Recovery {
+    /// The expired cursor, and the one that takes its place.
+    old: Option<Cursor>,
+    new: Cursor,
+    /// Where to start for another generation than the old cursor's, whose time may be set back.
+    floor_ms: Millis,
+}
+
+impl Reader {
+    /// The next page. The first time, this also looks at what was there before the watch began.
+    pub async fn follow(&self, after: Option<Cursor>, asked: Instant) -> Result<Finding, Failure> {
+        let finding =
+            |page, survey| Finding { page, survey, recovered_at_ms: None, missing: vec![] };
+        if self.memory.is_whole {
+            return Ok(finding(self.events(after, MAX_WAIT_MS).await?, None));
+        }
+        // In this order, no epoch or gap that follows the page counts as told, and no item is lacking.
+        let live = self.live_epochs(asked).await?;
+        let gaps = self.gaps(&live).await?;
+        let page = self.events(after, 0).await?;
+        if page.events.len() >= MAX_PAGE as usize {
+            return Ok(finding(page, None));
+        }
+        let survey = Survey { epochs: numbers(&live), open: self.open(&live).await?, gaps };
+        Ok(finding(page, Some(survey)))
+    }
+
+    /// What has happened since `old`, as a page of events.
+    pub async fn recover(&self, old: Option<Cursor>) -> Result<Finding, Failure> {
+        let Events { cursor: new, time_ms, .. } = self.events(None, 0).await?;
+        let live = self.live_epochs(Instant::now()).await?;
+        let since_ms = self.memory.since_ms;
+        let is_news = |gap: &Gap| {
+            gap.from_ms.max(gap.until_ms) >= since_ms && !self.memory.gaps.contains(gap)
+        };
+        let breaks = self.gaps(&live).await?.into_iter().filter(is_news);
+        let breaks = breaks.filter(|gap| gap.cause != GapCause::Retention);
+        let floor_ms = breaks.map(|gap| gap.from_ms.min(gap.until_ms)).fold(since_ms, Millis::min);
+        let mut open = BTreeMap::<_, Vec<_>>::new();
+        for item in self.open(&live).await? {
+            open.entry(item.committee).or_default().push(item);
+        }
+
+        let recovery = Recovery { old, new, floor_ms };
+        let each = live.iter().map(|live| {
+            self.recover_one(&recovery, live, open.remove(&live.committee()).unwrap_or_default())
+        });
+        let parts: Vec<_> =
+            stream::iter(Vec::from_iter(each)).buffered(FAN_OUT).try_collect().await?;
+        let (events, missing): (Vec<_>, Vec<_>) = parts.into_iter().unzip();
+
+        // The retention may have moved on while we read.
+        let gaps = self.gaps(&live).await?;
+        let end = self.events(None, 0).await?;
+        if end.cursor.generation != new.generation {
+            return Err(Unknown::Busy.into());
+        }
+        let lost = gaps.iter().filter(|gap| is_news(gap) && gap.cause != GapCause::Restart);
+        Ok(Finding {
+            page: Events { events: events.concat(), cursor: new, time_ms },
+            missing: lost.copied().map(Missing::Period).chain(missing.concat()).collect(),
+            survey: Some(Survey { epochs: numbers(&live), open: Vec::new(), gaps }),
+            recovered_at_ms: Some(end.time_ms),
+        })
+    }
+
+    async fn recover_one(
+        &self,
+        recovery: &Recovery,
+        live: &Arc<Epoch>,
+        open: Vec<Sighting>,
+    ) -> Result<(Vec<Event>, Vec<Missing>), Failure> {
+        let committee = live.committee();
+        let mut chain = Epochs::new(&self.client, live);
+        let mut found: BTreeMap<_, _> = open.into_iter().map(|item| (item.id, item)).collect();
+        found.extend(self.untold(recovery, committee).await?.into_iter().map(|it| (it.id, it)));
+        let missing = self.look_up_the_rest(&mut chain, &mut found).await?;
+
+        let event = |epoch, epoch_hash, change| Event {
+            cursor: recovery.new,
+            committee,
+            epoch,
+            epoch_hash,
+            change,
+        };
+        let mut events = Vec::new();
+        for number in self.first_untold_epoch(live, found.values())..=live.number() {
+            let epoch = chain.get(number).await?;
+            if self.concerns(&epoch)
+                || (number > 1 && self.concerns(&*chain.get(number - 1).await?))
+            {
+                events.push(event(number, epoch.hash(), Change::EpochActivated));
+            }
+        }
+        let mut found = Vec::from_iter(found.into_values());
+        found.sort_by_key(|item| (item.epoch, item.opened_by_ms));
+        for Sighting { id, subject, epoch, epoch_hash, outcome, next, .. } in found {
+            let is_known = self.memory.items.contains_key(&id);
+            let is_ours = is_known
+                || self.key().is_none()
+                || next.is_some_and(|next| self.concerns(&next))
+                || self.concerns(&*chain.get(epoch).await?);
+            let was_open = self.memory.items.get(&id).is_some_and(|item| !item.has_ended());
+            let opening =
+                (!is_known || (outcome == Outcome::Open && !was_open)).then_some(Outcome::Open);
+            let ending = Some(outcome).filter(|outcome| *outcome != Outcome::Open);
+            for outcome in opening.into_iter().chain(ending).filter(|_| is_ours) {
+                events.push(event(epoch, epoch_hash, Change::Item { subject, id, outcome }));
+            }
+        }
+        events.sort_by_key(|event| event.epoch);
+        Ok((events, missing))
+    }
+
+    /// The items of the history that may have opened or changed since the old cursor.
+    async fn untold(&self, recovery: &Recovery, committee: Name) -> Result<Vec<Sighting>, Failure> {
+        let told_epoch = self.memory.epochs.get(&committee).copied().unwrap_or(0);
+        let is_untold = |item: &Sighting| {
+            let is_coeval = recovery.old.is_some_and(|old| old.generation == item.id.generation());
+            let since_ms = if is_coeval { self.memory.since_ms } else { recovery.floor_ms };
+            // An epoch ends every proposal that names an earlier one.
+            let had_ended = item.subject == Subject::Proposal && item.epoch < told_epoch;
+            self.memory.items.contains_key(&item.id)
+                || (item.opened_by_ms >= since_ms && !had_ended)
+        };
+        let (mut untold, mut after) =
+            (Vec::new(), Id::from_parts(Hash::ZERO, recovery.floor_ms << 16));
+        loop {
+            let page = self.client.history(committee, Some(after), MAX_PAGE).await?;
+            let next = page.next;
+            untold.extend(sightings(page).filter(is_untold));
+            let Some(next) = next else { return Ok(untold) };
+            after = next;
+        }
+    }
+
+    /// Adds to `found` what was open and is in no list that we read. Returns what is gone.
+    async fn look_up_the_rest(
+        &self,
+        chain: &mut Epochs<'_>,
+        found: &mut BTreeMap<Id, Sighting>,
+    ) -> Result<Vec<Missing>, Failure> {
+        let (committee, mut missing) = (chain.committee, Vec::new());
+        for (&id, item) in &self.memory.items {
+            if item.committee != committee || item.has_ended() || found.contains_key(&id) {
+                continue;
+            }
+            let (subject, epoch) = (item.subject, item.epoch);
+            let sighting = match subject {
+                Subject::Decision => self.client.decision(committee, id).await.map(Sighting::from),
+                Subject::Proposal => self.client.proposal(committee, id).await.map(Sighting::from),
+            };
+            let sighting = match sighting {
+                Err(Failure::Refused(Refusal::PastRetention | Refusal::NoSuchItem)) => {
+                    missing.push(Missing::Item { committee, subject, id });
+                    continue;
+                }
+                Err(Failure::Refused(Refusal::Interrupted)) => Sighting {
+                    id,
+                    committee,
+                    subject,
+                    epoch,
+                    epoch_hash: chain.get(epoch).await?.hash(),
+                    outcome: Outcome::Interrupted,
+                    opened_by_ms: 0,
+                    next: None,
+                },
+                read => read?,
+            };
+            found.insert(id, sighting);
+        }
+        Ok(missing)
+    }
+
+    fn first_untold_epoch<'a>(
+        &self,
+        live: &Epoch,
+        found: impl Iterator<Item = &'a Sighting>,
+    ) -> EpochNumber {
+        if self.memory.is_whole || self.memory.since_ms == 0 {
+            return self.memory.epochs.get(&live.committee()).map_or(1, |told| told + 1);
+        }
+        // The watch has a time, but never saw which epoch was live then.
+        let executed = found.filter(|item| item.outcome == Outcome::Executed);
+        executed.map(|item| item.epoch).fold(live.number(), EpochNumber::min) + 1
+    }
+
+    fn key(&self) -> Option<&PublicKey> {
+        match &self.topic {
+            Topic::Committee(_) => None,
+            Topic::Inbox { key, .. } => Some(key),
+        }
+    }
+
+    fn concerns(&self, epoch: &Epoch) -> bool {
+        self.key().is_none_or(|key| epoch.member(key).is_some())
+    }
+
+    async fn events(&self, after: Option<Cursor>, wait_ms: u32) -> Result<Events, Failure> {
+        let request = Request::Events { topic: self.topic, after, wait_ms };
+        ask!(self.client, request, Reply::Events(events) => *events)
+    }
+
+    /// Of every committee that the topic could concern, as read no earlier than `not_before`.
+    async fn live_epochs(&self, not_before: Instant) -> Result<Vec<Arc<Epoch>>, Failure> {
+        let shard = match self.topic {
+            Topic::Committee(name) => return Ok(vec![self.client.committee(name).await?.epoch]),
+            Topic::Inbox { shard, .. } => shard,
+        };
+        let mut shared = self.listing.0.lock().await;
+        let listed = match shared.take().filter(|listed| listed.began >= not_before) {
+            Some(listed) => listed,
+            None => Listed {
+                began: Instant::now(),
+                shards: self.client.network().await?.shards.len() as u32,
+                committees: self.client.committees(None).await?,
+            },
+        };
+        let Listed { shards, committees, .. } = shared.insert(listed);
+        if committees.unreachable.contains(&shard) {
+            drop(shared);
+            tokio::time::sleep(UNREACHABLE_PAUSE).await;
+            return Err(Unknown::NoLeader { shard }.into());
+        }
+        let own = committees.epochs.iter().filter(|it| it.committee().shard(*shards) == shard);
+        Ok(own.cloned().collect())
+    }
+
+    /// An inbox lists only what its key can still vote on, so the key's committees are listed too.
+    async fn open(&self, live: &[Arc<Epoch>]) -> Result<Vec<Sighting>, Failure> {
+        let seats = live.iter().filter(|epoch| self.concerns(epoch));
+        let topics = seats.map(|epoch| Topic::Committee(epoch.committee()));
+        let topics = topics.chain(self.key().map(|_| self.topic));
+        let lists = Vec::from_iter(topics.map(|topic| self.client.pending(topic)));
+        let lists: Vec<_> = stream::iter(lists).buffered(FAN_OUT).try_collect().await?;
+        Ok(lists.into_iter().flat_map(sightings).collect())
+    }
+
+    /// They are the shard's, so any of its committees shows them.
+    async fn gaps(&self, live: &[Arc<Epoch>]) -> Result<Vec<Gap>, Failure> {
+        let Some(epoch) = live.first() else { return Ok(Vec::new()) };
+        let end = Id::from_parts(Hash::ZERO, u64::MAX);
+        Ok(self.client.history(epoch.committee(), Some(end), 1).await?.gaps)
+    }
+}
+
+fn numbers(live: &[Arc<Epoch>]) -> Vec<(Name, EpochNumber)> {
+    live.iter().map(|epoch| (epoch.committee(), epoch.number())).collect()
+}
+
+/// One committee's epochs, fetched a page at a time. Like events, they are the node's word.
+struct Epochs<'a> {
+    client: &'a Client,
+    committee: Name,
+    known: BTreeMap<EpochNumber, Arc<Epoch>>,
+}
+
+impl<'a> Epochs<'a> {
+    fn new(client: &'a Client, live: &Arc<Epoch>) -> Self {
+        Self { client, committee: live.committee(), known: [(live.number(), live.clone())].into() }
+    }
+
+    async fn get(&mut self, number: EpochNumber) -> Result<Arc<Epoch>, Failure> {
+        if !self.known.contains_key(&number) {
+            let page = self.client.chain_page(self.committee, number, MAX_PAGE).await?;
+            self.known
+                .extend(page.links.iter().map(|it| (it.epoch().number(), it.epoch().clone())));
+        }
+        Ok(self.known.get(&number).ok_or(Unknown::Busy)?.clone())
+    }
+}

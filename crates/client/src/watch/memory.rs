@@ -1,0 +1,101 @@
+//! What a watch has told of one topic: enough to work out later what it has not.
+//!
+//! Every event passes through here, whether a shard sent it or it was made from the history. The
+//! history is read after the new cursor is taken, so the two overlap, and this drops the repeats.
+
+use super::catch_up::{Finding, Sighting};
+use super::{Missing, Progress};
+use quorate_rules::reply::{Change, Event, Gap, Outcome};
+use quorate_rules::{EpochNumber, Id, MAX_PAGE, Millis, Name, Subject};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Memory {
+    /// Whether `epochs` and `items` also hold what was there before the watch began.
+    pub is_whole: bool,
+    /// On the shard's clock. Whatever opens after the cursor opens no earlier.
+    pub since_ms: Millis,
+    /// For an inbox, of every committee in the shard: the key may come and go in any of them.
+    pub epochs: BTreeMap<Name, EpochNumber>,
+    /// What is open, and what has ended so lately that it could be taken for new.
+    pub items: BTreeMap<Id, Item>,
+    /// Those of the history's gaps that are no news.
+    pub gaps: Vec<Gap>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Item {
+    pub committee: Name,
+    pub subject: Subject,
+    pub epoch: EpochNumber,
+    /// Nothing for one that was found open, and has had no event yet.
+    pub told: Option<Outcome>,
+    /// Once it has ended, it is forgotten when `since_ms` passes this.
+    keep_until_ms: Millis,
+}
+
+impl Item {
+    fn new(committee: Name, subject: Subject, epoch: EpochNumber) -> Self {
+        Self { committee, subject, epoch, told: None, keep_until_ms: 0 }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.told.is_some_and(|outcome| outcome != Outcome::Open)
+    }
+}
+
+impl Memory {
+    pub fn since(since_ms: Millis) -> Self {
+        Self { since_ms, ..Self::default() }
+    }
+
+    pub fn take(&mut self, finding: Finding) -> Progress {
+        let Finding { page, survey, recovered_at_ms, missing } = finding;
+        let (recovered, mut events) = (recovered_at_ms.is_some(), page.events);
+        let is_full = !recovered && events.len() >= MAX_PAGE as usize;
+        let now_ms = recovered_at_ms.unwrap_or(page.time_ms);
+        events.retain(|event| self.is_news(event, now_ms, recovered));
+        for gone in &missing {
+            if let Missing::Item { id, .. } = gone {
+                self.items.remove(id);
+            }
+        }
+        if let Some(survey) = survey {
+            for (committee, live) in survey.epochs {
+                let told = self.epochs.entry(committee).or_default();
+                *told = live.max(*told);
+            }
+            for Sighting { id, committee, subject, epoch, .. } in survey.open {
+                self.items.entry(id).or_insert(Item::new(committee, subject, epoch));
+            }
+            (self.gaps, self.is_whole) = (survey.gaps, true);
+        }
+        if self.is_whole && !is_full {
+            self.since_ms = page.time_ms;
+            self.items.retain(|_, it| !it.has_ended() || it.keep_until_ms >= page.time_ms);
+            self.gaps.retain(|gap| gap.from_ms.max(gap.until_ms) >= page.time_ms);
+        }
+        Progress { events, recovered, missing }
+    }
+
+    /// `event` happened no later than `now_ms`.
+    fn is_news(&mut self, event: &Event, now_ms: Millis, recovered: bool) -> bool {
+        let Change::Item { subject, id, outcome } = event.change else {
+            let told = self.epochs.entry(event.committee).or_default();
+            return event.epoch > std::mem::replace(told, event.epoch.max(*told));
+        };
+        let item = self.items.entry(id).or_insert(Item::new(event.committee, subject, event.epoch));
+        // Only a rollback opens an item again, and only the history can show that.
+        if item.told == Some(outcome)
+            || (outcome == Outcome::Open && item.has_ended() && !recovered)
+        {
+            return false;
+        }
+        item.told = Some(outcome);
+        // The history does not say when a proposal opened, only that it was before this.
+        let opened_by_ms = if subject == Subject::Proposal { id.submit_by_ms() } else { 0 };
+        item.keep_until_ms = now_ms.max(opened_by_ms);
+        true
+    }
+}

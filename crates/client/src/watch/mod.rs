@@ -1,0 +1,167 @@
+//! Following events, on one shard or on all, from a position that can be saved.
+//!
+//! A shard keeps only its latest events, and none across a restart of most of its replicas. So a
+//! position holds a [`Memory`] of what was told beside each cursor, and when the cursor has expired
+//! the watch works out from the history what it missed ([`catch_up`]).
+
+mod catch_up;
+mod memory;
+
+use crate::Client;
+use catch_up::{Finding, Listing, Reader};
+use futures_util::future::BoxFuture;
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use memory::Memory;
+use quorate_rules::reply::{Event, Gap, GapCause};
+use quorate_rules::{Cursor, Failure, Id, Millis, Name, Refusal, Subject, Topic};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::time::SystemTime;
+use tokio::time::Instant;
+
+/// How far our clock may run ahead of a shard that has yet to tell us its time.
+const CLOCK_MARGIN_MS: Millis = 5 * 60_000;
+
+/// How far a watch has come in each of its topics.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position(Vec<Lane>);
+
+/// Version 0.1.0 saved no memory. An empty one has told nothing, so it may repeat but cannot miss.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Lane(Topic, Start, #[serde(default)] Arc<Memory>);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Start {
+    Now,
+    After(Cursor),
+    /// The topic could not be listed, so no cursor covers what is pending in it.
+    Unlisted,
+}
+
+impl Position {
+    /// With no cursor, the watch starts at its first call of [`Watch::next`].
+    pub fn committee(committee: Name, after: Option<Cursor>) -> Self {
+        let start = after.map_or(Start::Now, Start::After);
+        Self(vec![Lane(Topic::Committee(committee), start, Arc::default())])
+    }
+
+    pub(crate) fn push_listed(&mut self, topic: Topic, cursor: Option<Cursor>) {
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as Millis;
+        let memory = Memory::since(now_ms.saturating_sub(CLOCK_MARGIN_MS));
+        self.0.push(Lane(topic, cursor.map_or(Start::Unlisted, Start::After), memory.into()));
+    }
+
+    /// Whether the watch has looked at what is open, in every topic that could be listed. Until then
+    /// a saved position may repeat what came before it.
+    pub fn has_started(&self) -> bool {
+        self.0.iter().all(|Lane(_, start, memory)| memory.is_whole || *start == Start::Unlisted)
+    }
+}
+
+/// One step of a watch, in one topic.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Progress {
+    pub events: Vec<Event>,
+    /// The events were worked out from the history. They share one cursor, and are in the order
+    /// of their epochs and openings, since the history does not say when an item ended.
+    pub recovered: bool,
+    pub missing: Vec<Missing>,
+}
+
+/// What a watch could not recover.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Missing {
+    /// Items may have opened and ended then, and are gone.
+    Period(Gap),
+    /// It was open, and has been dropped with its outcome.
+    Item { committee: Name, subject: Subject, id: Id },
+}
+
+pub struct Watch {
+    client: Client,
+    position: Position,
+    listing: Listing,
+    /// One for each topic, with its place in `position`.
+    polls: FuturesUnordered<BoxFuture<'static, (usize, Result<Finding, Failure>)>>,
+    /// Its gaps have been reported as an error, and the position has yet to pass them.
+    held: Option<(usize, Finding)>,
+}
+
+impl Client {
+    pub fn watch(&self, position: Position) -> Watch {
+        let (listing, polls) = Default::default();
+        let watch = Watch { client: self.clone(), position, listing, polls, held: None };
+        (0..watch.position.0.len()).for_each(|place| watch.poll(place));
+        watch
+    }
+}
+
+impl Watch {
+    /// Just after the last events that were returned.
+    pub fn position(&self) -> &Position {
+        &self.position
+    }
+
+    /// Waits for events. Every outcome comes, whatever restarted meanwhile. Dropping the future
+    /// loses none.
+    ///
+    /// After `Unknown`, call it again. `PastRetention` and `Interrupted` say that some outcomes are
+    /// gone for good; call it again to go on without them, or [`Watch::advance`] to learn which.
+    pub async fn next(&mut self) -> Result<Vec<Event>, Failure> {
+        loop {
+            if self.held.is_none() {
+                let (place, finding) = self.find().await?;
+                let refusal = finding.missing.first().map(|missing| match missing {
+                    Missing::Period(Gap { cause: GapCause::Loss, .. }) => Refusal::Interrupted,
+                    _ => Refusal::PastRetention,
+                });
+                self.held = Some((place, finding));
+                refusal.map_or(Ok(()), Err)?;
+            }
+            let events = self.advance().await?.events;
+            if !events.is_empty() {
+                return Ok(events);
+            }
+        }
+    }
+
+    /// Waits until the position moves, which it may do with no event.
+    pub async fn advance(&mut self) -> Result<Progress, Failure> {
+        let (place, finding) = match self.held.take() {
+            Some(held) => held,
+            None => self.find().await?,
+        };
+        let Lane(_, start, memory) = &mut self.position.0[place];
+        *start = Start::After(finding.page.cursor);
+        let progress = Arc::make_mut(memory).take(finding);
+        self.poll(place);
+        Ok(progress)
+    }
+
+    async fn find(&mut self) -> Result<(usize, Finding), Failure> {
+        let Some((place, result)) = self.polls.next().await else {
+            return Err(Refusal::invalid("the position has no topic to watch").into());
+        };
+        result.map(|finding| (place, finding)).inspect_err(|_| self.poll(place))
+    }
+
+    fn poll(&self, place: usize) {
+        let Lane(topic, start, memory) = self.position.0[place].clone();
+        let (client, listing) = (self.client.clone(), self.listing.clone());
+        let (reader, asked) = (Reader { client, listing, topic, memory }, Instant::now());
+        let find = async move {
+            let after = match start {
+                Start::Now => None,
+                Start::After(cursor) => Some(cursor),
+                Start::Unlisted => return reader.recover(None).await,
+            };
+            match reader.follow(after, asked).await {
+                Err(Failure::Refused(Refusal::CursorExpired)) => reader.recover(after).await,
+                found => found,
+            }
+        };
+        self.polls.push(Box::pin(async move { (place, find.await) }));
+    }
+}
