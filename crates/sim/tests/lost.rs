@@ -1,0 +1,47 @@
+//! The map and the fleet's status agree on which shards are lost.
+
+#[path = "scripts/script.rs"]
+mod script;
+
+use quorate_rules::fleet::Order;
+use quorate_rules::{Reply, Request};
+use quorate_sim::Scenario;
+use script::Script;
+
+/// The shard enters a move that the fleet never witnesses, and then loses most of its new voters.
+/// By the fleet's record it has lost only one of three.
+#[test]
+fn a_loss_that_only_a_survey_can_find_shows_in_the_map_until_the_rebuild() {
+    let mut scenario = Scenario::calm(9, 3, 1);
+    scenario.tuning.heal_after_ms = 2000;
+    let mut script = Script::new(scenario);
+    let old = script.replicas(0);
+    let (leader, follower, silent) = (old[0], old[1], old[2]);
+    let others = script.others(&old);
+    let down = [&others[..4], &[silent]].concat();
+    script.cut_power(&down);
+    script.world.sleep(15_000);
+
+    let reports = script.fleet(leader).reports;
+    let stand_in = reports.iter().find(|it| !old.contains(&it.node) && !it.replicas.is_empty());
+    let mut gone = vec![follower, stand_in.expect("the shard has begun to heal").node];
+    gone.sort_unstable();
+    script.cut_power(&gone);
+    script.world.sleep(3000);
+    script.start(&down);
+    script.world.sleep(3000);
+    script.order(leader, Order::WriteOff { nodes: gone.clone() }).unwrap();
+    script.world.sleep(3000);
+
+    let lost_by_status_and_map = |script: &mut Script| {
+        let status = script.fleet(leader).network.shards.remove(0);
+        let Ok(Reply::Network(map)) = script.insist(leader, Request::Network) else { panic!() };
+        (status.lost, map.shards[0].lost)
+    };
+    assert_eq!(lost_by_status_and_map(&mut script), (true, true));
+
+    let replicas = script.others(&gone)[..3].to_vec();
+    script.order(leader, Order::Rebuild { shard: 0, lineage: 1, replicas }).unwrap();
+    script.world.sleep(3000);
+    assert_eq!(lost_by_status_and_map(&mut script), (false, false));
+}
