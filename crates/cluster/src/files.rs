@@ -3,10 +3,11 @@
 use anyhow::{Context, Result};
 use quorate_client::ClusterFile;
 use quorate_node::private;
+use quorate_rules::NodeId;
 use serde::Serialize;
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 pub const CHARTER: &str = "charter.json";
 pub const CONTACTS: &str = "contacts.json";
@@ -27,6 +28,10 @@ pub const NODE_KEY: &str = "node.key";
 pub const NODE_LOG: &str = "node.log";
 pub const NODE_PID: &str = "node.pid";
 pub const NODE_DATA: &str = "data";
+
+pub fn node_dir(cluster: &Path, id: NodeId) -> PathBuf {
+    cluster.join(NODES).join(id.to_string())
+}
 
 /// For a directory that holds keys, or will. Missing parents become private too.
 pub fn create_private_dir(path: &Path) -> Result<()> {

@@ -69,7 +69,7 @@ impl Newcomer {
 
     /// Makes the node's directory in `cluster`, configured like `template`.
     pub fn write(&self, cluster: &Path, template: &Config) -> Result<()> {
-        let dir = cluster.join(NODES).join(self.node.id.to_string());
+        let dir = node_dir(cluster, self.node.id);
         files::create_private_dir(&dir)?;
         if let Some(secret) = &self.secret {
             quorate_keys::write_secret_key(dir.join(NODE_KEY), secret, None)?;

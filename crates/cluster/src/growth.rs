@@ -12,6 +12,7 @@ use quorate_client::ClusterFile;
 use quorate_crypto::SecretKey;
 use quorate_node::config::{Config, read_json, read_toml};
 use quorate_rules::fleet::{Node, Order, SignedOrder};
+use quorate_rules::reply::NetworkView;
 use quorate_rules::{Endorsement, Name, NodeId};
 use rustix::process::Signal;
 use std::collections::BTreeSet;
@@ -28,13 +29,16 @@ pub struct Contacts {
     pub nodes: Vec<Node>,
     pub next_id: NodeId,
     pub retention: Retention,
+    /// Absent if the charter says as much, or if a shard may still need a node that it does not list.
+    settled: Option<NetworkView>,
 }
 
 impl Contacts {
     pub fn fetch(dir: &Path) -> Result<Self> {
-        let network = ask(dir, PATIENCE, async |client| client.fleet().await)?
-            .context("cannot read the roster")?
-            .network;
+        let fleet = ask(dir, PATIENCE, async |client| client.fleet().await)?
+            .context("cannot read the roster")?;
+        let network = fleet.network.clone();
+        let has_settled = Health::of(&fleet).is_settled() && network.roster_version > 0;
         let mut prepared: Vec<Node> = read_json(&dir.join(CONTACTS))?;
         prepared.retain(|node| node.id >= network.next_node);
         let next_id = prepared.iter().map(|node| node.id + 1).max().unwrap_or(network.next_node);
@@ -42,11 +46,18 @@ impl Contacts {
             nodes: [network.nodes, prepared].concat(),
             next_id,
             retention: Retention(network.retention_ms),
+            settled: has_settled.then_some(fleet.network),
         })
     }
 
+    /// Tells a new node, whose files are in `cluster`, which nodes are out.
+    pub fn introduce(&self, cluster: &Path, id: NodeId) -> Result<()> {
+        let config = node_dir(cluster, id).join(NODE_CONFIG);
+        self.settled.iter().try_for_each(|network| quorate_node::introduce(&config, id, network))
+    }
+
     /// Tells the nodes and the clients of `dir` about `joining`, and lists them for the order.
-    pub fn write(self, dir: &Path, joining: &[Node]) -> Result<()> {
+    pub fn write(&self, dir: &Path, joining: &[Node]) -> Result<()> {
         let nodes = [&self.nodes, joining].concat();
         let path = dir.join(CLUSTER_FILE);
         let mut clients = ClusterFile::load(&path)?;
@@ -96,6 +107,7 @@ impl LocalCluster {
         let joining: Vec<_> = newcomers.iter().map(|newcomer| newcomer.node.clone()).collect();
         contacts.write(&self.dir, &joining)?;
         newcomers.iter().try_for_each(|newcomer| newcomer.write(&self.dir, &template))?;
+        joining.iter().try_for_each(|node| contacts.introduce(&self.dir, node.id))?;
         self.reload()?;
         Ok(joining)
     }

@@ -304,7 +304,7 @@ impl LocalCluster {
     }
 
     pub(crate) fn process(&self, id: NodeId) -> Process {
-        Process { dir: self.dir.join(NODES).join(id.to_string()) }
+        Process { dir: node_dir(&self.dir, id) }
     }
 }
 

@@ -64,6 +64,10 @@ pub fn prepare(path: &Path, out: &Path, certify: bool) -> Result<Vec<Node>> {
     let joining = nodes(&machines, &contacts.nodes)?;
     contacts.write(out, &joining)?;
     write(&fleet, &machines, authority.as_ref(), out)?;
+    for (host, newcomers) in &machines {
+        let dir = out.join(MACHINES).join(host);
+        newcomers.iter().try_for_each(|newcomer| contacts.introduce(&dir, newcomer.node.id))?;
+    }
     Ok(joining)
 }
 

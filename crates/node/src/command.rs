@@ -60,7 +60,7 @@ pub fn run(args: Args) -> Result<()> {
             args.config.display()
         );
     }
-    let peers_file = config.peers_file.clone().unwrap_or(args.config.with_extension("peers.json"));
+    let peers_file = config.peers_file.clone().unwrap_or(known_peers::default_path(&args.config));
     let runtime = runtime(&config)?;
     let core = runtime.block_on(start(config.clone(), peers_file))?;
     make_durable(config.paths().into_iter().map(|path| &**path).chain([&*args.config]));

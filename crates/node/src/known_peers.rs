@@ -6,9 +6,11 @@
 
 use crate::config::read_json;
 use crate::private;
+use anyhow::Result;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_rules::NodeId;
 use quorate_rules::fleet::Node;
+use quorate_rules::reply::NetworkView;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use tokio::sync::watch;
@@ -86,6 +88,10 @@ impl KnownPeers {
         Self::none(network, node)
     }
 
+    fn save(&self, path: &Path) -> Result<()> {
+        private::write(path, &serde_json::to_string(self)?)
+    }
+
     /// Takes what is not older than what it knows, and says whether anything changed.
     pub fn learn(&mut self, mut news: Admitted) -> bool {
         if news.roster_version < self.admitted.roster_version {
@@ -98,6 +104,22 @@ impl KnownPeers {
     }
 }
 
+/// Where the node that `config` configures keeps this, unless it says otherwise.
+pub fn default_path(config: &Path) -> PathBuf {
+    config.with_extension("peers.json")
+}
+
+/// Tells a node that has yet to start who is in the fleet, so that it never trusts the founders that
+/// have left. No shard of `network` may still need a removed node.
+pub fn introduce(config: &Path, node: NodeId, network: &NetworkView) -> Result<()> {
+    let admitted = Admitted {
+        roster_version: network.roster_version,
+        next_node: network.next_node,
+        peers: PeerList::new(network.nodes.clone()),
+    };
+    KnownPeers { admitted, ..KnownPeers::none(network.network, node) }.save(&default_path(config))
+}
+
 /// Writes each change to `path`, unless the charter says as much.
 pub async fn keep_saved(path: PathBuf, mut known: watch::Receiver<KnownPeers>) {
     while known.changed().await.is_ok() {
@@ -106,8 +128,7 @@ pub async fn keep_saved(path: PathBuf, mut known: watch::Receiver<KnownPeers>) {
             continue;
         }
         let save = move || {
-            let text = serde_json::to_string(&latest).expect("peers serialise");
-            if let Err(error) = private::write(&path, &text) {
+            if let Err(error) = latest.save(&path) {
                 warn!("{error:#}; set `peers_file`, or a lost disk may let removed nodes back in");
             }
         };

@@ -26,3 +26,4 @@ mod transport;
 
 pub use command::{Args, run};
 pub use durable::{make_durable, replace_file};
+pub use known_peers::introduce;

@@ -96,3 +96,17 @@ fn a_running_node_hands_over_its_shards_and_then_serves_nothing() {
     network.kill([REMOVED, 0]);
     network.check(&committees);
 }
+
+#[test]
+fn a_new_node_refuses_a_removed_founder_before_it_has_heard_from_the_fleet() {
+    let network = Network::up(4, 3);
+    network.kill([REMOVED]);
+    network.vote_out(REMOVED);
+    network.cluster.prepare(1).unwrap();
+    network.kill(0..REMOVED);
+
+    // Finding none of its old peers, the founder turns to its contacts, which now list the new node.
+    [4, REMOVED].into_iter().for_each(|id| network.cluster.start(id).unwrap());
+    network.assert_told_and_silent(REMOVED);
+    assert_eq!(network.metric(4, "quorate_peer_connections_total"), Some(0.0));
+}
