@@ -29,5 +29,5 @@ fn each_kind_of_record_keeps_its_digest() {
         head = head.after(record);
         assert_eq!(head.digest, *digest, "{what}");
     }
-    assert!(head.length >= 7);
+    assert!(head.length >= 11);
 }

@@ -161,8 +161,7 @@ impl Fleet {
                 Ok(Reply::Decision(view)) => view.tally.outcome,
                 Ok(Reply::Proposal(view)) => view.outcome,
                 Err(Failure::Refused(Refusal::PastRetention)) if was_trimmed => continue,
-                Err(Failure::Refused(Refusal::Interrupted)) if then != "executed" => continue,
-                Err(Failure::Refused(why)) if json!(why) == *then => continue,
+                Err(Failure::Refused(Refusal::Interrupted)) if then == "interrupted" => continue,
                 other => panic!("{item} reads {other:?}"),
             };
             // A chain names its winners, and a refilled replica replays a little that was trimmed.
