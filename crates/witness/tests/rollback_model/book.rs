@@ -41,6 +41,7 @@ pub enum Record {
 pub struct Item {
     pub outcome: Outcome,
     pub epoch: Epoch,
+    generation: u8,
     /// The ledger positions that must be witnessed before its epoch and its ending are shown.
     pub epoch_gate: u8,
     pub ending_gate: u8,
@@ -107,6 +108,7 @@ impl Book {
         }
     }
 
+    /// The code also puts an owed mark first. That is no guard: any record will do in its place.
     fn append(&mut self, protocol: &Protocol, record: Record) -> u8 {
         if self.term_mark.is_none() && protocol.has(Guard::TermMarkBeforeARecord) {
             self.mark(0);
@@ -121,6 +123,7 @@ impl Book {
         self.items[id] = Some(Item {
             outcome: Outcome::Open,
             epoch,
+            generation: self.generation().1,
             epoch_gate,
             ending_gate: 0,
             ending_is_committed: false,
@@ -183,12 +186,14 @@ impl Book {
     }
 
     pub fn checkpoint(&mut self, protocol: &Protocol, witnessed: u8) {
+        let (position, generation) = self.generation();
         for item in self.items.iter_mut().flatten() {
+            let could_recur = self.time < SUBMIT_BY && item.generation == generation;
             item.is_archived |= item.outcome != Outcome::Open
                 && (item.ending_is_committed || !protocol.has(Guard::ArchiveOnlyTheCommitted))
-                && (item.epoch_gate.max(item.ending_gate) <= witnessed
+                && (position.max(item.epoch_gate).max(item.ending_gate) <= witnessed
                     || !protocol.has(Guard::ArchiveOnlyTheWitnessed))
-                && (SUBMIT_BY <= self.time || !protocol.has(Guard::ArchiveOnlyPastSubmitBy));
+                && (!could_recur || !protocol.has(Guard::ArchiveOnlyPastSubmitBy));
         }
     }
 

@@ -312,9 +312,7 @@ impl World {
             self.note(protocol, Breach::TwoOutcomes(first, outcome));
         }
         let is_news = outcome != Outcome::Interrupted && seen.outcome != Some(outcome);
-        // An archive outlasts a salvage, so an ending that was lost with one disk can return with another.
-        let is_archived = self.committed().items[id].is_some_and(|item| item.is_archived);
-        if seen.was_interrupted && is_news && !is_archived {
+        if seen.was_interrupted && is_news {
             self.note(protocol, Breach::RunsThoughInterrupted);
         }
         if seen.was_too_late && is_news {
