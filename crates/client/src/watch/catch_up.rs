@@ -31,8 +31,8 @@ const UNREACHABLE_PAUSE: Duration = Duration::from_millis(500);
 pub(super) struct Finding {
     pub page: Events,
     pub survey: Option<Survey>,
-    /// If the page was made from the history: the shard's time once all of it had been read.
-    pub recovered_at_ms: Option<Millis>,
+    /// If the page was made from the history: where the shard stood once all of it had been read.
+    pub recovered_at: Option<Events>,
     pub missing: Vec<Missing>,
 }
 
@@ -113,8 +113,7 @@ struct Recovery {
 impl Reader {
     /// The next page. The first time, this also looks at what was there before the watch began.
     pub async fn follow(&self, after: Option<Cursor>, asked: Instant) -> Result<Finding, Failure> {
-        let finding =
-            |page, survey| Finding { page, survey, recovered_at_ms: None, missing: vec![] };
+        let finding = |page, survey| Finding { page, survey, recovered_at: None, missing: vec![] };
         if self.memory.is_whole {
             return Ok(finding(self.events(after, MAX_WAIT_MS).await?, None));
         }
@@ -164,7 +163,7 @@ impl Reader {
             page: Events { events: events.concat(), cursor: new, time_ms },
             missing: lost.copied().map(Missing::Period).chain(missing.concat()).collect(),
             survey: Some(Survey { epochs: numbers(&live), open: Vec::new(), gaps }),
-            recovered_at_ms: Some(end.time_ms),
+            recovered_at: Some(end),
         })
     }
 

@@ -6,7 +6,7 @@
 use super::catch_up::{Finding, Sighting};
 use super::{Missing, Progress};
 use quorate_rules::reply::{Change, Event, Gap, Outcome};
-use quorate_rules::{EpochNumber, Id, MAX_PAGE, Millis, Name, Subject};
+use quorate_rules::{Cursor, EpochNumber, Id, MAX_PAGE, Millis, Name, Subject};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -22,6 +22,8 @@ pub(super) struct Memory {
     pub items: BTreeMap<Id, Item>,
     /// Those of the history's gaps that are no news.
     pub gaps: Vec<Gap>,
+    /// The last recovery may have told the events up to here. No later one is ever dropped.
+    overlap: Option<Cursor>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,11 +53,15 @@ impl Memory {
     }
 
     pub fn take(&mut self, finding: Finding) -> Progress {
-        let Finding { page, survey, recovered_at_ms, missing } = finding;
-        let (recovered, mut events) = (recovered_at_ms.is_some(), page.events);
+        let Finding { page, survey, recovered_at, missing } = finding;
+        let (recovered, mut events) = (recovered_at.is_some(), page.events);
         let is_full = !recovered && events.len() >= MAX_PAGE as usize;
-        let now_ms = recovered_at_ms.unwrap_or(page.time_ms);
-        events.retain(|event| self.is_news(event, now_ms, recovered));
+        let now_ms = recovered_at.as_ref().map_or(page.time_ms, |end| end.time_ms);
+        self.overlap = recovered_at.map(|end| end.cursor).or(self.overlap);
+        events.retain(|event| {
+            let may_repeat = self.overlap.is_some_and(|end| event.cursor.sequence <= end.sequence);
+            self.is_news(event, now_ms, recovered) || !may_repeat
+        });
         for gone in &missing {
             if let Missing::Item { id, .. } = gone {
                 self.items.remove(id);
