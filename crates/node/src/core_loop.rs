@@ -9,9 +9,10 @@ use crate::transport::Transport;
 use anyhow::Result;
 use quorate_replica::{Metrics, Now, Output, Replica, Settings, Stop};
 use quorate_store::Disk;
+use rand::{RngCore, TryRngCore, rngs::OsRng};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
-use tracing::info;
+use tracing::{info, warn};
 
 /// `/readyz` and `/metrics` are refreshed on this beat.
 const REPORT_EVERY_MS: u64 = 100;
@@ -44,16 +45,22 @@ impl Clock {
 impl Core {
     /// Returns after [`Input::Exit`], or with the reason why the node cannot go on.
     pub fn run(&self) -> Result<()> {
-        // Dropping the lanes waits for the writes that are under way.
-        let ended = self.serve(&Lanes::start(&self.node.inbox)?);
-        self.node.report().replica = None;
-        self.node.responder.abandon();
-        Ok(ended?)
+        loop {
+            // Dropping the lanes waits for the writes that are under way.
+            let ended = self.serve(&Lanes::start(&self.node.inbox)?);
+            self.node.inbox.drop_finished_jobs();
+            self.node.report().replica = None;
+            self.node.responder.abandon();
+            let Err(rewound @ Stop::Rewound { .. }) = ended else { return Ok(ended?) };
+            warn!("{rewound}; starting anew");
+        }
     }
 
     fn serve(&self, lanes: &Lanes) -> Result<(), Stop> {
         let Self { node, clock, .. } = self;
-        let (settings, began) = (self.settings.clone(), Instant::now());
+        // A generator in memory would repeat a start id, if the machine were restored twice.
+        let seed = OsRng.unwrap_err().next_u64();
+        let (settings, began) = (Settings { seed, ..self.settings.clone() }, Instant::now());
         let mut replica =
             Replica::open(settings, self.disk.clone(), node.verifier.clone(), clock.now())?;
         info!(took = ?began.elapsed(), "opened the data directory");

@@ -62,4 +62,9 @@ impl Inbox {
     fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("no holder panics")
     }
+
+    /// Forgets the finished jobs of a replica that is gone.
+    pub fn drop_finished_jobs(&self) {
+        self.lock().inputs.retain(|input| !matches!(input, Input::Done(_)));
+    }
 }

@@ -1,6 +1,7 @@
 //! What nodes say to each other. The transport states the wire version when it connects.
 
 use crate::repair::RepairMessage;
+use crate::rewind::Numbering;
 use crate::shard::{EntryId, Group};
 use bytes::Bytes;
 use quorate_rules::{Answer, Millis, NodeId, Unknown, Verified};
@@ -13,6 +14,7 @@ pub const MAX_FRAME_BYTES: usize = 32 << 20;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Frame {
     pub(crate) vitals: Vitals,
+    pub(crate) numbering: Numbering,
     pub(crate) messages: Vec<Message>,
 }
 
@@ -79,5 +81,7 @@ pub(crate) enum Call {
     Declined {
         leader: Option<NodeId>,
         why: Unknown,
+        /// The node had put the request in its log, while it led.
+        in_doubt: bool,
     },
 }

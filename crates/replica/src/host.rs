@@ -47,6 +47,8 @@ pub(crate) struct Host {
 pub(crate) struct Caller {
     pub origin: Origin,
     pub until: u64,
+    /// A copy of the request may still be on its way, or in the tail of a deposed leader's log.
+    pub in_doubt: bool,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -72,7 +74,15 @@ impl Pending {
         // A leader gives up a little before the node that forwarded, so that its reason gets through.
         let head_start = if matches!(origin, Origin::Peer { .. }) { PATIENCE_MS / 8 } else { 0 };
         let until = now + u64::from(request.wait_ms()) + PATIENCE_MS - head_start;
-        Self { caller: Caller { origin, until }, request }
+        Self { caller: Caller { origin, until, in_doubt: false }, request }
+    }
+
+    /// What the caller may be told of `answer`, which is about one copy of the request.
+    pub fn settle(&self, answer: Answer) -> Answer {
+        match answer {
+            Err(failure) if self.caller.in_doubt => Err(failure.with_copy_in_flight(&self.request)),
+            answer => answer,
+        }
     }
 }
 

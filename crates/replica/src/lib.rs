@@ -30,6 +30,7 @@ mod pace;
 mod peers;
 mod repair;
 mod replica;
+mod rewind;
 mod router;
 mod settings;
 mod shard;

@@ -2,6 +2,7 @@
 
 use crate::Job;
 use crate::frame::{Frame, Message, Vitals};
+use crate::rewind::Rewinds;
 use quorate_rules::fleet::Node;
 use quorate_rules::{NodeId, Response};
 use std::collections::BTreeMap;
@@ -41,13 +42,14 @@ impl Outbox {
         }
     }
 
-    pub fn take(&mut self, vitals: Vitals) -> Output {
+    pub fn take(&mut self, vitals: Vitals, rewinds: &mut Rewinds) -> Output {
         let filling =
             std::mem::take(&mut self.filling).into_iter().map(|(to, (_, messages))| (to, messages));
         let frames =
             self.full.drain(..).chain(filling).filter(|(_, messages)| !messages.is_empty());
-        self.output.frames =
-            frames.map(|(to, messages)| (to, Frame { vitals, messages })).collect();
+        self.output.frames = frames
+            .map(|(to, messages)| (to, Frame { vitals, numbering: rewinds.number(to), messages }))
+            .collect();
         std::mem::take(&mut self.output)
     }
 }

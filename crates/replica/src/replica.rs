@@ -7,6 +7,7 @@ use crate::host::{Host, Origin, Pending};
 use crate::map::Acquaintance;
 use crate::pace::Pace;
 use crate::repair::Repairs;
+use crate::rewind::{GREET_EVERY_MS, Rewinds};
 use crate::router::{Router, Shards};
 use crate::shard::{Group, Shard};
 use crate::stop::unless_damaged;
@@ -18,7 +19,7 @@ use quorate_store::{Disk, Options, Store, quarantine};
 use quorate_witness::{Effect, Event, Setup, Witness};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Timeouts, moves and status are seen to this often, on the same beat as consensus's heartbeats.
@@ -34,6 +35,7 @@ pub struct Replica {
     host: Host,
     shards: Shards,
     router: Router,
+    rewinds: Rewinds,
     fleet: Fleet,
     acquaintance: Acquaintance,
     repairs: Repairs,
@@ -88,6 +90,7 @@ impl Replica {
         };
         let mut replica = Self {
             router: Router::new(rng.random()),
+            rewinds: Rewinds::new(start),
             pace: Pace::new(tuning.pace_ms),
             host: Host {
                 witness: Witness::open(setup, disk, now.monotonic_ms)?,
@@ -145,6 +148,11 @@ impl Replica {
 
     pub fn handle_frame(&mut self, now: Now, from: NodeId, frame: Frame) {
         self.handle(now, |this| {
+            if !this.rewinds.check(from, frame.numbering)? {
+                // The echo in this frame tells a restored node what has happened to it.
+                this.host.outbox.send(from, Message::Pong);
+                return Ok(());
+            }
             this.host.peers.hear(this.host.clock(), from, frame.vitals);
             this.host.witness.heard_from(from);
             frame.messages.into_iter().try_for_each(|message| this.handle_message(from, message))
@@ -218,8 +226,8 @@ impl Replica {
                     self.dispatch(Pending::new(now, Origin::Peer { node: from, id }, request))
                 }
                 Call::Answer(answer) => self.router.handle_answer(&mut self.host, from, id, answer),
-                Call::Declined { leader, why } => {
-                    self.router.handle_declined(&self.host, from, id, leader, why)
+                Call::Declined { leader, why, in_doubt } => {
+                    self.router.handle_declined(&self.host, from, id, leader, why, in_doubt)
                 }
             },
             Message::Consensus { group, message } => {
@@ -318,7 +326,7 @@ impl Replica {
         });
         self.pace.record_step(now.monotonic_ms, !self.host.outbox.output.jobs.is_empty());
         if self.stop.is_none() {
-            let output = self.host.outbox.take(self.host.vitals());
+            let output = self.host.outbox.take(self.host.vitals(), &mut self.rewinds);
             self.jobs_out += output.jobs.len();
             return Ok(output);
         }
@@ -415,6 +423,12 @@ impl Replica {
         {
             tracing::info!(shard, "the shard has left this node");
             host.disk.store.drop_group(retired.core.group.id());
+        }
+        if self.housekeeping_at.is_multiple_of(GREET_EVERY_MS) {
+            let groups = shards.values().filter_map(|shard| shard.core.raft.membership());
+            let mut members = BTreeSet::from_iter(groups.flat_map(|group| group.members()));
+            members.remove(&host.id());
+            members.into_iter().for_each(|node| host.outbox.send(node, Message::Pong));
         }
         router.keep_house(host, shards);
         router

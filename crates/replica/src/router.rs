@@ -2,6 +2,8 @@
 //!
 //! The node where a request entered keeps it until it has an answer, and sends it again when the
 //! leader changes or stays silent. Other nodes only answer or decline, so retries never multiply.
+//! A request that was sent again may still arrive the first way, so it is never told of a refusal
+//! that could clear meanwhile.
 
 use crate::frame::Call;
 use crate::host::{Host, Origin, Pending};
@@ -88,7 +90,11 @@ impl Router {
             let why = local
                 .filter(|_| leader.is_none())
                 .map_or(Unknown::NoLeader { shard }, Shard::hindrance);
-            return host.call(node, id, Call::Declined { leader, why });
+            return host.call(
+                node,
+                id,
+                Call::Declined { leader, why, in_doubt: pending.caller.in_doubt },
+            );
         }
         // Its peers may have cut a removed node off. The client had better try another at once.
         if host.witness.roster().node(host.id()).is_none() {
@@ -136,7 +142,7 @@ impl Router {
         let Some(routed) = self.sent.remove(&id) else { return };
         let way = self.ways.entry(routed.shard).or_default();
         (way.guess, way.silent_since, way.why) = (Some(from), None, None);
-        host.pass_on(routed.pending.caller, answer, from);
+        host.pass_on(routed.pending.caller, routed.pending.settle(answer), from);
     }
 
     pub fn handle_declined(
@@ -146,11 +152,13 @@ impl Router {
         id: u64,
         leader: Option<NodeId>,
         why: Unknown,
+        in_doubt: bool,
     ) {
         if self.sent.get(&id).is_none_or(|routed| routed.to != from) {
             return;
         }
-        let routed = self.sent.remove(&id).expect("it was just found");
+        let mut routed = self.sent.remove(&id).expect("it was just found");
+        routed.pending.caller.in_doubt |= in_doubt;
         let way = self.ways.entry(routed.shard).or_default();
         way.guess = leader.or_else(|| replica_after(host, routed.shard, from));
         // A first redirection is followed at once; replicas that point at each other are not.
@@ -166,7 +174,8 @@ impl Router {
         let mut lost: Vec<_> =
             self.sent.extract_if(|_, routed| is_lost(routed)).map(|(_, routed)| routed).collect();
         lost.sort_unstable_by_key(|routed| routed.id);
-        for routed in lost {
+        for mut routed in lost {
+            routed.pending.caller.in_doubt = true;
             let way = self.ways.entry(routed.shard).or_default();
             if way.guess == Some(routed.to) {
                 way.guess = replica_after(host, routed.shard, routed.to);

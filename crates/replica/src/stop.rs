@@ -1,7 +1,7 @@
 //! Why a replica cannot go on.
 
 use crate::disk::LOG_DIR;
-use quorate_rules::ShardId;
+use quorate_rules::{NodeId, ShardId};
 use quorate_store::Error;
 use quorate_witness::STORE_DIR as WITNESS_DIR;
 
@@ -23,6 +23,11 @@ pub enum Stop {
         "shard {shard} differs from a majority of its replicas at entry {index}; empty the data directory to refill it"
     )]
     Diverged { shard: ShardId, index: u64 },
+    /// Open the replica again. Like any start, that one catches up before it counts.
+    #[error(
+        "node {peer} has heard more from this process than it has said, so its memory was restored"
+    )]
+    Rewound { peer: NodeId },
     #[error("shard {shard} made an entry of {bytes} bytes, which no log can hold; this is a bug")]
     EntryTooLarge { shard: ShardId, bytes: usize },
     #[error("stored data has format {0}, which a later release wrote")]

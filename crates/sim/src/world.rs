@@ -309,8 +309,14 @@ impl World {
             Ok(output) => output,
             Err(stop) => {
                 tracing::debug!(%stop, "stopped");
+                // A real node opens its replica again by itself after this stop, and after no other.
+                let starts_anew = matches!(stop, Stop::Rewound { .. });
                 machine.stopped = Some(stop);
-                return self.kill(id);
+                self.kill(id);
+                if starts_anew {
+                    self.start(id);
+                }
+                return;
             }
         };
         machine.step_at = process.replica.next_deadline().max(now.monotonic_ms + 1);

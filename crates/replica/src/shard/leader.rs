@@ -224,7 +224,8 @@ impl Leader {
                 Some(gated) if self.waiters.would_wait(now, &pending, &gated.answer) => {
                     self.waiters.park(pending)
                 }
-                Some(gated) => answers.push((pending.caller, gated)),
+                Some(Gated { answer, reveals }) => answers
+                    .push((pending.caller, Gated { answer: pending.settle(answer), reveals })),
                 None => self.queue.push_back(pending),
             }
         }
@@ -326,9 +327,10 @@ impl Leader {
 
     /// Every request is safe to repeat, so those without an answer simply start again.
     fn stop_serving(&mut self, host: &mut Host, core: &Core) {
-        host.returned.extend(
-            self.sealed.drain(..).flat_map(|sealed| sealed.requests).map(|(pending, _)| pending),
-        );
+        for (mut pending, _) in self.sealed.drain(..).flat_map(|sealed| sealed.requests) {
+            pending.caller.in_doubt = true;
+            host.returned.push(pending);
+        }
         host.returned
             .extend(self.queue.drain(..).chain(self.costly.drain(..)).chain(self.waiters.drain()));
         self.confirmations.clear();

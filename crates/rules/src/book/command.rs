@@ -71,6 +71,8 @@ pub enum Command {
     },
     /// Most clocks are far behind the log's time. The entry has theirs.
     SetTimeBack,
+    /// Does nothing but bring the entry's time into the log.
+    Tick,
     /// Follows an order, and counts only if that made the roster that it names.
     RosterReceipt(Box<RosterReceipt>),
 }

@@ -43,7 +43,7 @@ pub use stored::FORMAT;
 use crate::fleet::{Charter, Roster};
 use crate::ledger::{EntryId, Placement};
 use crate::reply::{GapCause, Outcome};
-use crate::{Epoch, Generation, Id, Limits, Millis, Name, Request, ShardId, Subject};
+use crate::{Epoch, Generation, Id, Limits, Millis, Name, Request, ShardId, Subject, Terms};
 use committee::Committee;
 use decision::Decision;
 use endings::Endings;
@@ -140,8 +140,13 @@ impl Book {
     /// The command that would carry out `request`, unless it is a read, a retry or refused.
     pub fn prepare(&self, request: &Request, now: Millis) -> Option<Command> {
         let now = now.max(self.state.time_ms);
+        // Only the log's time makes a request too late, and that refusal is the one that is final.
+        let has_lapsed =
+            |terms: &Terms| (self.state.time_ms + 1..=now).contains(&terms.submit_by_ms);
         match request {
             Request::Vote(vote) if vote.subject == Subject::Decision => self.prepare_vote(vote),
+            Request::Open(open) if has_lapsed(&open.body.terms) => Some(Command::Tick),
+            Request::Propose(proposal) if has_lapsed(&proposal.body.terms) => Some(Command::Tick),
             Request::Vote(vote) => {
                 let is_new = self.proposal_of(vote.committee, &vote.id)?.check_vote(vote)
                     == Ok(Novelty::New);
@@ -214,6 +219,7 @@ impl Book {
                 Command::Age { lived_ms, retention_ms } => {
                     self.state.retention.grow_older(self.state.time_ms, lived_ms, retention_ms)
                 }
+                Command::Tick => {}
                 Command::SetTimeBack => self.apply_time_set_back(times),
             }
         }

@@ -178,3 +178,42 @@ fn a_watch_resumes_exactly_or_says_that_it_cannot() {
         Err(Refusal::CursorExpired)
     );
 }
+
+#[test]
+fn a_signature_that_was_wrongly_admitted_is_skipped_by_every_replica() {
+    let mut shard = Shard::new("a", 1);
+    let live = shard.live();
+    let (proposal, item) = shard.proposing(&live, 'a', config("a", 1));
+    for sound in [proposal, item.vote('a', Approve)] {
+        let mut forged = sound.clone();
+        match &mut forged {
+            Request::Propose(proposal) => proposal.signature.0[0] ^= 1,
+            Request::Vote(vote) => vote.signature.0[0] ^= 1,
+            _ => unreachable!(),
+        }
+        assert_eq!(shard.run_unchecked(&forged), Some(Err(Refusal::BadSignature.into())));
+        shard.run(sound).unwrap();
+    }
+    assert_eq!(shard.outcome(&item), Executed);
+}
+
+#[test]
+fn no_number_that_javascript_would_round_is_accepted() {
+    let mut shard = Shard::new("a", 1);
+    let living = |max_life_ms| Config { max_life_ms, ..config("a", 1) };
+    let is_refused = |refusal: Refusal| refusal.to_string().contains("9007199254740991");
+    assert!(is_refused(shard.propose('a', living(1 << 53)).unwrap_err()));
+    shard.rotate(living((1 << 53) - 1));
+    shard.name = "payroll".parse().unwrap();
+    assert!(is_refused(shard.run(shard.founding(living(1 << 53))).unwrap_err()));
+
+    let order = fleet::SignedOrder {
+        order: fleet::Order::WriteOff { nodes: vec![0] },
+        epoch_hash: shard.charter.fleet_genesis().hash(),
+        deadline_ms: 1 << 53,
+        approvals: Vec::new(),
+    };
+    assert!(is_refused(shard.run(Request::Order(order.into())).unwrap_err()));
+    shard.charter.limits.max_life_ms = 1 << 53;
+    assert!(shard.charter.check().is_ok() && shard.charter.check_new().is_err());
+}

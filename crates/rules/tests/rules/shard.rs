@@ -157,6 +157,12 @@ impl Shard {
         self.run_together(vec![request]).remove(0)
     }
 
+    /// Runs a request whose signature the node where it entered has wrongly let through.
+    pub fn run_unchecked(&mut self, request: &Request) -> Option<Answer> {
+        self.log(self.book.prepare(request, self.now).into_iter().collect());
+        self.book.answer(request, self.now, &self.disk).map(|gated| gated.answer)
+    }
+
     /// Applies one entry, and has the fleet witness it at once.
     fn log(&mut self, mut commands: Vec<Command>) {
         commands.insert(

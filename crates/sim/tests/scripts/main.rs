@@ -1,5 +1,11 @@
 //! Schedules that random search seldom finds, run on the shipped replica.
 
+mod clocks;
 mod fleet;
+mod items;
+mod refusals;
+mod retention;
+mod rollbacks;
+mod salvage;
 mod script;
 mod shard;

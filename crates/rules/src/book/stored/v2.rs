@@ -88,6 +88,7 @@ enum Command {
         retention_ms: u64,
     },
     SetTimeBack,
+    Tick,
     RosterReceipt(#[serde(with = "V2")] Box<fleet::RosterReceipt>),
 }
 

@@ -1,0 +1,68 @@
+//! Wrong clocks cost a shard time, and only while most of them are wrong.
+
+use crate::items::{DAY_MS, FIVE};
+use crate::script::Script;
+use quorate_rules::reply::Outcome;
+use quorate_rules::*;
+use quorate_sim::Scenario;
+
+const YEAR_MS: i64 = 365 * DAY_MS as i64;
+
+#[test]
+fn a_jump_of_both_of_a_leaders_clocks_expires_nothing() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let leader = script.replicas(0)[0];
+    let item = script.open(leader, 60_000);
+    let machine = script.world.machine(leader);
+    (machine.clock_error_ms, machine.monotonic_error_ms) = (3_600_000, 3_600_000);
+    script.world.sleep(5000);
+    assert_eq!(script.send(leader, item.vote(Choice::Approve)), Ok(Outcome::Approved));
+    script.decide(leader);
+    assert_eq!(script.read(leader).1, 0);
+}
+
+#[test]
+fn two_fast_clocks_expire_nothing_while_two_other_nodes_are_down() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let shard = script.replicas(0);
+    let item = script.open(shard[0], 60_000);
+    script.cut_power(&shard[3..]);
+    script.skew(&shard[..2], YEAR_MS);
+    script.world.sleep(5000);
+    assert_eq!(script.send(shard[0], item.vote(Choice::Approve)), Ok(Outcome::Approved));
+}
+
+#[test]
+fn a_shard_serves_again_once_its_clocks_are_corrected_and_nothing_runs_twice() {
+    for restarts in [false, true] {
+        let mut script = Script::new(Scenario::calm(5, 5, 1));
+        let (approved, late) = (script.open(0, 60_000), script.sign_open(0, 60_000));
+        assert_eq!(script.send(0, approved.vote(Choice::Approve)), Ok(Outcome::Approved));
+        script.skew(&FIVE[..3], YEAR_MS);
+        script.world.sleep(31_000);
+        assert!(matches!(script.send(0, late.request.clone()), Err(Refusal::TooLate { .. })));
+        assert_eq!(script.world.metrics(0).unwrap().resident_items, 0, "it was archived");
+
+        script.skew(&FIVE, 0);
+        if restarts {
+            script.restart(&FIVE);
+        }
+        script.world.sleep(3000);
+        assert_eq!(script.send(0, approved.request), Ok(Outcome::Approved));
+        assert_eq!(script.send(0, late.request), Err(Refusal::Interrupted));
+        let brief = script.open(0, 1000);
+        script.world.sleep(1200);
+        assert_eq!(script.outcome(0, &brief), Ok(Outcome::Expired));
+        script.rotate(0);
+    }
+}
+
+#[test]
+fn a_minority_of_slow_clocks_sets_no_time_back() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let shard = script.replicas(0);
+    script.cut_power(&shard[3..]);
+    script.skew(&shard[..2], -YEAR_MS);
+    script.world.sleep(30_000);
+    assert_eq!(script.read(shard[0]).1, 0);
+}

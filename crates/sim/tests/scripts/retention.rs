@@ -1,0 +1,129 @@
+//! History goes when the network's retention has really passed, and is then said to be gone.
+
+use crate::items::{DAY_MS, FIVE};
+use crate::script::Script;
+use quorate_rules::fleet::Order;
+use quorate_rules::reply::{GapCause, Outcome};
+use quorate_rules::*;
+use quorate_sim::Scenario;
+
+fn keeping(retention_ms: Option<u64>) -> Script {
+    let mut scenario = Scenario { retention_ms, ..Scenario::calm(5, 5, 1) };
+    scenario.tuning.checkpoint_ms = 1000;
+    Script::new(scenario)
+}
+
+fn set_retention(script: &mut Script, from_version: u64, retention_ms: Option<u64>) {
+    script.order(0, Order::SetRetention { from_version, retention_ms }).unwrap();
+}
+
+#[test]
+fn one_wrong_clock_at_boot_deletes_no_history() {
+    let mut script = keeping(Some(90 * DAY_MS));
+    let leader = script.replicas(0)[0];
+    let item = script.approved(leader);
+    script.world.sleep(200_000);
+    script.world.kill(leader);
+    script.skew(&[leader], 91 * DAY_MS as i64);
+    script.start(&[leader]);
+    script.world.sleep(50);
+    script.skew(&[leader], 0);
+    script.world.sleep(10_000);
+    assert_eq!(script.replicas(0)[0], leader);
+    assert_eq!(script.outcome(leader, &item), Ok(Outcome::Approved));
+}
+
+#[test]
+fn a_spell_in_which_every_clock_is_wrong_deletes_no_history() {
+    let mut script = keeping(Some(600_000));
+    let item = script.approved(0);
+    script.world.sleep(60_000);
+    for id in FIVE {
+        let machine = script.world.machine(id);
+        (machine.clock_error_ms, machine.monotonic_error_ms) = (DAY_MS as i64, DAY_MS as i64);
+    }
+    script.world.sleep(120_000);
+    script.skew(&FIVE, 0);
+    script.world.sleep(120_000);
+    assert_eq!(script.outcome(0, &item), Ok(Outcome::Approved));
+    script.world.sleep(480_000);
+    assert_eq!(script.outcome(0, &item), Err(Refusal::PastRetention));
+}
+
+#[test]
+fn what_was_dropped_is_past_the_retention_whoever_leads() {
+    let mut script = keeping(Some(10_000));
+    let (old, proposal) = (script.approved(0), script.propose(0, |_| ()));
+    assert_eq!(script.send(0, proposal.vote(Choice::Withdraw)), Ok(Outcome::Withdrawn));
+    script.world.sleep(9000);
+    assert_eq!((script.outcome(0, &old), script.gaps(0)), (Ok(Outcome::Approved), vec![]));
+    script.world.sleep(80_000);
+
+    let (recent, never_sent) = (script.approved(0), script.sign_open(0, 5000));
+    for id in FIVE {
+        let other = (id + 1) % 5;
+        script.world.kill(id);
+        for request in
+            [old.reading(), old.request.clone(), proposal.reading(), proposal.request.clone()]
+        {
+            assert_eq!(script.send(other, request), Err(Refusal::PastRetention));
+        }
+        assert_eq!(script.outcome(other, &never_sent), Err(Refusal::NoSuchItem));
+        assert_eq!(script.outcome(other, &recent), Ok(Outcome::Approved));
+        script.world.machine(id).disk.wipe();
+        script.start(&[id]);
+        script.world.sleep(1000);
+    }
+    let gaps = script.gaps(0);
+    assert!(matches!(gaps[..], [gap] if gap.cause == GapCause::Retention), "{gaps:?}");
+    assert!(
+        (old.id.submit_by_ms() - 2000..recent.id.submit_by_ms() - 12_000)
+            .contains(&gaps[0].until_ms)
+    );
+}
+
+#[test]
+fn the_fleet_committee_sets_the_retention_for_every_node() {
+    let mut script = keeping(None);
+    let first = script.approved(0);
+    script.world.sleep(60_000);
+    set_retention(&mut script, 0, Some(10_000));
+    script.world.sleep(5000);
+    assert_eq!(script.outcome(0, &first), Ok(Outcome::Approved));
+    script.world.sleep(10_000);
+    assert_eq!(script.outcome(0, &first), Err(Refusal::PastRetention));
+
+    set_retention(&mut script, 1, None);
+    let second = script.approved(0);
+    script.world.sleep(60_000);
+    assert_eq!(script.outcome(0, &second), Ok(Outcome::Approved));
+}
+
+/// A wiped node starts from the charter, and a refill copies the gaps of whoever leads.
+#[test]
+fn one_node_with_a_short_retention_costs_the_others_nothing() {
+    let mut script = keeping(Some(1000));
+    set_retention(&mut script, 0, Some(DAY_MS));
+    script.world.sleep(1000);
+    let item = script.approved(0);
+    for id in FIVE {
+        script.world.kill(id);
+        script.world.machine(id).disk.wipe();
+        script.start(&[id]);
+        script.world.sleep(10_000);
+        assert_eq!(script.outcome(id, &item), Ok(Outcome::Approved));
+    }
+}
+
+#[test]
+fn an_idle_shard_holds_no_more_disk_as_time_passes() {
+    let mut scenario = Scenario { retention_ms: Some(2000), ..Scenario::calm(3, 3, 1) };
+    (scenario.tuning.checkpoint_ms, scenario.tuning.segment_bytes) = (1000, 8 << 10);
+    let mut script = Script::new(scenario);
+    let mut used_after = |span_ms| {
+        script.world.sleep(span_ms);
+        script.world.machine(0).disk.used_bytes()
+    };
+    let (early, late) = (used_after(30_000), used_after(300_000));
+    assert!(late < 2 * early, "{early} bytes, then {late}");
+}

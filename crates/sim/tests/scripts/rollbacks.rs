@@ -1,0 +1,307 @@
+//! One id never has two outcomes or two captured epochs, whatever becomes of its shard's disks.
+
+use crate::items::{DAY_MS, FIVE, Item};
+use crate::script::Script;
+use quorate_replica::Stop;
+use quorate_rules::Choice::{Approve, Reject, Withdraw};
+use quorate_rules::reply::{Change, GapCause, Outcome};
+use quorate_rules::*;
+use quorate_sim::Scenario;
+use quorate_store::SimImage;
+
+/// A shard whose five replicas are a minority of the fleet. Its leader comes first.
+fn shard_of_fifteen(seed: u64) -> (Script, Vec<NodeId>) {
+    let mut scenario = Scenario::calm(15, 5, 20);
+    scenario.tuning.checkpoint_ms = 300;
+    let mut script = Script::seeded(scenario, seed);
+    let shard = script.replicas(0);
+    let shard = script.replicas(shard[0]);
+    (script, shard)
+}
+
+/// Cuts the leader off, has it log what it can never commit, and backs the shard up. Another replica
+/// then leads, and overwrites that tail.
+fn back_up_a_doomed_tail(
+    script: &mut Script,
+    shard: &[NodeId],
+    tail: &[Request],
+    wait_ms: u64,
+) -> Vec<(NodeId, SimImage)> {
+    script.world.sleep(20);
+    script.world.isolate(&shard[..1]);
+    for request in tail {
+        script.world.submit(shard[0], 0, request.clone());
+        script.world.sleep(10);
+    }
+    script.world.sleep(wait_ms);
+    let backups = script.back_up(shard);
+    script.cut_power(&shard[..1]);
+    script.world.cuts.clear();
+    backups
+}
+
+/// Expiries in quick succession, so that the shard holds a lease for the next second.
+fn take_a_lease(script: &mut Script, node: NodeId) {
+    let items = [200, 300].map(|life_ms| script.open(node, life_ms));
+    script.world.sleep(330);
+    assert_eq!(script.outcome(node, &items[1]), Ok(Outcome::Expired));
+}
+
+fn is_unknown(outcome: Result<Outcome, Refusal>) -> bool {
+    matches!(outcome, Ok(Outcome::Interrupted) | Err(Refusal::Interrupted))
+}
+
+#[test]
+fn a_power_cut_changes_nothing_that_was_acknowledged() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let [to_approve, to_reject, to_withdraw, withdrawn] = [(); 4].map(|()| script.open(0, DAY_MS));
+    let (expired, to_expire) = (script.open(0, 100), script.open(0, 20_000));
+    let (approved, to_execute) = (script.approved(0), script.propose(0, |_| ()));
+    script.world.sleep(200);
+    assert_eq!(script.outcome(0, &expired), Ok(Outcome::Expired));
+    assert_eq!(script.send(0, withdrawn.vote(Withdraw)), Ok(Outcome::Withdrawn));
+
+    script.restart(&FIVE);
+    let mut outcome = |item: &Item| script.outcome(0, item).unwrap();
+    assert_eq!(
+        [&approved, &expired, &withdrawn, &to_expire].map(&mut outcome),
+        [Outcome::Approved, Outcome::Expired, Outcome::Withdrawn, Outcome::Open]
+    );
+    assert_eq!(script.send(0, to_approve.request.clone()), Ok(Outcome::Open));
+    assert_eq!(script.send(0, to_approve.vote(Approve)), Ok(Outcome::Approved));
+    assert_eq!(script.send(0, to_reject.vote(Reject)), Ok(Outcome::Rejected));
+    assert_eq!(script.send(0, to_withdraw.vote(Withdraw)), Ok(Outcome::Interrupted));
+
+    let fresh = script.open(0, 1000);
+    script.world.sleep(21_000);
+    assert_eq!(script.outcome(0, &to_expire), Ok(Outcome::Interrupted));
+    assert_eq!(script.outcome(0, &fresh), Ok(Outcome::Expired));
+    assert_eq!(script.send(0, to_execute.vote(Approve)), Ok(Outcome::Executed));
+    assert_eq!(Vec::from_iter(script.gaps(0).iter().map(|gap| gap.cause)), [GapCause::Restart]);
+}
+
+#[test]
+fn a_lost_approval_never_becomes_an_expiry_or_a_withdrawal() {
+    for nodes in [5, 15] {
+        let mut script = Script::new(Scenario::calm(nodes, 5, 1));
+        let shard = script.replicas(0);
+        let items = [5000, 20_000, DAY_MS].map(|life_ms| script.open(0, life_ms));
+        script.world.sleep(100);
+        let backups = script.back_up(&shard);
+        for item in &items {
+            assert_eq!(script.send(0, item.vote(Approve)), Ok(Outcome::Approved));
+        }
+        script.cut_power(&shard);
+        script.world.sleep(6000);
+        script.restore(&backups);
+        assert_eq!(script.send(0, items[2].vote(Withdraw)), Ok(Outcome::Interrupted));
+        script.world.sleep(20_000);
+        assert!(items.iter().all(|item| is_unknown(script.outcome(0, item))));
+    }
+}
+
+#[test]
+fn what_was_withdrawn_or_rejected_does_not_pass_after_a_rollback() {
+    for (is_proposal, choice) in [(false, Withdraw), (true, Withdraw), (true, Reject)] {
+        let (mut script, shard) = shard_of_fifteen(1);
+        let node = shard[0];
+        let item =
+            if is_proposal { script.propose(node, |_| ()) } else { script.open(node, DAY_MS) };
+        script.world.sleep(100);
+        let backups = script.back_up(&shard);
+        assert_ne!(script.send(node, item.vote(choice)).unwrap(), Outcome::Open);
+        script.restore(&backups);
+        assert_eq!(script.send(node, item.vote(Approve)), Err(Refusal::Interrupted));
+        assert_eq!(script.gaps(node)[0].cause, GapCause::Loss);
+    }
+}
+
+#[test]
+fn a_lost_expiry_is_not_approved_though_the_clocks_go_back_too() {
+    for has_lease in [false, true] {
+        let (mut script, shard) = shard_of_fifteen(1);
+        if has_lease {
+            take_a_lease(&mut script, shard[0]);
+        }
+        let item = script.open(shard[0], 500);
+        script.world.sleep(100);
+        let backups = script.back_up(&shard);
+        script.world.sleep(500);
+        assert_eq!(script.outcome(shard[0], &item), Ok(Outcome::Expired));
+        script.cut_power(&shard);
+        script.skew(&shard, -8000);
+        script.restore(&backups);
+        assert_ne!(script.send(shard[0], item.vote(Approve)), Ok(Outcome::Approved));
+        assert!(is_unknown(script.outcome(shard[0], &item)));
+    }
+}
+
+/// The copy knows nothing of the generation that the first start began.
+#[test]
+fn a_copy_of_a_stopped_fleet_can_be_put_back_twice() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    script.cut_power(&FIVE);
+    let (backups, mut lost) = (script.back_up(&FIVE), Vec::<Item>::new());
+    for _ in 0..3 {
+        script.restore(&backups);
+        for item in &lost {
+            assert_eq!(script.outcome(0, item), Err(Refusal::Interrupted));
+            assert_eq!(script.send(0, item.request.clone()), Err(Refusal::Interrupted));
+        }
+        lost.push(script.open(0, DAY_MS));
+    }
+}
+
+#[test]
+fn a_withdrawal_that_was_overwritten_does_not_come_back() {
+    let (mut script, shard) = shard_of_fifteen(1);
+    let item = script.open(shard[0], 30_000);
+    let backups = back_up_a_doomed_tail(&mut script, &shard, &[item.vote(Withdraw)], 10);
+    assert_eq!(script.send(shard[1], item.vote(Approve)), Ok(Outcome::Approved));
+    script.restore(&backups);
+    assert_eq!(script.outcome(shard[1], &item), Ok(Outcome::Interrupted));
+}
+
+#[test]
+fn an_approval_that_was_overwritten_does_not_undo_a_leased_expiry() {
+    let (mut script, shard) = shard_of_fifteen(1);
+    take_a_lease(&mut script, shard[0]);
+    let item = script.open(shard[0], 600);
+    let backups = back_up_a_doomed_tail(&mut script, &shard, &[item.vote(Approve)], 10);
+    script.world.sleep(1000);
+    assert_eq!(script.outcome(shard[1], &item), Ok(Outcome::Expired));
+    script.restore(&backups);
+    assert_eq!(script.outcome(shard[1], &item), Err(Refusal::Interrupted));
+}
+
+#[test]
+fn a_leased_expiry_that_was_overwritten_does_not_undo_an_approval() {
+    let (mut script, shard) = shard_of_fifteen(1);
+    take_a_lease(&mut script, shard[0]);
+    let item = script.open(shard[0], 100);
+    script.world.sleep(20);
+    script.skew(&shard[1..], -5000);
+    let backups = back_up_a_doomed_tail(&mut script, &shard, &[], 150);
+    let vote = script.send(shard[1], item.vote(Approve));
+    script.restore(&backups);
+    assert_eq!(vote, Ok(Outcome::Approved));
+    assert_eq!(script.outcome(shard[1], &item), Err(Refusal::Interrupted));
+}
+
+#[test]
+fn an_open_that_was_overwritten_shows_no_second_epoch() {
+    // In the first order the later term writes nothing to the ledger, and in the second the same link.
+    for rotates_first in [true, false] {
+        let (mut script, shard) = shard_of_fifteen(1);
+        let rotate = script.propose(shard[0], |_| ()).vote(Approve);
+        let item = script.sign_open(shard[0], DAY_MS);
+        let mut tail = [rotate.clone(), item.request.clone()];
+        if !rotates_first {
+            tail.reverse();
+        }
+        let backups = back_up_a_doomed_tail(&mut script, &shard, &tail, 10);
+        if !rotates_first {
+            assert_eq!(script.send(shard[1], rotate), Ok(Outcome::Executed));
+        }
+        let Ok(Reply::Opened(opened)) = script.insist(shard[1], item.request.clone()) else {
+            panic!("it did not open")
+        };
+        assert_eq!(opened.tally.epoch, if rotates_first { 1 } else { 2 });
+        script.restore(&backups);
+        assert_eq!(script.outcome(shard[1], &item), Err(Refusal::Interrupted));
+    }
+}
+
+#[test]
+fn an_open_that_was_overwritten_and_then_too_late_does_not_come_back() {
+    let (mut script, shard) = shard_of_fifteen(1);
+    let item = script.sign_open(shard[0], 500);
+    let tail = [item.request.clone()];
+    let backups = back_up_a_doomed_tail(&mut script, &shard, &tail, 10);
+    script.world.sleep(1000);
+    assert!(matches!(script.send(shard[1], item.request.clone()), Err(Refusal::TooLate { .. })));
+    script.restore(&backups);
+    assert_eq!(script.outcome(shard[1], &item), Err(Refusal::Interrupted));
+}
+
+#[test]
+fn a_failover_needs_no_fleet_but_a_withdrawal_does() {
+    let (mut script, shard) = shard_of_fifteen(1);
+    let [approved, withdrawn] = [(); 2].map(|()| script.open(shard[0], DAY_MS));
+    script.world.isolate(&shard);
+    script.world.kill(shard[0]);
+    script.approved(shard[1]);
+    for request in [withdrawn.vote(Withdraw), withdrawn.reading()] {
+        let answer = script.world.call(shard[1], request);
+        assert!(matches!(answer, Err(Failure::Unknown(Unknown::WaitingForWitnesses { .. }))));
+    }
+    assert_eq!(script.send(shard[1], approved.vote(Approve)), Ok(Outcome::Approved));
+    script.world.cuts.clear();
+    assert_eq!(script.outcome(shard[1], &withdrawn), Ok(Outcome::Withdrawn));
+}
+
+/// A rolled-back node may bid the same round again, so a round cannot tell two lives of a log apart.
+#[test]
+fn a_watch_skips_nothing_when_a_sweep_repeats_its_round() {
+    for seed in 0..20 {
+        let mut script = Script::seeded(Scenario::calm(15, 5, 3), seed);
+        let shard = script.replicas(0);
+        let backups = script.back_up(&shard);
+        script.restart(&shard);
+        script.world.sleep(5000);
+        (0..3).for_each(|_| script.decide(shard[0]));
+        let topic = Topic::Committee(script.name);
+        let watch = |after| Request::Events { topic, after, wait_ms: 0 };
+        let Ok(Reply::Events(before)) = script.insist(shard[0], watch(None)) else { panic!() };
+
+        script.world.isolate(&shard);
+        script.restore(&backups);
+        script.world.sleep(2000);
+        script.world.cuts.clear();
+        script.world.sleep(5000);
+        script.rotate(shard[0]);
+        (0..3).for_each(|_| script.decide(shard[0]));
+        match script.insist(shard[0], watch(Some(before.cursor))) {
+            Ok(Reply::Events(page)) => {
+                assert!(page.events.iter().any(|it| it.change == Change::EpochActivated), "{seed}")
+            }
+            other => assert_eq!(other, Err(Refusal::CursorExpired)),
+        }
+    }
+}
+
+/// Left alone, the two restored nodes and one that lags would be a sure majority without the approval.
+#[test]
+fn a_node_restored_with_its_memory_starts_anew() {
+    for is_cut_off_at_first in [false, true] {
+        let mut script = Script::new(Scenario::calm(5, 5, 1));
+        let shard = script.replicas(0);
+        let item = script.open(shard[0], DAY_MS);
+        let snapshots = [shard[0], shard[1]].map(|id| (id, script.world.snapshot(id)));
+        assert_eq!(script.send(shard[0], item.vote(Approve)), Ok(Outcome::Approved));
+        script.world.sleep(2100);
+        if is_cut_off_at_first {
+            script.world.isolate(&shard[..2]);
+        }
+        snapshots.iter().for_each(|(id, snapshot)| script.world.restore(*id, snapshot));
+        script.world.sleep(5000);
+        script.world.cuts.clear();
+        script.world.sleep(2000);
+        for id in &shard[..2] {
+            assert!(matches!(script.world.machine(*id).stopped, Some(Stop::Rewound { .. })));
+        }
+        assert_eq!(script.outcome(shard[0], &item), Ok(Outcome::Approved));
+    }
+}
+
+#[test]
+fn a_node_restored_to_before_its_last_restart_starts_anew() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let snapshot = script.world.snapshot(3);
+    script.world.sleep(1000);
+    script.restart(&[3]);
+    script.world.sleep(1000);
+    script.world.restore(3, &snapshot);
+    script.world.sleep(1000);
+    assert!(matches!(script.world.machine(3).stopped, Some(Stop::Rewound { .. })));
+}

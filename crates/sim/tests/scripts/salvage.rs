@@ -1,0 +1,88 @@
+//! A shard that has lost its disks comes back from the witnesses, however large and however ordered.
+
+use crate::script::Script;
+use quorate_crypto::SecretKey;
+use quorate_rules::fleet::{Order, SignedOrder};
+use quorate_rules::*;
+use quorate_sim::{Scenario, operator};
+use std::sync::Arc;
+
+fn pending(script: &Script) -> Request {
+    Request::Pending { topic: Topic::Committee(script.name), after: None, limit: 1 }
+}
+
+/// 170 such committees are 16 MiB of epochs, and an entry holds 15.
+#[test]
+fn a_shard_with_more_epochs_than_an_entry_holds_is_restored() {
+    let mut script = Script::new(Scenario::calm(7, 3, 1));
+    let shard = script.replicas(0);
+    let key =
+        |number: u16| SecretKey::from_seed(std::array::from_fn(|at| number.to_le_bytes()[at % 2]));
+    let keys: Vec<_> = (0..1000).map(key).collect();
+    let member = |(at, key): (usize, &SecretKey)| {
+        Member::voter(format!("{at:063}").parse().unwrap(), key.public_key())
+    };
+    let config = Config::new(keys.iter().enumerate().map(member).collect(), 1);
+    let names: Vec<Name> = (0..170).map(|at| format!("large{at}").parse().unwrap()).collect();
+    for name in &names {
+        let epoch = Epoch::first(script.world.charter.network(), *name, config.clone()).unwrap();
+        script.insist(shard[0], Request::Found(Arc::new(Link::found(epoch, &keys)))).unwrap();
+    }
+    script.cut_power(&shard);
+    shard.iter().for_each(|id| script.world.machine(*id).disk.wipe());
+    script.start(&shard);
+    // The first leader is lost with some of the pieces in the log.
+    let has_pieces = |script: &mut Script, id| {
+        let files = script.world.machine(id).disk.files();
+        files.iter().any(|(path, size)| path.starts_with("log/") && *size > 4 << 20)
+    };
+    while !has_pieces(&mut script, shard[0]) {
+        assert!(script.world.now() < 600_000, "nothing is being restored");
+        script.world.sleep(1);
+    }
+    let leads = |id: &NodeId| script.world.metrics(*id).unwrap().leading > 0;
+    script.restart(&[shard.iter().copied().find(leads).unwrap()]);
+
+    for name in names {
+        let pending = Request::Pending { topic: Topic::Committee(name), after: None, limit: 1 };
+        script.insist(shard[0], pending).unwrap();
+    }
+    script.decide(shard[0]);
+}
+
+/// Two operators order the same rebuild, onto sets of nodes that overlap. The second order enters
+/// at a node that has not heard of the first, at any stage of the first one's founding.
+#[test]
+fn two_rebuild_orders_for_one_lineage_leave_a_shard_that_serves() {
+    for seed in 0..60 {
+        let mut script = Script::seeded(Scenario::calm(15, 5, 3), seed);
+        let shard = script.replicas(0);
+        let others = script.others(&shard);
+        script.cut_power(&shard);
+        script.order(others[0], Order::WriteOff { nodes: shard.clone() }).unwrap();
+        script.world.sleep(3000);
+        let mut orders = [(others[0], &others[..5]), (others[9], &others[2..7])];
+        orders.rotate_left(seed as usize % 2);
+        for (node, replicas) in orders {
+            let (shard, replicas) = (script.name.shard(3), replicas.to_vec());
+            let mut signed = SignedOrder {
+                order: Order::Rebuild { shard, lineage: 1, replicas },
+                epoch_hash: script.world.charter.fleet_genesis().hash(),
+                deadline_ms: MAX_EXACT_NUMBER,
+                approvals: Vec::new(),
+            };
+            signed.approvals.push(Endorsement::new(operator(0).0, &signed.message()));
+            script.world.submit(node, 0, Request::Order(Arc::new(signed)));
+        }
+        // An order that is accepted waits with its paused node, while the other takes effect.
+        if seed >= 20 {
+            let late = orders[1].0;
+            script.world.sleep(seed % 4 * 2);
+            script.world.machine(late).paused_until = script.world.now() + 500 + (seed - 20) * 5;
+        }
+        script.world.sleep(10_000);
+        let answer = script.world.call(others[4], pending(&script));
+        assert!(answer.is_ok(), "seed {seed}: {answer:?}");
+        script.rotate(others[4]);
+    }
+}
