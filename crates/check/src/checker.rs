@@ -63,6 +63,9 @@ impl Checker {
     }
 
     fn handle_fact(&mut self, number: u32, at: Micros, fact: &Fact) -> Option<Violation> {
+        if let Fact::Proposing { terms, .. } = fact {
+            self.circumstances.note_proposal(terms.submit_by, at);
+        }
         let header = &self.circumstances.header;
         let shard = if let Fact::Named { shard, .. } = *fact { shard } else { 0 };
         let new = || Committee::new(shard, header.is_whole);

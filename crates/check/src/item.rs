@@ -219,10 +219,8 @@ impl Item {
                 Ok(())
             }
             (_, Refusal::PastRetention) => {
-                // The service knows no more of an unknown id than the time in it.
-                let may_seem_old = self.accepted_at.is_none()
-                    && (moment.may_have_dropped(self.terms.submit_by)
-                        || moment.retention.is_some() && moment.upset_since(Upset::Clocks, 0));
+                let may_seem_old =
+                    self.accepted_at.is_none() && moment.may_seem_dropped(self.terms.submit_by);
                 let is_old = may_seem_old || self.may_be_dropped(moment);
                 require!(is_old, Durability, "it is not past the retention");
                 Ok(())

@@ -29,14 +29,29 @@ pub(crate) struct Circumstances {
     pub upsets: BTreeMap<Option<u32>, Upsets>,
     /// The shortest that the network has had.
     pub retention: Option<Micros>,
+    /// Each rise of the latest `submit_by` among proposals, with its time.
+    pub horizons: Vec<(Micros, Micros)>,
 }
 
 impl Circumstances {
+    pub fn note_proposal(&mut self, submit_by: Micros, at: Micros) {
+        if self.horizons.last().is_none_or(|&(latest, _)| submit_by > latest) {
+            self.horizons.push((submit_by, at));
+        }
+    }
+
     pub fn moment(&self, shard: u32, sent: Micros, at: Micros) -> Moment<'_> {
         let [all, own] =
             [None, Some(shard)].map(|of| self.upsets.get(&of).copied().unwrap_or_default());
         let upsets = Upsets(std::array::from_fn(|kind| all.0[kind].max(own.0[kind])));
-        Moment { sent, at, header: &self.header, upsets, retention: self.retention }
+        Moment {
+            sent,
+            at,
+            header: &self.header,
+            upsets,
+            retention: self.retention,
+            horizons: &self.horizons,
+        }
     }
 }
 
@@ -47,6 +62,7 @@ pub(crate) struct Moment<'a> {
     pub header: &'a Header,
     pub upsets: Upsets,
     pub retention: Option<Micros>,
+    pub horizons: &'a [(Micros, Micros)],
 }
 
 impl Moment<'_> {
@@ -76,6 +92,15 @@ impl Moment<'_> {
     pub fn may_have_dropped(&self, time: Micros) -> bool {
         let now = self.at.saturating_add(self.header.clock_error);
         self.retention.is_some_and(|kept| now >= time.saturating_add(kept))
+    }
+
+    /// Whether an unknown id may look like one that was dropped. The service knows no more of it than
+    /// its `submit_by`, and a stale proposal may be dropped before its own has passed.
+    pub fn may_seem_dropped(&self, submit_by: Micros) -> bool {
+        let reaching = self.horizons.partition_point(|&(latest, _)| latest < submit_by);
+        self.may_have_dropped(submit_by)
+            || self.horizons.get(reaching).is_some_and(|&(_, at)| self.may_have_dropped(at))
+            || self.retention.is_some() && self.upset_since(Upset::Clocks, 0)
     }
 
     /// The earliest time at which `terms` may be accepted, in an epoch that allows `max_life`.

@@ -111,8 +111,7 @@ impl Proposal {
                         "it lacks the vote it answers"
                     );
                 }
-                // Past the retention only a winner's link is left, which holds no rejection.
-                let is_link = *outcome == Outcome::Executed && self.item.may_be_dropped(moment);
+                let is_link = self.may_be_a_link(*outcome, moment);
                 self.item.ballots.show(votes, if is_link { 0 } else { moment.sent }, moment.at)?;
                 self.show(*outcome, moment, chain)?;
                 self.check_votes(votes, *tally, *outcome)
@@ -120,6 +119,11 @@ impl Proposal {
             (_, &Answer::Refused(refusal)) => self.handle_refusal(ask, refusal, moment, chain),
             _ => Err(breach!(Protocol, "the answer does not fit the request")),
         }
+    }
+
+    /// Past the retention only a winner's link is left, which holds no rejection.
+    fn may_be_a_link(&self, outcome: Outcome, moment: &Moment) -> bool {
+        outcome == Outcome::Executed && self.item.may_be_dropped(moment)
     }
 
     fn check_votes(&self, votes: &[Cast], tally: Option<JointTally>, outcome: Outcome) -> Checked {
@@ -149,7 +153,9 @@ impl Proposal {
         match (ask, refusal) {
             (Ask::Vote(_, vote), Refusal::ProposalEnded(outcome)) => {
                 require!(outcome != Outcome::Open, Protocol, "it has not ended");
-                self.item.ballots.bar(vote.cast)?;
+                if vote.cast.1 != Choice::Reject || !self.may_be_a_link(outcome, moment) {
+                    self.item.ballots.bar(vote.cast)?;
+                }
                 self.show(outcome, moment, chain)
             }
             (Ask::Vote(_, vote), Refusal::NotAVoter { epoch }) => {

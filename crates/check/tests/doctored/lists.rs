@@ -116,3 +116,13 @@ fn the_directory_lists_a_committee_by_its_live_epoch() {
     list(Some(3), live(one())).breaks(P1);
     list(Some(3), live(two.clone())).breaks(Promise::List);
 }
+
+#[test]
+fn a_lost_winner_is_read_from_its_link_but_may_be_missing_from_the_history() {
+    let two = epoch(2, &[1], 1, 1);
+    let mut story = Story::founded(&epoch(1, &[1], 1, 1));
+    story.rotate(7, &two, &[1]).upset(Upset::Loss).read(7, proposal(&two, Executed, &[1]));
+    let gaps = vec![Gap { from: 0, until: 20 * SECOND, cause: Cause::Loss }];
+    story.clone().list(List::History, Page { gaps, ..page(&[]) }).passes();
+    story.list(List::History, page(&[])).breaks_as(Promise::List, "leaves out");
+}

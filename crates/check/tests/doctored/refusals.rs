@@ -176,3 +176,32 @@ fn a_name_is_taken_only_by_a_founding_that_was_sent() {
     Story::new().ask("", Ask::Committee, Refused(NoSuchCommittee)).passes();
     Story::founded(&one()).ask("", Ask::Committee, Refused(NoSuchCommittee)).breaks(P1);
 }
+
+#[test]
+fn an_unknown_id_seems_dropped_only_behind_a_proposal_that_may_be() {
+    let two = epoch(2, &[1, 2], 2, 2);
+    let late = |story: &mut Story, submit_by| {
+        let terms = Terms { submit_by, ..terms(1) };
+        story.retain(60).wait(60).open("", ITEM, terms, Refused(PastRetention)).clone()
+    };
+    let proposed =
+        || Story::founded(&one()).propose("", 1, 1, &two, proposal(&two, Open, &[])).clone();
+    late(&mut proposed(), terms(1).submit_by).passes();
+    late(&mut proposed(), terms(1).submit_by + 1).breaks(Durability);
+    late(&mut Story::founded(&one()), terms(1).submit_by).breaks(Durability);
+}
+
+#[test]
+fn a_winner_forgets_its_rejections_only_past_the_retention() {
+    let (one, two) = (epoch(1, &[1, 2, 3], 2, 2), epoch(2, &[1, 2], 2, 2));
+    let view = |outcome, votes| Answer::Proposal { next: two.hash, outcome, tally: None, votes };
+    let mut story = Story::founded(&one);
+    story.retain(60).propose("", ITEM, 1, &two, view(Open, vec![]));
+    story.vote("", ITEM, reject(3), view(Open, vec![reject(3).cast]));
+    story.add(Fact::Voting { item: ITEM, vote: approve(1) });
+    let votes = [reject(3), approve(1), approve(2)].map(|vote| vote.cast);
+    story.vote("", ITEM, approve(2), view(Executed, votes.into()));
+    let ended = Refused(ProposalEnded(Executed));
+    story.clone().vote("", ITEM, reject(3), ended.clone()).breaks(R);
+    story.wait(60).vote("", ITEM, reject(3), ended).passes();
+}
