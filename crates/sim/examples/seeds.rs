@@ -46,16 +46,8 @@ fn main() -> ExitCode {
         }
     });
     let passed = passed.into_inner().expect("no thread panics with the lock");
-    let total = |each: fn(&Summary) -> u64| passed.iter().map(each).sum::<u64>();
-    println!(
-        "{} of {count} seeds passed: {} faults, {} items, {} rotations, {} rebuilds, {} roster changes, {} simulated seconds",
-        passed.len(),
-        total(|it| it.faults as u64),
-        total(|it| it.items as u64),
-        total(|it| it.rotations as u64),
-        total(|it| it.rebuilds as u64),
-        total(|it| it.roster_changes),
-        total(|it| it.simulated_ms) / 1000,
-    );
+    let mut total = Summary::default();
+    passed.iter().for_each(|summary| total.merge(summary.clone()));
+    println!("{total}{} of {count} seeds passed", passed.len());
     if passed.len() as u64 == count { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -1,24 +1,39 @@
 //! Runs whole clusters of the shipped replica and storage code on one thread, from a seed.
 //!
-//! The seed picks a [`Scenario`], a load and the faults. An oracle holds every answer to the
-//! promises. Then the faults end, and the cluster must answer everything, decide and rotate again,
-//! and still hold all that it acknowledged. A broken promise panics, and the seed replays it:
+//! The seed picks a [`Scenario`], a load and the faults. The checker that judges the bench holds
+//! every answer to the promises. Then the faults end, and the cluster must answer everything, decide
+//! and rotate again, and still hold all that it acknowledged. A broken promise panics, and the seed
+//! replays it:
 //!
 //! ```text
 //! cargo run --profile simulate -p quorate-sim --example seeds -- --first 17 --count 1 --trace
 //! ```
 //!
+//! `load` plays the members, `orders` the fleet committee, and `client` takes their requests to the
+//! `world`. `faults` breaks it, and tells the checker through `upsets` what it must allow for.
+//!
 //! A [`World`] can also be driven by hand, for scripted schedules.
 
+mod client;
+mod configs;
 mod faults;
+mod keys;
 mod load;
-mod oracle;
+mod orders;
 mod process;
 mod run;
 mod scenario;
+mod summary;
+mod upsets;
 mod world;
 
+pub use keys::{node_key, operator};
 pub use process::Snapshot;
-pub use run::{Summary, simulate};
-pub use scenario::{Losses, Scenario, node_key, operator};
+pub use run::simulate;
+pub use scenario::{Losses, Scenario};
+pub use summary::Summary;
 pub use world::World;
+
+fn pick<T: Clone>(rng: &mut impl rand::Rng, options: &[T]) -> T {
+    options[rng.random_range(0..options.len())].clone()
+}

@@ -1,13 +1,13 @@
-//! Clients. Each request goes to a random node, and is sent again until it is done or refused.
+//! The members of the committees: what they ask for, and what they do with the answers.
 
-use crate::oracle::{Before, Oracle};
-use crate::scenario::OPERATORS;
-use crate::{World, operator};
-use quorate_crypto::{PublicKey, SecretKey};
-use quorate_rules::fleet::Order;
-use quorate_rules::reply::{Change, Events, Outcome};
+use crate::client::Client;
+use crate::keys::secret;
+use crate::orders::Orders;
+use crate::{World, configs, pick};
+use quorate_crypto::{Hash, PublicKey};
+use quorate_rules::reply::{Items, Outcome};
 use quorate_rules::{
-    Answer, Choice, Config, Epoch, EpochNumber, Failure, Generation, Id, Link, Name, NodeId, Nonce,
+    Answer, Choice, Cursor, Epoch, Failure, Generation, Id, Link, Member, Millis, Name, Nonce,
     Open, Payload, Proposal, Refusal, Reply, Request, Subject, Terms, Topic, Vote,
 };
 use rand::Rng;
@@ -15,109 +15,80 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+/// The life of what is asked for once the faults have ended.
+const CALM_LIFE_MS: Millis = 60_000;
+
 pub(crate) struct Load {
-    pub oracle: Oracle,
-    pub committees: Vec<Name>,
-    generations: BTreeMap<Name, Generation>,
-    due: BTreeMap<(u64, u64), Request>,
-    sent: BTreeMap<u64, (Request, Before)>,
-    count: u64,
-    /// Decisions and proposals that were acknowledged, and so have had their votes scheduled.
+    pub client: Client,
+    pub orders: Orders,
+    pub committees: BTreeMap<Name, Committee>,
+    /// Decisions and proposals that were signed, whatever became of them.
     pub items: BTreeMap<Id, (Name, Subject)>,
+    /// The first ending that was reported of each.
     pub outcomes: BTreeMap<Id, Outcome>,
-    /// The last epoch that each committee's watch has shown, while it is unbroken.
-    watched: BTreeMap<Name, EpochNumber>,
     /// In the end, everyone approves at once and nobody watches.
     pub is_calm: bool,
-    /// Nodes that the fleet committee has removed, and that clients have therefore stopped using.
-    pub removed: BTreeSet<NodeId>,
-    /// The newest version of the roster that an answer has reported.
-    pub roster_version: u64,
-    pub last_failure: Option<Failure>,
+    /// Every epoch that was founded or proposed.
+    epochs: BTreeMap<Hash, Arc<Epoch>>,
+    /// Items, each with an epoch under which its votes have been cast.
+    voted: BTreeSet<(Id, Hash)>,
+    signed: Vec<Request>,
+    /// Topics with a poll under way.
+    watched: Vec<Topic>,
 }
 
-fn secret(key: &PublicKey) -> &'static SecretKey {
-    (0..OPERATORS)
-        .map(operator)
-        .find(|(_, member)| member.key == *key)
-        .expect("an operator's key")
-        .0
-}
-
-fn draw_config(world: &mut World) -> Config {
-    let size = world.rng.random_range(1..=4);
-    let members =
-        (0..6).choose_multiple(&mut world.rng, size).into_iter().map(|number| operator(number).1);
-    Config::new(members.collect(), world.rng.random_range(1..=size as u32))
+/// A committee as its members last read it.
+pub(crate) struct Committee {
+    founding: Request,
+    known: Option<(Arc<Epoch>, Generation)>,
 }
 
 impl Load {
     pub fn new(world: &mut World) -> Self {
-        let committees = (0..world.scenario.committees)
-            .map(|at| format!("c{at}").parse().expect("a valid name"));
         let mut load = Self {
-            oracle: Oracle::new(world),
-            committees: committees.collect(),
-            generations: BTreeMap::new(),
-            due: BTreeMap::new(),
-            sent: BTreeMap::new(),
-            count: 0,
+            client: Client::new(world),
+            orders: Orders::new(world),
+            committees: BTreeMap::new(),
             items: BTreeMap::new(),
             outcomes: BTreeMap::new(),
-            watched: BTreeMap::new(),
             is_calm: false,
-            removed: BTreeSet::new(),
-            roster_version: 0,
-            last_failure: None,
+            epochs: BTreeMap::new(),
+            voted: BTreeSet::new(),
+            signed: Vec::new(),
+            watched: Vec::new(),
         };
-        for name in load.committees.clone() {
-            let epoch = Epoch::first(world.charter.network(), name, draw_config(world))
+        for number in 0..world.scenario.committees {
+            let name = format!("c{number}").parse().expect("a valid name");
+            let epoch = Epoch::first(world.charter.network(), name, configs::fresh(world))
                 .expect("a valid epoch");
-            let founders: Vec<_> =
-                epoch.members().iter().map(|member| secret(&member.key)).collect();
-            load.send_after(world, 0, Request::Found(Arc::new(Link::found(epoch, founders))));
+            let founders = epoch.members().iter().map(|member| secret(&member.key));
+            let founding = Request::Found(Arc::new(Link::found(epoch.clone(), founders)));
+            load.epochs.insert(epoch.hash(), Arc::new(epoch));
+            load.client.send(world, 0, founding.clone());
+            load.committees.insert(name, Committee { founding, known: None });
         }
         load
     }
 
-    pub fn send_after(&mut self, world: &mut World, within_ms: u64, request: Request) {
-        self.count += 1;
-        self.due.insert((world.now() + world.rng.random_range(0..=within_ms), self.count), request);
+    pub fn is_founded(&self) -> bool {
+        self.committees.values().all(|committee| committee.known.is_some())
     }
 
-    pub fn any_node(&self, world: &mut World) -> NodeId {
-        let in_use = world.ids().filter(|id| !self.removed.contains(id));
-        in_use.choose(&mut world.rng).expect("a roster is never empty")
+    /// The whole fleet was wiped. Its members found it again, and resend much of what they signed.
+    pub fn start_anew(&mut self, world: &mut World) {
+        let foundings = self.committees.values().map(|committee| &committee.founding);
+        self.client.start_anew(world, foundings.chain(&self.signed));
+        for committee in self.committees.values_mut() {
+            committee.known = None;
+            self.client.send(world, 0, committee.founding.clone());
+        }
+        self.resend(world, 6000, 25);
     }
 
-    /// Any request that is not yet done or refused.
-    pub fn unanswered(&self) -> Option<&Request> {
-        self.due.values().chain(self.sent.values().map(|(request, _)| request)).next()
-    }
-
-    /// Sends what is due, and takes answers, until `until`.
+    /// Sends what is due, and acts on answers, until `until`.
     pub fn run(&mut self, world: &mut World, until: u64) {
         while world.now() < until {
-            while let Some(next) = self.due.first_entry().filter(|next| next.key().0 <= world.now())
-            {
-                let ((_, ticket), request) = next.remove_entry();
-                // A removed node need not answer, but P1 binds it if it does.
-                let is_probe =
-                    matches!(request, Request::Committee { .. }) && world.rng.random_bool(0.3);
-                let node = if is_probe {
-                    world.rng.random_range(world.ids())
-                } else {
-                    self.any_node(world)
-                };
-                let before = self.oracle.sending(&request);
-                world.submit(node, ticket, request.clone());
-                self.sent.insert(ticket, (request, before));
-            }
-            let next = self.due.keys().next().map_or(until, |(at, _)| until.min(*at));
-            for (ticket, answer) in world.advance(next) {
-                let (request, before) = self.sent.remove(&ticket).expect("a request of this load");
-                tracing::trace!(now = world.now(), ?request, ?answer);
-                self.oracle.check(world, &before, &request, &answer);
+            for (request, answer) in self.client.advance(world, until) {
                 self.react(world, request, answer);
             }
         }
@@ -125,201 +96,269 @@ impl Load {
 
     /// Starts one random piece of work.
     pub fn arrive(&mut self, world: &mut World) {
-        let committee = *self.committees.choose(&mut world.rng).expect("there are committees");
+        let committee = *self.committees.keys().choose(&mut world.rng).expect("a committee");
+        match world.rng.random_range(0..24) {
+            0..7 => _ = self.open(world, committee),
+            7..11 => _ = self.propose(world, committee),
+            11 => self.resend(world, 0, 1),
+            _ => self.read(world, committee),
+        }
+    }
+
+    fn read(&mut self, world: &mut World, committee: Name) {
         let old_item = self.items.iter().choose(&mut world.rng).map(|(id, about)| (*id, *about));
-        let request = match (world.rng.random_range(0..20), old_item) {
-            (0..6, _) => self.open(world, committee),
-            (6..10, _) => self.propose(world, committee),
-            (10, _) => Some(Request::Chain { committee, from: 1, limit: 1000 }),
-            (11, _) => Some(Request::Committees { key: None, after: None, limit: 100 }),
-            (12, Some((id, (committee, Subject::Decision)))) => {
-                Some(Request::Certificate { committee, id })
+        let limit = pick(&mut world.rng, &[2, 7, 1000]);
+        let request = match (world.rng.random_range(0..12), old_item) {
+            (0, _) => Request::Chain { committee, from: 1, limit: 1000 },
+            (1, _) => {
+                let key = world.rng.random_bool(0.3).then(|| anyone(world));
+                Request::Committees { key, after: None, limit: 100 }
             }
-            (12..15, Some((id, (committee, subject)))) => {
-                Some(Request::Item { committee, subject, id, wait_ms: 300 })
+            (2, _) => Request::History { committee, after: None, limit },
+            (3, _) => Request::Pending { topic: Topic::Committee(committee), after: None, limit },
+            (4, _) => Request::Pending { topic: inbox(world, committee), after: None, limit },
+            (5, Some((id, (committee, Subject::Decision)))) => {
+                Request::Certificate { committee, id }
             }
-            _ => Some(Request::Committee { committee }),
+            (5..8, Some((id, (committee, subject)))) => {
+                let wait_ms = pick(&mut world.rng, &[0, 300, 3000]);
+                Request::Item { committee, subject, id, wait_ms }
+            }
+            _ => Request::Committee { committee },
         };
-        if let Some(request) = request {
-            if world.rng.random_bool(0.2) {
-                self.send_after(world, 6000, request.clone());
-            }
-            self.send_after(world, 0, request);
+        self.client.send(world, 0, request);
+    }
+
+    /// Sends old signed requests again, the recent ones most often.
+    pub fn resend(&mut self, world: &mut World, within_ms: u64, count: usize) {
+        let reach = pick(&mut world.rng, &[count, 4 * count, usize::MAX]);
+        let recent = &self.signed[self.signed.len().saturating_sub(reach)..];
+        for request in recent.choose_multiple(&mut world.rng, count) {
+            self.client.send(world, within_ms, request.clone());
         }
     }
 
-    fn terms(&self, world: &mut World, committee: Name) -> Terms {
-        let life_ms = if self.is_calm { 60_000 } else { world.rng.random_range(200..6000) };
-        let (now, generation) =
-            (world.time_of_day(), self.generations.get(&committee).copied().unwrap_or(0));
+    fn send_signed(&mut self, world: &mut World, within_ms: u64, request: Request) {
+        if !self.is_calm && world.rng.random_bool(0.1) {
+            self.client.send(world, 6000, request.clone());
+        }
+        self.signed.push(request.clone());
+        self.client.send(world, within_ms, request);
+    }
+
+    /// The epoch last read, or sometimes the one before, as a client with an old cache has it.
+    fn draw_basis(
+        &self,
+        world: &mut World,
+        committee: Name,
+        now: Millis,
+    ) -> Option<(Arc<Epoch>, Terms)> {
+        let (newest, generation) = self.committees[&committee].known.clone()?;
+        let lags = !self.is_calm && newest.number() > 1 && world.rng.random_bool(0.15);
+        let epoch = if lags { self.epochs[&newest.parent()].clone() } else { newest };
+        let life_ms = match self.is_calm {
+            true => CALM_LIFE_MS.min(epoch.config().max_life_ms / 2),
+            false => world.rng.random_range(200..6000),
+        };
         let submit_by_ms = now + if world.rng.random() { life_ms } else { life_ms / 4 };
-        Terms {
-            generation,
-            nonce: Nonce(world.rng.random()),
-            submit_by_ms,
-            deadline_ms: now + life_ms,
-        }
+        let nonce = Nonce(world.rng.random());
+        Some((epoch, Terms { generation, nonce, submit_by_ms, deadline_ms: now + life_ms }))
     }
 
-    /// The newest known epoch, or sometimes the one before, as a client with an old cache has it.
-    fn known(&self, world: &mut World, committee: Name) -> Option<Arc<Epoch>> {
-        let newest = self.oracle.newest(committee)?;
-        let lags = !self.is_calm && newest.number() > 1 && world.rng.random_bool(0.2);
-        Some(if lags { self.oracle.epoch(&newest.parent()) } else { newest }.clone())
+    /// A member who has the right, or now and then anyone.
+    fn draw_author(
+        &self,
+        world: &mut World,
+        epoch: &Epoch,
+        may: fn(&&Member) -> bool,
+    ) -> PublicKey {
+        let entitled = epoch.members().iter().filter(may).choose(&mut world.rng);
+        let entitled = entitled.filter(|_| self.is_calm || world.rng.random_bool(0.9));
+        entitled.map_or_else(|| anyone(world), |member| member.key)
     }
 
-    pub fn open(&self, world: &mut World, committee: Name) -> Option<Request> {
-        let epoch = self.known(world, committee)?;
-        let (opener, terms) =
-            (epoch.members().choose(&mut world.rng)?.key, self.terms(world, committee));
+    pub fn open(&mut self, world: &mut World, committee: Name) -> Option<Id> {
+        // Openers may share the nodes' wrong source of time.
+        let node = world.rng.random_range(world.ids());
+        let shares_clock = !self.is_calm && world.rng.random_bool(0.3);
+        let now = if shares_clock { world.clocks(node).wall_ms } else { world.time_of_day() };
+        let (epoch, terms) = self.draw_basis(world, committee, now)?;
+        let opener = self.draw_author(world, &epoch, |member| member.may_open);
         let payload = Payload(vec![7; world.rng.random_range(0..600)].into());
         let open = Open { committee, genesis: epoch.genesis(), opener, terms, payload };
-        Some(Request::Open(Box::new(open.sign(secret(&opener)))))
+        let id = open.id();
+        self.items.insert(id, (committee, Subject::Decision));
+        self.send_signed(world, 0, Request::Open(Box::new(open.sign(secret(&opener)))));
+        // Eager members guess the epoch, and may get there before the open.
+        if !self.is_calm && world.rng.random_bool(0.1) {
+            self.cast_votes(world, id, opener, &epoch, &epoch);
+        }
+        Some(id)
     }
 
-    pub fn propose(&self, world: &mut World, committee: Name) -> Option<Request> {
-        let epoch = self.known(world, committee)?;
-        let (proposer, terms) =
-            (epoch.members().choose(&mut world.rng)?.key, self.terms(world, committee));
-        let next = Arc::new(epoch.successor(draw_config(world)).expect("a valid epoch"));
-        Some(Request::Propose(Box::new(Proposal { next, proposer, terms }.sign(secret(&proposer)))))
+    pub fn propose(&mut self, world: &mut World, committee: Name) -> Option<Id> {
+        let (epoch, terms) = self.draw_basis(world, committee, world.time_of_day())?;
+        let proposer = self.draw_author(world, &epoch, |member| member.weight > 0);
+        let config =
+            if self.is_calm { configs::plain() } else { configs::changed(world, epoch.config()) };
+        let next = Arc::new(epoch.successor(config).expect("a valid epoch"));
+        self.epochs.insert(next.hash(), next.clone());
+        let proposal = Proposal { next, proposer, terms };
+        let id = proposal.id();
+        self.items.insert(id, (committee, Subject::Proposal));
+        self.send_signed(world, 0, Request::Propose(Box::new(proposal.sign(secret(&proposer)))));
+        Some(id)
     }
 
     fn react(&mut self, world: &mut World, request: Request, answer: Answer) {
-        match (&request, answer) {
-            (_, Err(failure @ Failure::Unknown(_))) => {
-                self.last_failure = Some(failure);
-                self.send_after(world, 400, request);
+        let refusal = match (&request, answer) {
+            (Request::Order(signed), answer) => {
+                return self.orders.handle_answer(&mut self.client, &signed.order, &answer);
             }
-            (Request::Order(signed), answer) => match (&signed.order, answer) {
-                (Order::ChangeRoster { from_version, remove, .. }, Ok(_)) => {
-                    self.roster_version = self.roster_version.max(from_version + 1);
-                    self.removed.extend(remove);
+            (_, Ok(reply)) => return self.handle_reply(world, request, reply),
+            (_, Err(Failure::Unknown(_))) => return,
+            (_, Err(Failure::Refused(refusal))) => refusal,
+        };
+        if let Request::Events { topic, .. } = request {
+            self.watched.retain(|it| *it != topic);
+        }
+        let next = match (refusal, request.committee()) {
+            // Only the loss of the whole fleet can take a founding.
+            (Refusal::NoSuchCommittee, Some(committee)) => {
+                self.committees[&committee].founding.clone()
+            }
+            (Refusal::Interrupted | Refusal::WrongGeneration { .. }, Some(committee)) => {
+                Request::Committee { committee }
+            }
+            (Refusal::CursorExpired, Some(committee)) => {
+                Request::Pending { topic: Topic::Committee(committee), after: None, limit: 1000 }
+            }
+            _ => return,
+        };
+        self.client.send(world, 100, next);
+    }
+
+    fn handle_reply(&mut self, world: &mut World, request: Request, reply: Reply) {
+        match (request, reply) {
+            (Request::Open(open), Reply::Opened(opened)) => {
+                let captured = self.epochs[&opened.epoch_hash].clone();
+                self.cast_votes(world, open.body.id(), open.body.opener, &captured, &captured);
+            }
+            (Request::Vote(vote), Reply::Voted(tally)) => self.note(vote.id, tally.outcome),
+            (_, Reply::Decision(view)) => self.note(view.id, view.tally.outcome),
+            (Request::Certificate { id, .. }, Reply::Certificate(it)) => self.note(id, it.outcome),
+            (_, Reply::Proposal(view)) => {
+                let Proposal { next, proposer, .. } = &view.proposal.body;
+                let parent = self.epochs[&next.parent()].clone();
+                self.cast_votes(world, view.id, *proposer, &parent, next);
+                if view.outcome == Outcome::Executed && !self.outcomes.contains_key(&view.id) {
+                    let retry = Request::Propose(Box::new(view.proposal.clone()));
+                    self.client.send(world, 0, Request::Committee { committee: next.committee() });
+                    self.client.send(world, if self.is_calm { 0 } else { 4000 }, retry);
                 }
-                // It overtook the change before it.
-                (Order::ChangeRoster { .. }, Err(_)) => self.send_after(world, 400, request),
-                _ => {}
-            },
-            (Request::Open(open), Ok(Reply::Opened(opened))) => {
-                let captured = self.oracle.epoch(&opened.epoch_hash).clone();
-                self.cast_votes(world, Subject::Decision, open.body.id(), &captured, &captured);
+                self.note(view.id, view.outcome);
             }
-            (Request::Vote(vote), Ok(Reply::Voted(tally))) if tally.outcome != Outcome::Open => {
-                self.outcomes.insert(vote.id, tally.outcome);
+            (Request::Found(link), _) => {
+                let committee = link.epoch().committee();
+                self.client.send(world, 0, Request::Committee { committee });
+                self.watch(world, Topic::Committee(committee), None);
             }
-            (_, Ok(Reply::Proposal(view))) => {
-                let next = &view.proposal.body.next;
-                self.cast_votes(
-                    world,
-                    Subject::Proposal,
-                    view.id,
-                    &self.oracle.epoch(&next.parent()).clone(),
-                    next,
-                );
-                if view.outcome == Outcome::Executed
-                    && self.outcomes.insert(view.id, view.outcome).is_none()
-                {
-                    self.send_after(world, 0, Request::Committee { committee: next.committee() });
-                    self.send_after(world, 4000, Request::Propose(Box::new(view.proposal.clone())));
-                }
+            (Request::Committee { committee }, Reply::Committee(view)) => {
+                let known = Some((view.epoch, view.generation));
+                self.committees.entry(committee).and_modify(|it| it.known = known);
             }
-            (_, Ok(Reply::Committee(view))) => {
-                let committee = view.epoch.committee();
-                self.generations.insert(committee, view.generation);
-                if matches!(request, Request::Found(_)) {
-                    self.send_after(
-                        world,
-                        0,
-                        Request::Events {
-                            topic: Topic::Committee(committee),
-                            after: None,
-                            wait_ms: 0,
-                        },
-                    );
-                }
-            }
-            (Request::Events { topic, .. }, answer) if !self.is_calm => {
-                let committee = topic.committee().expect("only committees are watched");
-                let after = match answer {
-                    Ok(Reply::Events(page)) => Some(self.follow(&request, committee, &page)),
-                    Err(Failure::Refused(Refusal::CursorExpired)) => {
-                        self.watched.remove(&committee).and(None)
-                    }
-                    other => panic!("a watch got {other:?}"),
-                };
-                self.send_after(world, 100, Request::Events { topic: *topic, after, wait_ms: 500 });
+            (request, Reply::Items(page)) => self.turn_page(world, request, &page),
+            (Request::Events { topic, .. }, Reply::Events(page)) => {
+                self.watched.retain(|it| *it != topic);
+                self.watch(world, topic, Some(page.cursor));
             }
             _ => {}
         }
     }
 
-    /// Checks that a watch has no gap, repeat or reordering, and gives its next cursor.
-    fn follow(
-        &mut self,
-        request: &Request,
-        committee: Name,
-        page: &Events,
-    ) -> quorate_rules::Cursor {
-        let Request::Events { after, .. } = request else {
-            unreachable!("only a watch gets events")
-        };
-        let cursors = || page.events.iter().map(|event| event.cursor);
-        assert!(
-            after.iter().copied().chain(cursors()).is_sorted_by(|a, b| a < b),
-            "a watch went back"
-        );
-        for event in page.events.iter().filter(|event| event.change == Change::EpochActivated) {
-            let before = self.watched.insert(committee, event.epoch);
-            assert!(
-                before.is_none_or(|before| before + 1 == event.epoch),
-                "a watch went from {before:?} to {}",
-                event.epoch
-            );
+    fn note(&mut self, id: Id, outcome: Outcome) {
+        if outcome != Outcome::Open {
+            self.outcomes.entry(id).or_insert(outcome);
         }
-        page.cursor
+    }
+
+    fn turn_page(&mut self, world: &mut World, mut request: Request, page: &Items) {
+        if let Request::Pending { topic, after: None, .. } = request
+            && self.watched.len() <= self.committees.len()
+        {
+            self.watch(world, topic, Some(page.cursor));
+        }
+        if let Request::Pending { after, .. } | Request::History { after, .. } = &mut request
+            && page.next.is_some()
+        {
+            *after = page.next;
+            self.client.send(world, 50, request);
+        }
+    }
+
+    /// Polls a topic, unless it has a watcher. Now and then the watcher is off for a while.
+    fn watch(&mut self, world: &mut World, topic: Topic, after: Option<Cursor>) {
+        if !self.is_calm && !self.watched.contains(&topic) {
+            self.watched.push(topic);
+            let within_ms = if world.rng.random_bool(0.05) { 4000 } else { 100 };
+            let wait_ms = pick(&mut world.rng, &[0, 500, 500, 3000]);
+            self.client.send(world, within_ms, Request::Events { topic, after, wait_ms });
+        }
     }
 
     /// Schedules the votes of the members of both epochs, and now and then ones that must not count.
     fn cast_votes(
         &mut self,
         world: &mut World,
-        subject: Subject,
         id: Id,
+        author: PublicKey,
         epoch: &Epoch,
         next: &Epoch,
     ) {
-        if self.items.insert(id, (epoch.committee(), subject)).is_some() {
+        if !self.voted.insert((id, epoch.hash())) {
             return;
         }
+        let subject = self.items[&id].1;
+        let sign = |key: &PublicKey, choice| Vote::sign(subject, epoch, id, choice, secret(key));
         let members: BTreeSet<_> =
             epoch.members().iter().chain(next.members()).map(|member| member.key).collect();
-        let outsider = (!self.is_calm)
-            .then(|| operator(world.rng.random_range(0..6)).1.key)
-            .filter(|key| !members.contains(key));
-        let within_ms = if self.is_calm {
-            0
-        } else {
-            *[5, 100, 2000].choose(&mut world.rng).expect("there are spans")
-        };
-        for key in members.into_iter().chain(outsider) {
-            let roll = if self.is_calm { 99 } else { world.rng.random_range(0..100) };
-            let choice = match roll {
-                0..4 => continue,
-                4..6 => Choice::Withdraw,
-                6..14 => Choice::Reject,
-                _ => Choice::Approve,
-            };
-            let vote = Vote::sign(subject, epoch, id, choice, secret(&key));
-            match roll {
-                14..18 => self.send_after(
-                    world,
-                    within_ms,
-                    Request::Vote(Vote { choice: Choice::Reject, ..vote.clone() }),
-                ),
-                18..28 => self.send_after(world, 6000, Request::Vote(vote.clone())),
-                _ => {}
-            }
-            self.send_after(world, within_ms, Request::Vote(vote));
+        if self.is_calm {
+            let approvals = members.iter().map(|key| Request::Vote(sign(key, Choice::Approve)));
+            return approvals.for_each(|vote| self.client.send(world, 0, vote));
         }
+        let (absent, against) =
+            pick(&mut world.rng, &[(0.0, 0.0), (0.0, 0.0), (0.05, 0.1), (0.1, 0.5), (0.6, 0.0)]);
+        let mut votes = Vec::new();
+        for key in &members {
+            let choice =
+                if world.rng.random_bool(against) { Choice::Reject } else { Choice::Approve };
+            if !world.rng.random_bool(absent) {
+                votes.push(sign(key, choice));
+            }
+        }
+        if world.rng.random_bool(0.15) {
+            votes.push(sign(&author, Choice::Withdraw));
+        }
+        let other = anyone(world);
+        votes.extend(match world.rng.random_range(0..12) {
+            0..3 if !members.contains(&other) => Some(sign(&other, Choice::Approve)),
+            3 if other != author => Some(sign(&other, Choice::Withdraw)),
+            4 => Some(Vote { voter: author, ..sign(&other, Choice::Approve) })
+                .filter(|_| other != author),
+            5 => Some(Vote { choice: Choice::Reject, ..sign(&author, Choice::Approve) }),
+            // Perhaps both ways.
+            6 => Some(sign(&other, Choice::Reject)),
+            _ => None,
+        });
+        let within_ms = pick(&mut world.rng, &[5, 100, 2000]);
+        votes.into_iter().for_each(|vote| self.send_signed(world, within_ms, Request::Vote(vote)));
     }
+}
+
+fn anyone(world: &mut World) -> PublicKey {
+    configs::candidates(world).choose(&mut world.rng).expect("there are candidates").key
+}
+
+fn inbox(world: &mut World, committee: Name) -> Topic {
+    Topic::Inbox { key: anyone(world), shard: committee.shard(world.scenario.shards) }
 }

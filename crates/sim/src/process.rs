@@ -3,7 +3,7 @@
 //! A replica cannot be cloned, but it is deterministic: playing the tape to a new one, on the disk
 //! that the old one started from, gives the same memory. That is how a machine's snapshot is restored.
 
-use crate::scenario::VERIFIER;
+use crate::keys::VERIFIER;
 use bytes::Bytes;
 use quorate_replica::{Frame, Job, Now, Output, Replica, Settings, Stop, Ticket};
 use quorate_rules::{NodeId, Verified};

@@ -2,30 +2,19 @@
 
 use crate::faults::Faults;
 use crate::load::Load;
-use crate::scenario::node;
-use crate::{Scenario, World, operator};
-use quorate_rules::fleet::{Order, SignedOrder};
+use crate::orders::sign;
+use crate::{Scenario, Summary, World};
+use quorate_observer::Upset;
+use quorate_rules::fleet::Order;
 use quorate_rules::reply::{FleetView, Outcome};
-use quorate_rules::{Endorsement, NodeId, Reply, Request, Subject};
+use quorate_rules::{Reply, Request, Subject};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
-use std::sync::Arc;
 
 const TICK_MS: u64 = 20;
 /// How long a healed cluster may take over any one stage.
 const PATIENCE_MS: u64 = 60_000;
-
-/// What a run got through. Equal seeds give equal summaries.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Summary {
-    pub faults: usize,
-    pub items: usize,
-    pub rotations: usize,
-    pub rebuilds: usize,
-    pub roster_changes: u64,
-    pub simulated_ms: u64,
-}
 
 struct Run {
     world: World,
@@ -43,10 +32,11 @@ pub fn simulate(seed: u64) -> Summary {
     run.suffer();
     run.faults.heal(&mut run.world);
     run.load.is_calm = true;
-    let rebuilds = run.recover();
+    run.recover();
     run.drain("answer what was sent");
+    assert!(run.load.orders.are_settled(), "every rival order was refused");
     let replicas = run.world.scenario.replicas as usize;
-    let fleet = run.await_fleet("finish its moves", |fleet| {
+    run.await_fleet("finish its moves", |fleet| {
         // A shard cannot leave a removed node while too few others live.
         let has_room = fleet.reports.len() >= replicas;
         let mut leaders = fleet.reports.iter().flat_map(|it| &it.replicas).filter(|it| it.serving);
@@ -57,81 +47,76 @@ pub fn simulate(seed: u64) -> Summary {
     });
     run.prove_life();
     run.prove_memory();
-    Summary {
-        faults: run.faults.count,
-        items: run.load.items.len(),
-        rotations: run
-            .load
-            .outcomes
-            .values()
-            .filter(|outcome| **outcome == Outcome::Executed)
-            .count(),
-        rebuilds,
-        roster_changes: fleet.network.roster_version,
-        simulated_ms: run.world.now(),
-    }
+    run.await_fleet("repair its damage", |fleet| fleet.reports.iter().all(|it| it.damaged == 0));
+    run.summarize()
 }
 
 impl Run {
     fn tick(&mut self) {
-        let until = self.world.now() + TICK_MS;
-        self.load.run(&mut self.world, until);
-        self.faults.tend(&mut self.world);
+        let Self { world, load, faults } = self;
+        load.run(world, world.now() + TICK_MS);
+        faults.tend(world);
+        self.report_upsets();
     }
 
-    fn suffer(&mut self) {
-        let mut roster = self.world.charter.roster();
-        while self.world.now() < self.world.scenario.duration_ms {
-            let rotations = self.load.outcomes.len();
-            self.tick();
-            let Self { world, load, faults } = self;
-            if world.rng.random_bool(0.2) {
-                load.arrive(world);
-            }
-            // The moment just after something was reported is the one that matters most.
-            let boost = if load.outcomes.len() > rotations { 4 } else { 1 };
-            if world.rng.random_range(0..world.scenario.fault_every_ms) < TICK_MS * boost {
-                faults.inject(world);
-            }
-            if world.scenario.changes_roster && roster.version() < 3 && world.rng.random_bool(0.005)
-            {
-                let put: Vec<_> = (0..world.rng.random_range(1..4))
-                    .map(|at| node(roster.next_id() + at))
-                    .collect();
-                let count = world.rng.random_range(0..=put.len());
-                let remove =
-                    roster.nodes().iter().map(|it| it.id).choose_multiple(&mut world.rng, count);
-                let contacts: Vec<_> = (0..roster.next_id() + put.len() as NodeId).collect();
-                for _ in &put {
-                    world.add_machine(contacts.clone());
-                }
-                let order = Order::ChangeRoster { from_version: roster.version(), put, remove };
-                roster = roster.apply(&order).expect("a valid change");
-                let request = sign(world, order);
-                load.send_after(world, 0, request);
+    /// After a loss, what was signed before it comes again, in search of a second outcome.
+    fn report_upsets(&mut self) {
+        let (world, client) = (&mut self.world, &mut self.load.client);
+        for upset in client.upsets.update(&mut client.referee, world, self.faults.causes(world)) {
+            self.load.client.summary.note("upsets", upset);
+            if upset == Upset::Loss {
+                self.load.resend(world, 6000, 25);
             }
         }
     }
 
-    /// Does what the runbook says for nodes that are gone, and returns the number of rebuilds.
-    fn recover(&mut self) -> usize {
+    fn suffer(&mut self) {
+        while self.world.now() < self.world.scenario.duration_ms {
+            let endings = self.load.outcomes.len();
+            self.tick();
+            let Self { world, load, faults } = self;
+            if world.rng.random_bool(0.25) {
+                load.arrive(world);
+            }
+            if world.scenario.gives_orders && world.rng.random_bool(0.007) {
+                load.orders.give(world, &mut load.client);
+            }
+            // The moment just after something was reported is the one that matters most.
+            let boost = if load.outcomes.len() > endings { 4 } else { 1 };
+            if world.rng.random_range(0..world.scenario.fault_every_ms) < TICK_MS * boost {
+                faults.is_founded = load.is_founded();
+                faults.inject(world);
+                if std::mem::take(&mut faults.is_wiped) {
+                    load.start_anew(world);
+                }
+                self.report_upsets();
+            }
+        }
+    }
+
+    /// Does what the runbook says for nodes that are gone.
+    fn recover(&mut self) {
         let gone: Vec<_> = self.faults.destroyed.iter().copied().collect();
-        let (mut rebuilds, deadline) = (0, self.world.now() + PATIENCE_MS);
+        let deadline = self.world.now() + PATIENCE_MS;
         while !gone.is_empty() {
             let network = self.await_fleet("report", |fleet| fleet.order_epoch.is_some()).network;
             // A node that has lost its disk may show an old roster, which lacks nodes that are gone.
-            if network.roster_version < self.load.roster_version {
+            if network.roster_version < self.load.orders.roster.version() {
                 assert!(self.world.now() < deadline, "a node never learned the roster");
                 continue;
             }
             let known: Vec<_> = gone.iter().copied().filter(|id| *id < network.next_node).collect();
-            let order = if network.written_off != known {
-                Order::WriteOff { nodes: known }
+            let orders = if network.written_off != known {
+                vec![Order::WriteOff { nodes: known }]
             } else if let Some((shard, lost)) = (0..).zip(&network.shards).find(|(_, it)| it.lost) {
                 let standing = network.nodes.iter().map(|it| it.id).filter(|id| !gone.contains(id));
-                let replicas = standing.take(self.world.scenario.replicas as usize).collect();
-                rebuilds += 1;
-                Order::Rebuild { shard, lineage: lost.lineage + 1, replicas }
+                let (size, rng) = (self.world.scenario.replicas as usize, &mut self.world.rng);
+                // Two operators may order it at once, each onto nodes of their own choice.
+                let rivals = 0..rng.random_range(1..=2);
+                let choices = rivals.map(|_| standing.clone().choose_multiple(rng, size));
+                choices
+                    .map(|replicas| Order::Rebuild { shard, lineage: lost.lineage + 1, replicas })
+                    .collect()
             } else if self.is_serving() {
                 break;
             } else {
@@ -142,12 +127,18 @@ impl Run {
                 );
                 continue;
             };
-            assert!(self.world.now() < deadline, "the cluster did not take {order:?}");
-            let request = sign(&self.world, order);
-            self.load.send_after(&mut self.world, 0, request);
+            assert!(self.world.now() < deadline, "the cluster did not take {orders:?}");
+            for order in orders {
+                tracing::debug!(now = self.world.now(), ?order, "order");
+                self.load.client.summary.note("orders", &order);
+                self.send(sign(&self.world, order));
+            }
             (0..50).for_each(|_| self.tick());
         }
-        rebuilds
+    }
+
+    fn send(&mut self, request: Request) {
+        self.load.client.send(&mut self.world, 0, request);
     }
 
     fn is_serving(&mut self) -> bool {
@@ -159,7 +150,7 @@ impl Run {
 
     fn fleet(&mut self) -> Option<FleetView> {
         (0..10).for_each(|_| self.tick());
-        let node = self.load.any_node(&mut self.world);
+        let node = self.load.client.any_node(&mut self.world);
         let Ok(Reply::Fleet(fleet)) = self.world.call(node, Request::Fleet) else { return None };
         Some(*fleet)
     }
@@ -182,70 +173,63 @@ impl Run {
 
     fn drain(&mut self, goal: &str) {
         let deadline = self.world.now() + PATIENCE_MS;
-        while let Some(request) = self.load.unanswered() {
+        while let Some(call) = self.load.client.unsettled() {
             if self.world.now() >= deadline {
-                let stuck = format!("{request:?} got {:?}", self.load.last_failure);
+                let stuck = format!("{call:?}");
                 panic!("the cluster did not {goal}: {stuck}\n{}", describe(self.fleet()));
             }
             self.tick();
         }
     }
 
-    /// Every committee decides and rotates again.
+    /// Every committee rotates and decides again.
     fn prove_life(&mut self) {
         let deadline = self.world.now() + PATIENCE_MS;
-        for committee in self.load.committees.clone() {
-            for wanted in [Outcome::Approved, Outcome::Executed] {
-                let count = |load: &Load| {
-                    load.outcomes.values().filter(|outcome| **outcome == wanted).count()
-                };
-                let before = count(&self.load);
-                // An earlier decision may hold the opener's only place until it expires.
-                while count(&self.load) == before {
+        for committee in Vec::from_iter(self.load.committees.keys().copied()) {
+            for wanted in [Outcome::Executed, Outcome::Approved] {
+                let ask = if wanted == Outcome::Approved { Load::open } else { Load::propose };
+                // Earlier requests may hold their author's places, and a shard's time may be ahead.
+                loop {
+                    self.send(Request::Committee { committee });
+                    self.drain("read");
+                    let id = ask(&mut self.load, &mut self.world, committee);
+                    self.drain("decide");
+                    if id.is_some_and(|id| self.load.outcomes.get(&id) == Some(&wanted)) {
+                        break;
+                    }
                     assert!(
                         self.world.now() < deadline,
                         "{committee} got nothing {wanted} after healing"
                     );
-                    self.load.send_after(&mut self.world, 0, Request::Committee { committee });
-                    self.drain("read");
-                    let make = if wanted == Outcome::Approved { Load::open } else { Load::propose };
-                    let request = make(&self.load, &mut self.world, committee)
-                        .expect("the committee is founded");
-                    self.load.send_after(&mut self.world, 0, request);
-                    self.drain("decide");
+                    (0..10).for_each(|_| self.tick());
                 }
             }
         }
     }
 
-    /// Everything that was acknowledged is read back.
+    /// Everything that was ever signed is read back.
     fn prove_memory(&mut self) {
-        let items = self.load.items.iter().map(|(&id, &(committee, subject))| match subject {
-            Subject::Decision => Request::Certificate { committee, id },
-            Subject::Proposal => Request::Item { committee, subject, id, wait_ms: 0 },
-        });
-        let chains = self.load.committees.iter().map(|&committee| Request::Chain {
-            committee,
-            from: 1,
-            limit: 1000,
-        });
-        for request in items.chain(chains).collect::<Vec<_>>() {
-            self.load.send_after(&mut self.world, 0, request);
+        for (id, (committee, subject)) in self.load.items.clone() {
+            self.send(match subject {
+                Subject::Decision => Request::Certificate { committee, id },
+                Subject::Proposal => Request::Item { committee, subject, id, wait_ms: 0 },
+            });
+        }
+        for committee in Vec::from_iter(self.load.committees.keys().copied()) {
+            self.send(Request::Chain { committee, from: 1, limit: 1000 });
+            self.send(Request::History { committee, after: None, limit: 1000 });
         }
         self.drain("give back what it acknowledged");
     }
-}
 
-fn sign(world: &World, order: Order) -> Request {
-    let epoch_hash = world.charter.fleet_genesis().hash();
-    let mut signed = SignedOrder {
-        order,
-        epoch_hash,
-        deadline_ms: quorate_rules::MAX_EXACT_NUMBER,
-        approvals: Vec::new(),
-    };
-    signed.approvals.push(Endorsement::new(operator(0).0, &signed.message()));
-    Request::Order(Arc::new(signed))
+    fn summarize(self) -> Summary {
+        let mut summary = self.load.client.summary;
+        summary.merge(self.faults.summary);
+        self.load.outcomes.values().for_each(|outcome| summary.note("outcomes", outcome));
+        summary.add("runs", "items", self.load.items.len() as u64);
+        summary.add("runs", "simulated_ms", self.world.now());
+        summary
+    }
 }
 
 fn describe(fleet: Option<FleetView>) -> String {

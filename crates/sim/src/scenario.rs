@@ -1,37 +1,12 @@
 //! What a seed chooses before the run begins.
 
-use quorate_crypto::{BulkVerifier, SecretKey};
+use crate::{node_key, operator, pick};
 use quorate_replica::Tuning;
 use quorate_rules::fleet::{Charter, Node};
-use quorate_rules::{Config, Limits, Member, NodeId, Nonce};
+use quorate_rules::{Config, Limits, NodeId, Nonce};
 use rand::Rng;
-use rand::seq::IndexedRandom;
-use std::sync::{Arc, LazyLock, OnceLock};
 
-pub(crate) const OPERATORS: usize = 64;
-
-/// Deriving keys and their tables would otherwise be most of a run, so all runs share them.
-static KEYS: [OnceLock<SecretKey>; 1024] = [const { OnceLock::new() }; 1024];
-pub(crate) static VERIFIER: LazyLock<Arc<BulkVerifier>> = LazyLock::new(Arc::default);
-
-fn key(number: usize) -> &'static SecretKey {
-    KEYS[number].get_or_init(|| {
-        let mut seed = [0; 32];
-        seed[..8].copy_from_slice(&(number as u64).to_le_bytes());
-        SecretKey::from_seed(seed)
-    })
-}
-
-/// An operator's key, and their entry as a member. Operator 0 is the whole fleet committee.
-pub fn operator(number: usize) -> (&'static SecretKey, Member) {
-    assert!(number < OPERATORS, "there are {OPERATORS} operators");
-    let key = key(number);
-    (key, Member::voter(format!("op{number}").parse().expect("a valid name"), key.public_key()))
-}
-
-pub fn node_key(id: NodeId) -> &'static SecretKey {
-    key(OPERATORS + id as usize)
-}
+pub(crate) const RETENTIONS_MS: &[Option<u64>] = &[None, Some(2000), Some(8000)];
 
 pub(crate) fn node(id: NodeId) -> Node {
     let (key, zone) = (node_key(id).public_key(), format!("zone{}", id % 3));
@@ -51,6 +26,8 @@ pub enum Losses {
     OfAShard,
     /// A minority of the fleet, crashed nodes included. Epochs survive; decisions may not.
     OfTheFleet,
+    /// Every disk at once. Epochs may be lost too, but no decision has two outcomes.
+    OfEverything,
 }
 
 #[derive(Debug, Clone)]
@@ -59,6 +36,10 @@ pub struct Scenario {
     pub replicas: u32,
     pub shards: u32,
     pub losses: Losses,
+    /// Whether bits flip in old data on all nodes.
+    pub rots: bool,
+    /// Whether the fleet committee changes the retention, and whether the roster too.
+    pub gives_orders: bool,
     pub changes_roster: bool,
     pub retention_ms: Option<u64>,
     pub tuning: Tuning,
@@ -70,7 +51,14 @@ pub struct Scenario {
     pub loss: f64,
     /// Whether a connection to a dead node is refused, rather than met with silence.
     pub refusals: bool,
+    /// The share of signed requests that the network holds until their client has given up on them.
+    pub delayed: f64,
+    /// The longest that a stopped node stays down.
+    pub down_ms: u64,
     pub committees: usize,
+    pub most_members: usize,
+    /// How many of those who may be members hold P-256 keys.
+    pub p256_keys: usize,
     pub duration_ms: u64,
     pub fault_every_ms: u64,
 }
@@ -83,6 +71,8 @@ impl Scenario {
             replicas,
             shards,
             losses: Losses::OfAShard,
+            rots: false,
+            gives_orders: false,
             changes_roster: false,
             retention_ms: None,
             tuning: Tuning { disk_reserve_bytes: 16 << 10, ..Tuning::default() },
@@ -91,23 +81,26 @@ impl Scenario {
             sync_ms: 1,
             loss: 0.0,
             refusals: true,
+            delayed: 0.0,
+            down_ms: 2500,
             committees: 1,
+            most_members: 4,
+            p256_keys: 0,
             duration_ms: 0,
             fault_every_ms: 1000,
         }
     }
 
     pub fn draw(rng: &mut impl Rng) -> Self {
-        fn pick<T: Copy>(rng: &mut impl Rng, options: &[T]) -> T {
-            *options.choose(rng).expect("there are options")
-        }
-        let losses = pick(rng, &[Losses::OfAShard, Losses::OfAShard, Losses::OfTheFleet]);
-        let (nodes, replicas) = match losses {
-            Losses::OfAShard => {
-                pick(rng, &[(3, 3), (4, 3), (5, 5), (5, 5), (6, 3), (7, 5), (10, 5)])
-            }
-            Losses::OfTheFleet => pick(rng, &[(5, 3), (7, 3), (7, 3), (9, 3), (11, 5)]),
+        use Losses::*;
+        let losses =
+            pick(rng, &[OfAShard, OfAShard, OfAShard, OfTheFleet, OfTheFleet, OfEverything]);
+        let sizes: &[_] = match losses {
+            OfAShard => &[(3, 3), (4, 3), (5, 5), (5, 5), (6, 3), (7, 5), (10, 5)],
+            OfTheFleet => &[(5, 3), (7, 3), (7, 3), (9, 3), (11, 5)],
+            OfEverything => &[(3, 3), (3, 3), (5, 3), (5, 5), (7, 3)],
         };
+        let (nodes, replicas) = pick(rng, sizes);
         let mut calm = Self::calm(nodes, replicas, rng.random_range(1..=3));
         calm.tuning.pace_ms = pick(rng, &[0, 1, 3, 10]);
         calm.tuning.checkpoint_bytes = pick(rng, &[500, 5000, 2 << 20]);
@@ -118,19 +111,32 @@ impl Scenario {
         calm.tuning.consensus.tail_bytes = pick(rng, &[0, 256 << 10]);
         calm.tuning.consensus.apply_bytes = pick(rng, &[1, 256 << 10]);
         calm.limits.open_per_member = pick(rng, &[2, 100_000, 100_000]);
+        calm.limits.proposals_per_member = pick(rng, &[2, 256, 256]);
+        let gives_orders = losses != OfEverything && rng.random_bool(0.4);
         Self {
             losses,
-            changes_roster: losses == Losses::OfAShard && rng.random_bool(0.3),
-            retention_ms: pick(rng, &[None, None, None, Some(2000)]),
+            rots: losses == OfAShard && rng.random_bool(0.3),
+            gives_orders,
+            changes_roster: gives_orders && rng.random_bool(0.7),
+            retention_ms: pick(rng, RETENTIONS_MS).filter(|_| rng.random()),
             latency_ms: pick(rng, &[1, 1, 5, 40]),
             sync_ms: pick(rng, &[1, 1, 10, 50]),
             loss: pick(rng, &[0.0, 0.0, 0.01, 0.05]),
             refusals: rng.random(),
+            delayed: pick(rng, &[0.0, 0.02, 0.2]),
+            down_ms: pick(rng, &[300, 2500]),
             committees: rng.random_range(1..=3),
+            most_members: pick(rng, &[2, 4, 4, 4, 4, 4, 7, 7, 12, 31]),
+            p256_keys: pick(rng, &[0, 0, 0, 0, 1, 2]),
             duration_ms: rng.random_range(5000..15_000),
             fault_every_ms: pick(rng, &[200, 600, 1500]),
             ..calm
         }
+    }
+
+    /// Whether a shard may leave its first nodes though none is written off.
+    pub(crate) fn moves_shards(&self) -> bool {
+        self.changes_roster || self.tuning.heal_after_ms < self.duration_ms
     }
 
     pub(crate) fn charter(&self) -> Charter {

@@ -1,10 +1,11 @@
 //! Machines, disks and a network, on a simulated clock.
 
+use crate::keys::{VERIFIER, node_key};
 use crate::process::{Input, Process, Snapshot};
-use crate::scenario::{Scenario, VERIFIER, node_key};
+use crate::scenario::Scenario;
 use bytes::Bytes;
 use quorate_replica::{Frame, Metrics, Now, Settings, Stop, Ticket};
-use quorate_rules::fleet::Charter;
+use quorate_rules::fleet::{Charter, Roster};
 use quorate_rules::{Answer, Millis, NodeId, Request, Unknown, admit};
 use quorate_store::SimDisk;
 use rand::rngs::SmallRng;
@@ -18,9 +19,12 @@ const DAWN_MS: Millis = 1_800_000_000_000;
 pub struct World {
     pub scenario: Scenario,
     pub charter: Arc<Charter>,
+    pub first_roster: Roster,
     pub rng: SmallRng,
     /// Frames from the first of a pair to the second are dropped.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// Frames from the first of a pair to the second are held until this time.
+    pub stalls: BTreeMap<(NodeId, NodeId), u64>,
     pub machines: Vec<Machine>,
     now: u64,
     agenda: BTreeMap<(u64, u64), (NodeId, Arrival)>,
@@ -55,11 +59,14 @@ enum Arrival {
 impl World {
     /// Founds a cluster and starts its nodes.
     pub fn new(scenario: Scenario, seed: u64) -> Self {
+        let charter = Arc::new(scenario.charter());
         let mut world = Self {
-            charter: Arc::new(scenario.charter()),
+            first_roster: charter.roster(),
+            charter,
             scenario,
             rng: SmallRng::seed_from_u64(seed),
             cuts: BTreeSet::new(),
+            stalls: BTreeMap::new(),
             machines: Vec::new(),
             now: 0,
             agenda: BTreeMap::new(),
@@ -114,7 +121,7 @@ impl World {
         id
     }
 
-    fn clocks(&self, id: NodeId) -> Now {
+    pub fn clocks(&self, id: NodeId) -> Now {
         let machine = &self.machines[id as usize];
         Now {
             monotonic_ms: self.now.saturating_add_signed(machine.monotonic_error_ms),
@@ -197,6 +204,11 @@ impl World {
         }
     }
 
+    /// Loses every frame that is on its way.
+    pub fn drop_frames(&mut self) {
+        self.agenda.retain(|_, (_, it)| !matches!(it, Arrival::Input(Input::Frame(..))));
+    }
+
     fn hang_up(&mut self, ticket: Ticket) {
         self.answers.push((
             ticket,
@@ -218,7 +230,11 @@ impl World {
 
     /// Sends a request to a node. Its answer comes from [`World::advance`], under the same ticket.
     pub fn submit(&mut self, node: NodeId, ticket: Ticket, request: Request) {
-        self.schedule(0, node, Arrival::Request(ticket, Box::new(request)));
+        self.submit_after(0, node, ticket, request);
+    }
+
+    pub fn submit_after(&mut self, delay_ms: u64, node: NodeId, ticket: Ticket, request: Request) {
+        self.schedule(delay_ms, node, Arrival::Request(ticket, Box::new(request)));
     }
 
     /// Sends a request, and runs until it is answered.
@@ -344,11 +360,12 @@ impl World {
         let mut bytes = Vec::new();
         frame.encode(&mut bytes);
         let bytes = Bytes::from(bytes);
-        if self.rng.random_bool(self.scenario.loss) {
+        if self.rng.random_bool(self.scenario.loss) && !frame.holds_request() {
             let delay = self.rng.random_range(0..3000);
             self.schedule(delay, to, Arrival::Input(Input::Frame(from, bytes.clone())));
         }
         let delay = self.rng.random_range(self.scenario.latency_ms / 2..=self.scenario.latency_ms);
-        self.schedule(delay, to, Arrival::Input(Input::Frame(from, bytes)));
+        let held = self.stalls.get(&(from, to)).map_or(0, |until| until.saturating_sub(self.now));
+        self.schedule(held + delay, to, Arrival::Input(Input::Frame(from, bytes)));
     }
 }

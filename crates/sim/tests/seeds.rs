@@ -1,34 +1,45 @@
 //! A quick, fixed share of the seeds. The `seeds` example runs any number.
 
-use quorate_sim::simulate;
+use quorate_sim::{Summary, simulate};
+
+/// What every hundred seeds must meet, or the checker has had nothing to judge.
+const EXPECTED: &[(&str, &str)] = &[
+    ("outcomes", "Approved Rejected Withdrawn Expired Executed Stale Interrupted"),
+    ("refusals", "AlreadyVoted BadSignature CursorExpired DecisionEnded Frozen Interrupted"),
+    ("refusals", "LimitReached NoSuchItem NotAVoter NotAnOpener NotTheAuthor PastRetention"),
+    ("refusals", "ProposalEnded Stale TooFarAhead TooLate WrongEpoch"),
+    ("runs", "rotten_bits"),
+    ("unknowns", "Unsettled"),
+    ("orders", "ChangeRoster SetRetention WriteOff Rebuild"),
+    ("upsets", "Restart Loss FleetLoss Clocks"),
+];
 
 fn run(seeds: std::ops::Range<u64>) {
-    let mut rotations = 0;
+    let mut total = Summary::default();
     for seed in seeds {
         eprintln!("seed {seed}");
-        rotations += simulate(seed).rotations;
+        total.merge(simulate(seed));
     }
-    assert!(rotations > 100, "the runs did almost nothing");
+    for (kind, names) in EXPECTED {
+        for name in names.split(' ') {
+            assert!(total.get(kind, name) > 0, "{name} is not among the {kind}:\n{total}");
+        }
+    }
 }
 
 #[test]
 fn seeds_from_0() {
-    run(0..75);
+    run(0..100);
 }
 
 #[test]
-fn seeds_from_75() {
-    run(75..150);
+fn seeds_from_100() {
+    run(100..200);
 }
 
 #[test]
-fn seeds_from_150() {
-    run(150..225);
-}
-
-#[test]
-fn seeds_from_225() {
-    run(225..300);
+fn seeds_from_200() {
+    run(200..300);
 }
 
 #[test]

@@ -1,0 +1,215 @@
+//! Takes each request to random nodes until it is settled, by the rules of the shipped clients, and
+//! shows every copy and every answer to the checker.
+
+use crate::keys::VERIFIER;
+use crate::upsets::Upsets;
+use crate::{Summary, World, node_key};
+use quorate_crypto::Signature;
+use quorate_observer::{Referee, Sent};
+use quorate_replica::Ticket;
+use quorate_rules::proof::Trust;
+use quorate_rules::{Answer, Failure, Id, NodeId, Refusal, Request, Unknown, Vote};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// How long a client resends a request whose refusal may clear while another copy is in doubt.
+const UNSETTLED_FOR_MS: u64 = 1500;
+/// The longest that the network holds a copy which the client has given up on.
+const MOST_DELAY_MS: u64 = 5000;
+
+pub(crate) struct Client {
+    pub referee: Referee,
+    pub upsets: Upsets,
+    pub summary: Summary,
+    /// Nodes that the fleet committee has removed, and that clients have therefore stopped using.
+    pub removed: BTreeSet<NodeId>,
+    due: BTreeMap<(u64, Ticket), Call>,
+    in_flight: BTreeMap<Ticket, Flight>,
+    /// For each signed request, how many of its user's calls have not been refused.
+    unrefused: BTreeMap<[u8; 64], u32>,
+    count: Ticket,
+}
+
+/// One send by a user, with the client's own retries.
+#[derive(Debug, Clone)]
+pub(crate) struct Call {
+    request: Request,
+    /// Why an earlier copy may yet take effect.
+    doubt: Option<Unknown>,
+    give_up_at: Option<u64>,
+}
+
+struct Flight {
+    call: Call,
+    sent: Sent,
+    sent_at: u64,
+    is_abandoned: bool,
+}
+
+fn signature(request: &Request) -> Option<&Signature> {
+    match request {
+        Request::Open(open) => Some(&open.signature),
+        Request::Propose(proposal) => Some(&proposal.signature),
+        Request::Vote(vote) => Some(&vote.signature),
+        _ => None,
+    }
+}
+
+fn item(request: &Request) -> Option<Id> {
+    match request {
+        Request::Open(open) => Some(open.body.id()),
+        Request::Propose(proposal) => Some(proposal.body.id()),
+        Request::Vote(Vote { id, .. })
+        | Request::Item { id, .. }
+        | Request::Certificate { id, .. } => Some(*id),
+        _ => None,
+    }
+}
+
+fn referee(world: &World) -> Referee {
+    Referee::new(&world.charter, world.charter.trust(), VERIFIER.clone())
+}
+
+impl Client {
+    pub fn new(world: &World) -> Self {
+        Self {
+            referee: referee(world),
+            upsets: Upsets::default(),
+            summary: Summary::default(),
+            removed: BTreeSet::new(),
+            due: BTreeMap::new(),
+            in_flight: BTreeMap::new(),
+            unrefused: BTreeMap::new(),
+            count: 0,
+        }
+    }
+
+    /// Starts a new history, in which anything that was `signed` before may turn up.
+    pub fn start_anew<'a>(&mut self, world: &World, signed: impl Iterator<Item = &'a Request>) {
+        (self.referee, self.upsets) = (referee(world), Upsets::default());
+        signed.for_each(|request| _ = self.referee.sending(world.time_of_day(), request));
+        for flight in self.in_flight.values_mut() {
+            flight.sent = self.referee.sending(world.time_of_day(), &flight.call.request);
+        }
+    }
+
+    pub fn trust_every_machine(&mut self, world: &World) {
+        let nodes = world.ids().map(|id| node_key(id).public_key()).collect();
+        self.referee.trust(Trust { nodes, ..world.charter.trust() });
+    }
+
+    pub fn any_node(&self, world: &mut World) -> NodeId {
+        let in_use = world.ids().filter(|id| !self.removed.contains(id));
+        in_use.choose(&mut world.rng).expect("a roster is never empty")
+    }
+
+    /// Makes a call at some time within `within_ms`.
+    pub fn send(&mut self, world: &mut World, within_ms: u64, request: Request) {
+        if let Some(signature) = signature(&request) {
+            *self.unrefused.entry(signature.0).or_default() += 1;
+        }
+        self.schedule(world, within_ms, Call { request, doubt: None, give_up_at: None });
+    }
+
+    fn schedule(&mut self, world: &mut World, within_ms: u64, call: Call) {
+        self.count += 1;
+        self.due.insert((world.now() + world.rng.random_range(0..=within_ms), self.count), call);
+    }
+
+    /// Any call that is not yet settled, or has a copy on its way.
+    pub fn unsettled(&self) -> Option<&Call> {
+        self.due.values().chain(self.in_flight.values().map(|flight| &flight.call)).next()
+    }
+
+    /// Runs until some calls end, or until `until`, and returns what their users are told.
+    pub fn advance(&mut self, world: &mut World, until: u64) -> Vec<(Request, Answer)> {
+        while let Some(next) = self.due.first_entry().filter(|next| next.key().0 <= world.now()) {
+            let ((_, ticket), call) = next.remove_entry();
+            self.transmit(world, ticket, call);
+        }
+        let next = self.due.keys().next().map_or(until, |(at, _)| until.min(*at));
+        let answers = world.advance(next).into_iter();
+        answers.filter_map(|(ticket, answer)| self.receive(world, ticket, answer)).collect()
+    }
+
+    fn transmit(&mut self, world: &mut World, ticket: Ticket, call: Call) {
+        // A removed node need not answer, but the promises bind it if it does.
+        let is_probe =
+            matches!(call.request, Request::Committee { .. } | Request::Committees { .. })
+                && world.rng.random_bool(0.3);
+        let node =
+            if is_probe { world.rng.random_range(world.ids()) } else { self.any_node(world) };
+        let is_abandoned =
+            signature(&call.request).is_some() && world.rng.random_bool(world.scenario.delayed);
+        let delay_ms = if is_abandoned { world.rng.random_range(0..MOST_DELAY_MS) } else { 0 };
+        if is_abandoned {
+            self.schedule(world, 500, Call { doubt: Some(Unknown::TimedOut), ..call.clone() });
+        }
+        tracing::trace!(now = world.now(), ticket, node, delay_ms, id = ?item(&call.request), request = ?call.request);
+        let sent = self.referee.sending(world.time_of_day(), &call.request);
+        world.submit_after(delay_ms, node, ticket, call.request.clone());
+        self.in_flight.insert(ticket, Flight { call, sent, sent_at: world.now(), is_abandoned });
+    }
+
+    fn receive(
+        &mut self,
+        world: &mut World,
+        ticket: Ticket,
+        answer: Answer,
+    ) -> Option<(Request, Answer)> {
+        let Flight { call, sent, sent_at, is_abandoned } =
+            self.in_flight.remove(&ticket).expect("a copy that this client sent");
+        tracing::trace!(now = world.now(), ticket, ?answer);
+        if let Err(violation) = self.referee.answered(world.time_of_day(), &sent, &answer) {
+            panic!("at {} ms, the answer to ticket {ticket}: {violation}", world.now());
+        }
+        if answer.is_ok() {
+            self.upsets.note_served(&mut self.referee, world, &call.request, sent_at);
+        }
+        if is_abandoned { None } else { self.settle(world, call, answer) }
+    }
+
+    fn settle(
+        &mut self,
+        world: &mut World,
+        mut call: Call,
+        answer: Answer,
+    ) -> Option<(Request, Answer)> {
+        let is_in_doubt = call.doubt.is_some();
+        let answer = answer
+            .map_err(|it| if is_in_doubt { it.with_copy_in_flight(&call.request) } else { it });
+        match &answer {
+            Ok(_) => {}
+            Err(Failure::Refused(refusal)) => {
+                self.summary.note("refusals", refusal);
+                // These two say that it may have run.
+                if !matches!(refusal, Refusal::Interrupted | Refusal::PastRetention) {
+                    self.tell_refusal(world, &call.request);
+                }
+            }
+            Err(Failure::Unknown(unknown)) => {
+                let now = world.now();
+                if !matches!(unknown, Unknown::Unsettled { .. })
+                    || now < *call.give_up_at.get_or_insert(now + UNSETTLED_FOR_MS)
+                {
+                    self.schedule(world, 400, Call { doubt: Some(unknown.clone()), ..call });
+                    return None;
+                }
+                self.summary.note("unknowns", unknown);
+            }
+        }
+        Some((call.request, answer))
+    }
+
+    /// Once each of its user's calls is refused, no copy of the request may ever take effect.
+    fn tell_refusal(&mut self, world: &World, request: &Request) {
+        if let Some(calls) = signature(request).and_then(|it| self.unrefused.get_mut(&it.0)) {
+            *calls -= 1;
+            if *calls == 0 {
+                let verdict = self.referee.told(world.time_of_day(), request);
+                verdict.unwrap_or_else(|it| panic!("at {} ms, a refusal: {it}", world.now()));
+            }
+        }
+    }
+}

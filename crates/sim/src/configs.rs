@@ -1,0 +1,70 @@
+//! The committees that a run founds and proposes.
+
+use crate::keys::P256_OPERATORS;
+use crate::{World, operator, pick};
+use quorate_rules::{Config, Member};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+
+/// Everyone who may sit on a committee in this run. They are few, so that the removed come back.
+pub(crate) fn candidates(world: &World) -> impl Iterator<Item = Member> + use<> {
+    let p256 = P256_OPERATORS.take(world.scenario.p256_keys);
+    (0..world.scenario.most_members + 2).chain(p256).map(|number| operator(number).1)
+}
+
+pub(crate) fn fresh(world: &mut World) -> Config {
+    let most = world.scenario.most_members;
+    let size = world.rng.random_range(most.div_ceil(4)..=most);
+    let mut members = candidates(world).choose_multiple(&mut world.rng, size);
+    if world.rng.random() {
+        members.iter_mut().for_each(|member| draw_role(world, member));
+    }
+    complete(world, members)
+}
+
+/// Mostly one small change, as in life. A large committee would seldom agree to more.
+pub(crate) fn changed(world: &mut World, old: &Config) -> Config {
+    if world.rng.random_bool(if old.frozen { 0.7 } else { 0.15 }) {
+        return Config { frozen: !old.frozen, ..old.clone() };
+    }
+    let mut members = old.members.clone();
+    let seat = world.rng.random_range(0..members.len());
+    let is_new = |it: &Member| members.iter().all(|old| old.key != it.key && old.name != it.name);
+    let newcomer = candidates(world).filter(is_new).choose(&mut world.rng);
+    match (world.rng.random_range(0..7), newcomer) {
+        (0, Some(newcomer)) => members[seat] = newcomer,
+        (1, Some(newcomer)) => members[seat].key = newcomer.key,
+        (2, Some(newcomer)) if members.len() < world.scenario.most_members => {
+            members.push(newcomer)
+        }
+        (3, _) if members.len() > 1 => drop(members.remove(seat)),
+        (4, _) => draw_role(world, &mut members[seat]),
+        _ => return fresh(world),
+    }
+    complete(world, members)
+}
+
+/// A committee that can surely decide.
+pub(crate) fn plain() -> Config {
+    Config::new(vec![operator(1).1, operator(2).1], 2)
+}
+
+fn draw_role(world: &mut World, member: &mut Member) {
+    member.weight = pick(&mut world.rng, &[0, 0, 1, 1, 2, 3, 5, u16::MAX]);
+    member.may_open = member.weight == 0 || world.rng.random_bool(0.7);
+}
+
+fn complete(world: &mut World, mut members: Vec<Member>) -> Config {
+    if members.iter().all(|member| member.weight == 0) {
+        members[0].weight = 1;
+    }
+    let total = members.iter().map(|member| u32::from(member.weight)).sum();
+    let mut config = Config::new(members, world.rng.random_range(1..=total));
+    if world.rng.random_bool(0.25) {
+        config.rotation_threshold = world.rng.random_range(config.rotation_threshold..=total);
+    }
+    if world.rng.random_bool(0.1) {
+        config.max_life_ms = 4000;
+    }
+    config
+}

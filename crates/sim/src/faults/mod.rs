@@ -1,0 +1,467 @@
+//! What goes wrong, within the bounds that the scenario sets.
+
+mod bounds;
+mod rot;
+
+use crate::world::Machine;
+use crate::{Losses, Summary, World, pick};
+use bounds::Bounds;
+use quorate_observer::Upset;
+use quorate_replica::Stop;
+use quorate_rules::{NodeId, ShardId};
+use quorate_store::SimImage;
+use rand::Rng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rot::Rot;
+use std::collections::{BTreeMap, BTreeSet};
+use strum::VariantArray;
+
+const HOUR_MS: i64 = 3_600_000;
+const YEAR_MS: i64 = 365 * 24 * HOUR_MS;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, VariantArray)]
+enum Fault {
+    Kill,
+    PowerCut,
+    PowerCutOfAll,
+    CrashInAWrite,
+    FailedSync,
+    PlannedStop,
+    Pause,
+    /// A pause that the node's monotonic clock does not count.
+    Suspend,
+    /// A pause from which the node wakes cut off, so that nobody tells it what it missed.
+    Coma,
+    Partition,
+    OneWayPartition,
+    /// A node's links hold what it sends, and deliver it all late.
+    Stall,
+    Heal,
+    /// Always on the same node, whose monotonic clock may leap with it.
+    WrongClock,
+    MonotonicLeap,
+    /// Most clocks are wrong by the same amount, for a spell.
+    WrongTimeSource,
+    FullDisk,
+    SlowDisk,
+    Backup,
+    /// A backup of a shard's nodes while they are down.
+    ColdBackup,
+    Rollback,
+    Wipe,
+    /// Anywhere, so the disk counts as lost from then on.
+    FlippedBit,
+    /// In old data on many nodes, none of which counts as lost.
+    BitRot,
+    Destroy,
+    /// As many disks as may be lost, all at once, starting with one shard's.
+    Disaster,
+    /// A shard is cut off from the fleet, goes on for a while, and then meets a disaster.
+    Siege,
+    /// Every disk of the fleet is rolled back, and a few may be wiped.
+    FleetRollback,
+    /// Nothing tells this from a founding, so the checker starts anew too.
+    FleetWipe,
+}
+use Fault::*;
+
+/// What becomes of each disk in a disaster.
+#[derive(Clone)]
+enum Fate {
+    Destroyed,
+    /// A node with no image here is wiped.
+    Restored(BTreeMap<NodeId, Image>),
+}
+
+#[derive(Clone)]
+struct Image {
+    disk: SimImage,
+    /// It was taken after every founding, from a node that had caught up.
+    is_whole: bool,
+}
+
+/// What is to happen later.
+enum Sequel {
+    Stop(NodeId),
+    EndSiege(ShardId),
+    /// The same disks are restored from the same backups a second time.
+    Repeat(Vec<NodeId>, Fate),
+    RepeatOnFleet(Fate),
+    CorrectClocks(Vec<NodeId>, i64),
+}
+
+impl Sequel {
+    fn restores(&self) -> bool {
+        !matches!(self, Self::Stop(_) | Self::CorrectClocks(..))
+    }
+}
+
+pub(crate) struct Faults {
+    /// Each run leaves some kinds out, so that the others meet more often.
+    kinds: Vec<Fault>,
+    bounds: Bounds,
+    /// The disks of every node, at each of several moments.
+    backups: Vec<BTreeMap<NodeId, Image>>,
+    rot: Rot,
+    /// Nodes whose damage may show at any later time.
+    flipped: BTreeSet<NodeId>,
+    /// Nodes whose disk was told to fail, so that stopping is right.
+    doomed: BTreeSet<NodeId>,
+    pub destroyed: BTreeSet<NodeId>,
+    wrong_clock: NodeId,
+    sequels: Vec<(u64, Sequel)>,
+    start_at: BTreeMap<NodeId, u64>,
+    /// Whether every committee's founding has been acknowledged.
+    pub is_founded: bool,
+    /// Set when the whole fleet is wiped, for the caller to clear.
+    pub is_wiped: bool,
+    pub summary: Summary,
+}
+
+impl Faults {
+    pub fn new(world: &mut World) -> Self {
+        let loses_all = world.scenario.losses == Losses::OfEverything;
+        let is_drawn = |fault: &Fault| match fault {
+            Heal | Backup => true,
+            FleetRollback => loses_all,
+            FleetWipe => loses_all && world.rng.random_bool(0.3),
+            BitRot => world.scenario.rots,
+            // A write-off that a rollback forgets would be a node that is gone and not gone.
+            Destroy if loses_all => false,
+            // It excuses so much that most runs must do without.
+            WrongTimeSource => world.rng.random_bool(0.15),
+            _ => world.rng.random_bool(0.5),
+        };
+        let mut kinds: Vec<_> = Fault::VARIANTS.iter().copied().filter(is_drawn).collect();
+        kinds.extend(match world.scenario.losses {
+            Losses::OfAShard if world.scenario.rots => [BitRot, Wipe],
+            Losses::OfAShard => [Heal, Backup],
+            Losses::OfTheFleet => [Disaster, Backup],
+            Losses::OfEverything => [FleetRollback, FleetRollback],
+        });
+        Self {
+            kinds,
+            bounds: Bounds::default(),
+            backups: Vec::new(),
+            rot: Rot::default(),
+            flipped: BTreeSet::new(),
+            doomed: BTreeSet::new(),
+            destroyed: BTreeSet::new(),
+            wrong_clock: world.rng.random_range(world.ids()),
+            sequels: Vec::new(),
+            start_at: BTreeMap::new(),
+            is_founded: false,
+            is_wiped: false,
+            summary: Summary::default(),
+        }
+    }
+
+    pub fn inject(&mut self, world: &mut World) {
+        let fault = pick(&mut world.rng, &self.kinds);
+        let standing: Vec<_> = world.ids().filter(|id| !self.destroyed.contains(id)).collect();
+        let leads = |id: &NodeId| world.metrics(*id).is_some_and(|metrics| metrics.leading > 0);
+        let leaders: Vec<_> = standing.iter().copied().filter(leads).collect();
+        let among = if world.rng.random() && !leaders.is_empty() { &leaders } else { &standing };
+        let id = pick(&mut world.rng, among);
+        self.strike(world, fault, id);
+    }
+
+    fn strike(&mut self, world: &mut World, fault: Fault, id: NodeId) {
+        let crashes = matches!(fault, Kill | PowerCut | CrashInAWrite | FailedSync | PlannedStop);
+        if self.destroyed.contains(&id)
+            || (crashes || fault == FlippedBit) && !self.bounds.admit(world, id, !crashes)
+        {
+            return;
+        }
+        tracing::debug!(now = world.now(), ?fault, id, "fault");
+        self.summary.note("faults", fault);
+        let (now, disk) = (world.now(), world.machine(id).disk.clone());
+        let shard = world.rng.random_range(0..world.scenario.shards);
+        match fault {
+            Kill => world.kill(id),
+            PowerCut => {
+                world.kill(id);
+                disk.power_loss();
+            }
+            PowerCutOfAll => world.ids().for_each(|id| self.strike(world, PowerCut, id)),
+            CrashInAWrite => {
+                self.doomed.insert(id);
+                disk.crash_after(world.rng.random_range(0..6));
+            }
+            FailedSync => {
+                self.doomed.insert(id);
+                disk.fail_next_sync();
+            }
+            PlannedStop => {
+                world.hand_over(id);
+                self.sequels.push((now + world.rng.random_range(0..500), Sequel::Stop(id)));
+            }
+            Pause => world.machine(id).paused_until = now + world.rng.random_range(50..3000),
+            Suspend if world.is_up(id) && world.machine(id).paused_until <= now => {
+                let span_ms = world.rng.random_range(50..3000);
+                world.machine(id).paused_until = now + span_ms;
+                world.machine(id).monotonic_error_ms -= span_ms as i64;
+            }
+            Suspend => {}
+            Coma => {
+                world.machine(id).paused_until = now + world.rng.random_range(1000..4000);
+                world.cuts.clear();
+                world.isolate(&[id]);
+            }
+            Partition => {
+                let size = world.rng.random_range(0..world.machines.len() / 2);
+                let side = [vec![id], world.ids().choose_multiple(&mut world.rng, size)].concat();
+                world.cuts.clear();
+                world.isolate(&side);
+            }
+            OneWayPartition => {
+                let is_deaf = world.rng.random();
+                let link = |other| if is_deaf { (other, id) } else { (id, other) };
+                let links: Vec<_> = some_nodes(world, 1).into_iter().map(link).collect();
+                world.cuts.extend(links);
+            }
+            Stall => {
+                let (until, others) =
+                    (now + world.rng.random_range(300..4000), some_nodes(world, 1));
+                world.stalls.extend(others.into_iter().map(|other| ((id, other), until)));
+            }
+            Heal => mend(world),
+            WrongClock => {
+                let most_ms = pick(&mut world.rng, &[20_000, HOUR_MS, YEAR_MS]);
+                let (leap_ms, both) =
+                    (world.rng.random_range(-most_ms..most_ms), world.rng.random());
+                let machine = world.machine(self.wrong_clock);
+                machine.clock_error_ms += leap_ms;
+                machine.monotonic_error_ms += if both { leap_ms.max(0) } else { 0 };
+            }
+            MonotonicLeap => {
+                world.machine(id).monotonic_error_ms +=
+                    pick(&mut world.rng, &[700, 20_000, HOUR_MS])
+            }
+            WrongTimeSource => {
+                self.bounds.allow_from_now_on(Upset::Clocks);
+                let error_ms = pick(&mut world.rng, &[4000, 15_000, HOUR_MS, YEAR_MS]);
+                let error_ms = if world.rng.random_bool(0.7) { error_ms } else { -error_ms };
+                let nodes = some_nodes(world, world.machines.len() / 2 + 1);
+                nodes.iter().for_each(|id| world.machine(*id).clock_error_ms += error_ms);
+                let until = now + world.rng.random_range(100..4000);
+                self.sequels.push((until, Sequel::CorrectClocks(nodes, error_ms)));
+            }
+            FullDisk => disk.set_capacity(disk.used_bytes() + world.rng.random_range(0..40_000)),
+            SlowDisk => world.machine(id).slow_disk_ms = pick(&mut world.rng, &[100, 700, 2000]),
+            Backup => {
+                let image = |(id, machine): (NodeId, &Machine)| {
+                    let is_whole = self.is_founded && self.bounds.is_whole(id);
+                    (id, Image { disk: machine.disk.snapshot(), is_whole })
+                };
+                self.backups.push((0..).zip(&world.machines).map(image).collect());
+            }
+            ColdBackup => {
+                hosts(world, shard).into_iter().for_each(|id| self.strike(world, Kill, id));
+                self.strike(world, Backup, id);
+            }
+            Rollback => {
+                let fate = self.draw_rollback(world);
+                self.lose(world, &[id], &fate);
+            }
+            Wipe => self.lose(world, &[id], &Fate::Restored(BTreeMap::new())),
+            Destroy => self.lose(world, &[id], &Fate::Destroyed),
+            FlippedBit => {
+                self.flipped.insert(id);
+                disk.flip_random_bit();
+            }
+            BitRot => {
+                for id in world.ids() {
+                    let disk = world.machine(id).disk.clone();
+                    if let Some((path, at)) = self.rot.flip(&mut world.rng, &disk) {
+                        tracing::debug!(now, id, path, at, "rot");
+                        self.summary.add("runs", "rotten_bits", 1);
+                    }
+                }
+            }
+            Disaster => self.devastate(world, shard),
+            Siege => {
+                world.cuts.clear();
+                world.isolate(&hosts(world, shard));
+                self.sequels
+                    .push((now + world.rng.random_range(300..2000), Sequel::EndSiege(shard)));
+            }
+            FleetRollback => {
+                let fate = self.draw_rollback(world);
+                self.roll_back_fleet(world, &fate);
+                self.perhaps(world, Sequel::RepeatOnFleet(fate));
+            }
+            FleetWipe => {
+                self.lose_all(world, &Fate::Restored(BTreeMap::new()));
+                self.bounds.refound();
+                self.backups.clear();
+                self.sequels.retain(|(_, it)| !it.restores());
+                (self.is_founded, self.is_wiped) = (false, true);
+            }
+        }
+    }
+
+    /// Back to one moment, or each disk to a moment of its own, with some wiped.
+    fn draw_rollback(&self, world: &mut World) -> Fate {
+        let images = match world.rng.random_range(0..4) {
+            0 => self.backups.last().cloned(),
+            1 => self.backups.choose(&mut world.rng).cloned(),
+            kind => {
+                let wiped = if kind == 2 { 0.0 } else { 0.25 };
+                let image = |id| {
+                    let image = self.backups.choose(&mut world.rng)?.get(&id)?;
+                    (!world.rng.random_bool(wiped)).then(|| (id, image.clone()))
+                };
+                Some((0..world.machines.len() as NodeId).filter_map(image).collect())
+            }
+        };
+        Fate::Restored(images.unwrap_or_default())
+    }
+
+    fn devastate(&mut self, world: &mut World, shard: ShardId) {
+        let mut victims = hosts(world, shard);
+        if world.rng.random() {
+            victims.extend(Vec::from_iter(world.ids().filter(|id| !victims.contains(id))));
+        }
+        match world.rng.random_range(0..5) {
+            0 if world.scenario.losses != Losses::OfEverything => {
+                self.lose(world, &victims, &Fate::Destroyed)
+            }
+            1 => self.lose(world, &victims, &Fate::Restored(BTreeMap::new())),
+            _ => {
+                let fate = self.draw_rollback(world);
+                self.lose(world, &victims, &fate);
+                self.perhaps(world, Sequel::Repeat(victims, fate));
+            }
+        }
+    }
+
+    fn perhaps(&mut self, world: &mut World, sequel: Sequel) {
+        if world.rng.random_bool(0.4) {
+            self.sequels.push((world.now() + world.rng.random_range(2000..6000), sequel));
+        }
+    }
+
+    /// A founding is on a majority of the disks, and a sweep reads three quarters of them. With more
+    /// blank disks than the difference, the fleet could found itself anew, or not.
+    fn roll_back_fleet(&mut self, world: &mut World, fate: &Fate) {
+        let Fate::Restored(images) = fate else { return };
+        let blank = world.machines.len() - images.values().filter(|it| it.is_whole).count();
+        if 4 * blank <= world.machines.len() + 1 {
+            self.bounds.allow_from_now_on(Upset::FleetLoss);
+            self.lose_all(world, fate);
+        }
+    }
+
+    fn lose_all(&mut self, world: &mut World, fate: &Fate) {
+        // No connection outlives the restart of both its ends.
+        world.drop_frames();
+        for id in world.ids() {
+            self.bounds.count(id, true);
+            self.take_disk(world, id, fate);
+        }
+    }
+
+    /// Takes the disks of as many of `victims` as the bounds allow.
+    fn lose(&mut self, world: &mut World, victims: &[NodeId], fate: &Fate) {
+        for &id in victims {
+            if !self.destroyed.contains(&id) && self.bounds.admit(world, id, true) {
+                self.take_disk(world, id, fate);
+            }
+        }
+    }
+
+    fn take_disk(&mut self, world: &mut World, id: NodeId, fate: &Fate) {
+        world.kill(id);
+        if self.doomed.remove(&id) {
+            world.machine(id).stopped = None;
+        }
+        let Fate::Restored(images) = fate else {
+            self.destroyed.insert(id);
+            return;
+        };
+        tracing::debug!(now = world.now(), id, wiped = !images.contains_key(&id), "restored");
+        let disk = &world.machine(id).disk;
+        images.get(&id).map_or_else(|| disk.wipe(), |image| disk.restore(&image.disk));
+    }
+
+    /// Plays the sequels that are due, restarts what has stopped, and notes who has caught up.
+    pub fn tend(&mut self, world: &mut World) {
+        let now = world.now();
+        for id in world.ids() {
+            match world.machine(id).stopped.take() {
+                Some(Stop::Disk(_)) if self.doomed.remove(&id) => {
+                    let disk = world.machine(id).disk.clone();
+                    if world.rng.random() { disk.power_loss() } else { disk.clear_faults() }
+                }
+                Some(stop) => panic!("node {id} stopped without cause: {stop}"),
+                None => {}
+            }
+        }
+        for (_, sequel) in Vec::from_iter(self.sequels.extract_if(.., |(at, _)| now >= *at)) {
+            self.play(world, sequel);
+        }
+        for id in world.ids().filter(|id| !self.destroyed.contains(id)) {
+            let is_down = !world.is_up(id);
+            let draw_start = || now + world.rng.random_range(0..world.scenario.down_ms);
+            if is_down && now >= *self.start_at.entry(id).or_insert_with(draw_start) {
+                self.start_at.remove(&id);
+                world.start(id);
+            }
+        }
+        self.bounds.update(world, |id| {
+            let is_stopping =
+                |(_, it): &(u64, Sequel)| matches!(it, Sequel::Stop(node) if *node == id);
+            self.flipped.contains(&id)
+                || self.doomed.contains(&id)
+                || self.sequels.iter().any(is_stopping)
+        });
+    }
+
+    fn play(&mut self, world: &mut World, sequel: Sequel) {
+        match sequel {
+            Sequel::Stop(id) => world.kill(id),
+            Sequel::EndSiege(shard) => {
+                self.devastate(world, shard);
+                world.cuts.clear();
+            }
+            Sequel::Repeat(victims, fate) => self.lose(world, &victims, &fate),
+            Sequel::RepeatOnFleet(fate) => self.roll_back_fleet(world, &fate),
+            Sequel::CorrectClocks(nodes, error_ms) => {
+                tracing::debug!(now = world.now(), "clocks corrected");
+                nodes.into_iter().for_each(|id| world.machine(id).clock_error_ms -= error_ms)
+            }
+        }
+    }
+
+    /// The upsets whose cause holds now.
+    pub fn causes(&self, world: &World) -> Vec<(ShardId, Upset)> {
+        self.bounds.causes(world, world.scenario.moves_shards() || !self.destroyed.is_empty())
+    }
+
+    /// Ends every fault that can end. One node's clock stays wrong.
+    pub fn heal(&mut self, world: &mut World) {
+        tracing::debug!(now = world.now(), "healing");
+        mend(world);
+        (world.scenario.loss, world.scenario.delayed) = (0.0, 0.0);
+        self.sequels.retain(|(_, it)| !it.restores());
+    }
+}
+
+fn mend(world: &mut World) {
+    world.cuts.clear();
+    for machine in &mut world.machines {
+        machine.disk.set_capacity(u64::MAX);
+        machine.slow_disk_ms = 0;
+    }
+}
+
+/// Where the founding put a shard.
+fn hosts(world: &World, shard: ShardId) -> Vec<NodeId> {
+    world.first_roster.planned(shard).to_vec()
+}
+
+fn some_nodes(world: &mut World, least: usize) -> Vec<NodeId> {
+    let count = world.rng.random_range(least..=world.machines.len());
+    world.ids().choose_multiple(&mut world.rng, count)
+}
