@@ -29,7 +29,8 @@ The receipt has to be stored, since its signer may be gone when it is wanted. I 
   might be the very node that the order rekeyed. So it shares the order's log entry, and is kept only if the order made the roster
   that it names. A receipt for the loser of a race thus lies in the shard's log, where no request reads it.
 
-A receipt covers every order before its own, so the first order after an upgrade mends a history from 0.1.0.
+A receipt covers every order before its own, so a history from 0.1.0 is mended by the next order that a founder takes.
+If 0.1.0 had already replaced every founder, none can vouch, and readers keep the newer file that they needed anyway.
 
 ## Where the evidence travels
 

@@ -93,16 +93,19 @@ impl RosterHistory {
         self.is_founder(key) || self.vouched_keys(&[], &[]).contains(key)
     }
 
-    /// The longer of two verified histories, with those receipts of the other that fit it.
-    pub fn merged(self, other: Self) -> Self {
-        let (mut longer, shorter) =
-            if self.version() >= other.version() { (self, other) } else { (other, self) };
-        let (own, others) = (longer.hashes(), shorter.hashes());
-        let fits = |it: &&RosterReceipt| own[it.version as usize] == others[it.version as usize];
-        longer.receipts.extend(shorter.receipts.iter().filter(fits));
-        longer.receipts.sort_by_key(|it| (it.version, it.receipt.key));
-        longer.receipts.dedup_by_key(|it| (it.version, it.receipt.key));
-        longer
+    /// Joins two verified histories, with the receipts of both. If they disagree, as after the
+    /// whole fleet was restored from a backup, this one stands.
+    pub fn merged(mut self, mut earlier: Self) -> Self {
+        let (own, others) = (self.hashes(), earlier.hashes());
+        let fits =
+            |it: &RosterReceipt| own.get(it.version as usize) == others.get(it.version as usize);
+        if others.starts_with(&own) {
+            std::mem::swap(&mut self, &mut earlier);
+        }
+        self.receipts.extend(earlier.receipts.into_iter().filter(fits));
+        self.receipts.sort_by_key(|it| (it.version, it.receipt.key));
+        self.receipts.dedup_by_key(|it| (it.version, it.receipt.key));
+        self
     }
 
     fn vouched_keys(&self, trusted: &[PublicKey], distrusted: &[PublicKey]) -> BTreeSet<PublicKey> {

@@ -10,3 +10,4 @@ mod http;
 mod mock;
 mod overload;
 mod refusals;
+mod roster;

@@ -6,6 +6,7 @@ use futures_util::stream;
 use quorate_api::pb::{self, quorate_client::QuorateClient};
 use quorate_api::{Wire, encode_request};
 use quorate_client::{ClusterFile, NodeEntry};
+use quorate_crypto::Hash;
 use quorate_rules::fleet::Charter;
 use quorate_rules::*;
 use quorate_server::*;
@@ -87,6 +88,7 @@ impl Backend for Mock {
 
 pub struct Setup {
     pub ip: Ipv4Addr,
+    pub network: Hash,
     pub security: Security,
     pub limits: ServerLimits,
 }
@@ -95,6 +97,7 @@ impl Default for Setup {
     fn default() -> Self {
         Self {
             ip: Ipv4Addr::LOCALHOST,
+            network: NETWORK,
             security: Security::default(),
             limits: ServerLimits::default(),
         }
@@ -120,7 +123,7 @@ impl TestNode {
         Self::with(Setup { limits, ..Setup::default() }).await.unwrap()
     }
 
-    pub async fn with(Setup { ip, security, limits }: Setup) -> Result<Self, SetupError> {
+    pub async fn with(Setup { ip, network, security, limits }: Setup) -> Result<Self, SetupError> {
         let listener = TcpListener::bind((ip, 0)).await?;
         let address = (Ipv4Addr::LOCALHOST, listener.local_addr()?.port()).into();
         let responder = Responder::default();
@@ -130,14 +133,8 @@ impl TestNode {
             held: Mutex::default(),
             seen: watch::Sender::default(),
         });
-        let options = Options {
-            node: 0,
-            network: NETWORK,
-            security,
-            limits,
-            verifier: Arc::default(),
-            responder,
-        };
+        let options =
+            Options { node: 0, network, security, limits, verifier: Arc::default(), responder };
         let server = Server::new(listener, options, mock.clone())?;
         let credentials = server.credentials();
         let (stop, told) = oneshot::channel();
