@@ -26,7 +26,7 @@ pub enum ChainError {
 pub struct Inbox {
     pub decisions: Vec<DecisionView>,
     pub proposals: Vec<ProposalView>,
-    /// Shards whose part is missing. A watch ends with `CursorExpired` when one of them is back.
+    /// Shards whose part is missing. A watch catches up on each when it is back.
     pub unreachable: Vec<ShardId>,
     /// A watch from here misses nothing that these lists lack.
     pub position: Position,

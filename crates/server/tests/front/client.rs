@@ -246,6 +246,9 @@ async fn a_watch_follows_every_shard_and_resumes_from_a_saved_position() {
             let event = Event { cursor, committee: treasury(), epoch, epoch_hash: NETWORK, change };
             Some(Ok(Reply::Events(Events { events: vec![event], cursor, time_ms: 0 }.into())))
         }
+        Request::Events { after: Some(cursor), wait_ms: 0, .. } => {
+            Some(Ok(Reply::Events(Events { events: Vec::new(), cursor, time_ms: 0 }.into())))
+        }
         Request::Committees { .. } => {
             let none = Committees { epochs: Vec::new(), next: None, unreachable: Vec::new() };
             Some(Ok(Reply::Committees(none.into())))
