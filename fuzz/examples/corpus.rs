@@ -48,7 +48,11 @@ fn save_shard() {
         }
     }
     save("shard", &[vec![2], shard.checkpoint()].concat());
-    shard.log.iter().for_each(|batch| save_postcard("shard", &(3u8, batch)));
+    for batch in &shard.log {
+        let mut bytes = vec![3];
+        batch.encode(&mut bytes);
+        save("shard", &bytes);
+    }
 }
 
 /// Plays the story on three replicas, and saves what they say to each other.

@@ -2,7 +2,7 @@
 //! mutated ones do something.
 
 use quorate_crypto::{BulkVerifier, PublicKey, SecretKey};
-use quorate_rules::book::{Batch, Book, LogIndex, Past, Slot};
+use quorate_rules::book::{Batch, Book, Clocks, FORMAT, LogIndex, Past, Settled, Slot};
 use quorate_rules::fleet::{Charter, Node, Order, SignedOrder};
 use quorate_rules::proof::Receipt;
 use quorate_rules::*;
@@ -46,8 +46,15 @@ impl Story {
     fn new() -> Self {
         let (limits, fleet, nodes) =
             (Limits::default(), config(0..1, 1), (0..NODES).map(node).collect());
-        let charter =
-            Charter { retention_ms: None, nonce: Nonce::ZERO, shards: 1, replicas: NODES, limits, fleet, nodes };
+        let charter = Charter {
+            retention_ms: None,
+            nonce: Nonce::ZERO,
+            shards: 1,
+            replicas: NODES,
+            limits,
+            fleet,
+            nodes,
+        };
         let epoch = |name: &str| {
             Epoch::first(charter.network(), name.parse().unwrap(), config(0..3, 2)).unwrap()
         };
@@ -146,7 +153,7 @@ impl Shard {
             (shard.checkpoint(), shard.log)
         });
         let mut shard = Self { log: SAVED.1.clone(), ..Self::empty() };
-        shard.book.restore(&SAVED.0).unwrap();
+        shard.book.restore(FORMAT, &SAVED.0).unwrap();
         shard
     }
 
@@ -156,28 +163,33 @@ impl Shard {
     }
 
     pub fn serve(&mut self, request: &Request) -> Option<Answer> {
-        if let Some(command) = self.book.prepare(request, NOW) {
-            self.apply(Batch { time_ms: NOW, checkpoint: false, commands: vec![command] });
+        if let Some(command) = self.book.prepare(request, Clocks::at(NOW)) {
+            self.apply(Batch {
+                clocks: Clocks::at(NOW),
+                commands: vec![command],
+                ..Batch::default()
+            });
         }
-        self.book.answer(request, NOW, self).map(|gated| gated.answer)
+        self.book.answer(request, Clocks::at(NOW), self).map(|gated| gated.answer)
     }
 
     pub fn apply(&mut self, batch: Batch) {
         self.log.push(batch.clone());
-        self.book.apply(self.log.len() as LogIndex, batch);
+        self.book.apply(ledger::EntryId { term: 1, index: self.log.len() as LogIndex }, batch);
     }
 
     pub fn checkpoint(&mut self) -> Vec<u8> {
         let mut bytes = Vec::new();
-        self.book.checkpoint(&mut bytes, |_, _, _| {});
+        let settled = Settled { index: self.log.len() as LogIndex, time_ms: self.book.time_ms() };
+        self.book.checkpoint(settled, &mut bytes, |_, _, _| {});
         bytes
     }
 
     /// Lets everything expire, and requires that the state can be saved and loaded.
     pub fn wind_down(mut self) {
-        self.apply(Batch { time_ms: 2 * NOW, ..Batch::default() });
+        self.apply(Batch { clocks: Clocks::at(2 * NOW), ..Batch::default() });
         let saved = self.checkpoint();
-        self.book.restore(&saved).expect("a book reads its own checkpoint");
+        self.book.restore(FORMAT, &saved).expect("a book reads its own checkpoint");
     }
 }
 
@@ -204,6 +216,14 @@ impl Past for Shard {
             epoch.committee() == committee && (first..=last).contains(&epoch.number())
         };
         Ok(links.filter(|link| wanted(link.epoch())).cloned().collect())
+    }
+
+    fn is_whole(&self) -> bool {
+        true
+    }
+
+    fn unreadable(&self, why: stored::Unreadable) -> Failure {
+        panic!("{why}")
     }
 
     fn batch(&self, index: LogIndex) -> Result<Batch, Failure> {

@@ -5,13 +5,11 @@
 use quorate_consensus::{Entry, Summary};
 use quorate_fuzz::{Shard, decode, is_admitted};
 use quorate_rules::Request;
-use quorate_rules::book::{Batch, Command};
+use quorate_rules::book::{Batch, Command, FORMAT};
 
-/// Leaves out forged rotations, on which a replica stops on purpose, and counters at their limit.
+/// Leaves out forged foundings, which are checked only where they enter, and counters at their limit.
 fn could_be_logged(command: &Command) -> bool {
     match command.clone() {
-        Command::Propose(proposal) => is_admitted(&Request::Propose(proposal)),
-        Command::VoteOnProposal(vote) => is_admitted(&Request::Vote(*vote)),
         Command::Found(link) => is_admitted(&Request::Found(link)),
         Command::Adopt(adoption) => adoption
             .salvage
@@ -25,9 +23,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     match kind {
         0 => drop(decode::<Entry>(bytes)),
         1 => drop(decode::<Summary>(bytes)),
-        2 => drop(Shard::empty().book.restore(bytes)),
+        2 => drop(Shard::empty().book.restore(FORMAT, bytes)),
+        4 => drop(Shard::empty().book.restore(1, bytes)),
         _ => {
-            if let Some(mut batch) = decode::<Batch>(bytes) {
+            if let Ok(mut batch) = Batch::decode(bytes) {
                 batch.commands.retain(could_be_logged);
                 let mut shard = Shard::after_story();
                 shard.apply(batch);

@@ -34,8 +34,8 @@ impl Chores {
         if core.applied < self.logged_at {
             return None;
         }
-        let (ledger, time_ms, length) =
-            (core.book.ledger(), core.time(host), gate.witnessed().length);
+        let (ledger, clocks, length) =
+            (core.book.ledger(), core.clocks(host), gate.witnessed().length);
         let mut commands = Vec::new();
         if length > ledger.witnessed().length || !ledger.is_established() {
             commands.push(Command::Witnessed { ballot, length });
@@ -58,16 +58,17 @@ impl Chores {
         if self.has_time_been_ahead(host, core) {
             tracing::warn!(
                 shard = core.group.shard,
-                ahead_ms = core.book.time_ms() - time_ms,
+                ahead_ms = core.book.time_ms().saturating_sub(clocks.likely_ms),
                 "most clocks are behind the shard's time; setting it back under a new generation"
             );
             commands.push(Command::SetTimeBack);
         }
         let settled = Settled { index: core.applied, time_ms: core.book.time_ms() };
         let checkpoint = core.wants_checkpoint(host).then_some(settled);
-        let expires = core.book.next_deadline().is_some_and(|deadline| deadline <= time_ms);
+        let expires =
+            core.book.next_deadline().is_some_and(|deadline| deadline <= clocks.reached_ms);
         let is_due = !commands.is_empty() || checkpoint.is_some() || expires;
-        is_due.then_some(Batch { time_ms, checkpoint, commands, is_v1: false })
+        is_due.then_some(Batch { clocks, checkpoint, commands, is_v1: false })
     }
 
     /// Notes that the entry from [`Chores::due`] is in the log.

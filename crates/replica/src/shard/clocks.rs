@@ -2,7 +2,7 @@
 
 use super::Core;
 use crate::host::Host;
-use quorate_rules::book::MAX_TIME_AHEAD_MS;
+use quorate_rules::book::{Clocks, MAX_TIME_AHEAD_MS};
 use quorate_rules::{Millis, NodeId};
 
 /// A clock that has not been heard for this long says nothing about the present.
@@ -14,19 +14,27 @@ fn clock_of(host: &Host, node: NodeId) -> Option<Millis> {
     if node == host.id() { Some(host.now.wall_ms) } else { host.peers.clock_of(host.now, node) }
 }
 
+fn recent_clock_of(host: &Host, node: NodeId) -> Option<Millis> {
+    let is_running = node == host.id() || host.peers.heard_within(host.clock(), node, RECENT_MS);
+    clock_of(host, node).filter(|_| is_running)
+}
+
 impl Core {
-    /// What the next entry would be stamped with: a time that a quorum's clocks have reached, or 0.
-    pub(super) fn time(&self, host: &Host) -> Millis {
-        let clock = |node| clock_of(host, node).unwrap_or(0);
-        self.raft.membership().map_or(0, |voters| voters.reached_by_quorum(clock))
+    /// What the next entry would be stamped with.
+    pub(super) fn clocks(&self, host: &Host) -> Clocks {
+        let Some(membership) = self.raft.membership() else { return Clocks::default() };
+        let reached_ms = membership.reached_by_quorum(|node| clock_of(host, node).unwrap_or(0));
+        let voters = membership.voters.union(&membership.outgoing);
+        let mut running = Vec::from_iter(voters.filter_map(|node| recent_clock_of(host, *node)));
+        running.sort_unstable();
+        Clocks { reached_ms, likely_ms: running.get(running.len() / 2).copied().unwrap_or(0) }
     }
 
     /// Whether a quorum's clocks are far behind the log's time, which must then have been wrong.
     pub(super) fn is_time_ahead(&self, host: &Host) -> bool {
         let is_behind = |node| {
-            (node == host.id() || host.peers.heard_within(host.clock(), node, RECENT_MS))
-                && clock_of(host, node)
-                    .is_some_and(|clock| clock + MAX_TIME_AHEAD_MS <= self.book.time_ms())
+            recent_clock_of(host, node)
+                .is_some_and(|clock| clock + MAX_TIME_AHEAD_MS <= self.book.time_ms())
         };
         self.raft.membership().is_some_and(|voters| voters.is_quorum(is_behind))
     }

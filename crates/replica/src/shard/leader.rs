@@ -208,19 +208,19 @@ impl Leader {
         if due.is_empty() && woken.is_empty() {
             return Ok(());
         }
-        let (time, stored) = (core.time(host), Stored::new(host, core.group, gate.witnessed()));
+        let (clocks, stored) = (core.clocks(host), Stored::new(host, core.group, gate.witnessed()));
         let mut answers: Vec<(_, Gated)> = Vec::with_capacity(due.len());
         for (Pending { caller, request }, quiet_until) in woken {
             let gated = match &*request {
                 Request::Events { topic, .. } => book.answer_events(topic, Some(quiet_until)),
                 request => {
-                    book.answer(request, time, &stored).expect("a read always has an answer")
+                    book.answer(request, clocks, &stored).expect("a read always has an answer")
                 }
             };
             answers.push((caller, gated));
         }
         for pending in due {
-            match book.answer(&pending.request, time, &stored) {
+            match book.answer(&pending.request, clocks, &stored) {
                 Some(gated) if self.waiters.would_wait(now, &pending, &gated.answer) => {
                     self.waiters.park(pending)
                 }
@@ -243,12 +243,12 @@ impl Leader {
                 matches!(*it.request, Request::Open(_))
             });
         }
-        let time = core.time(host);
+        let clocks = core.clocks(host);
         loop {
             let chores =
                 self.gate.as_ref().and_then(|gate| self.chores.due(host, core, ballot, gate));
             let has_chores = chores.is_some();
-            let mut batch = chores.unwrap_or(Batch { time_ms: time, ..Batch::default() });
+            let mut batch = chores.unwrap_or(Batch { clocks, ..Batch::default() });
             let commands = &mut batch.commands;
             let has_mark = commands.iter().any(|it| matches!(it, Command::Mark { .. }));
             let mut bytes = 0;
@@ -262,7 +262,7 @@ impl Leader {
             core.book.warm(requests());
             commands.reserve(taken);
             let mut votes = Vec::with_capacity(taken);
-            for command in requests().map(|request| core.book.prepare(request, time)) {
+            for command in requests().map(|request| core.book.prepare(request, clocks)) {
                 votes.push(command.as_ref().and_then(Command::as_vote));
                 let sign = |message: &[u8]| host.receipt(message);
                 let receipt = command.as_ref().and_then(|it| core.book.receipt_for(it, sign));
@@ -288,7 +288,7 @@ impl Leader {
             self.sealed.push_back(Sealed { index, round, requests, confirmations });
         }
         if let Some(gate) = &self.gate {
-            self.wake_at = self.chores.next_deadline(host, core, gate, time);
+            self.wake_at = self.chores.next_deadline(host, core, gate, clocks.reached_ms);
         }
         Ok(())
     }

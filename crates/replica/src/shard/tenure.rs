@@ -129,7 +129,7 @@ impl Tenure {
     ) -> Result<(), Stop> {
         let adoption = Adoption { ballot, placement: core.placement(), found, salvage };
         let commands = vec![Command::Adopt(Box::new(adoption))];
-        let batch = Batch { time_ms: core.time(host), commands, ..Batch::default() };
+        let batch = Batch { clocks: core.clocks(host), commands, ..Batch::default() };
         if let Some(index) = core.propose(&batch)? {
             *self = Self::Adopting(index);
         }

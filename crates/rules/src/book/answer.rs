@@ -1,7 +1,7 @@
 //! How things stand for a request.
 
 use super::past::{Found, ReadAhead};
-use super::{Book, LoggedVote, Novelty, Past};
+use super::{Book, Clocks, LoggedVote, Novelty, Past};
 use crate::fleet::SignedOrder;
 use crate::proof::Chain;
 use crate::reply::{Change, CommitteeView, Opened, Outcome};
@@ -25,8 +25,8 @@ impl Book {
     /// The answer to `request`, or nothing if it has not run and now could: prepare it again.
     ///
     /// The caller must know that this book holds everything committed before the request arrived.
-    pub fn answer(&self, request: &Request, now: Millis, past: &impl Past) -> Option<Gated> {
-        let now = now.max(self.state.time_ms);
+    pub fn answer(&self, request: &Request, clocks: Clocks, past: &impl Past) -> Option<Gated> {
+        let now = self.no_earlier(clocks);
         // Only an answer about one decision is free of the live epoch, so only it need not wait for it.
         let mut captured_at = None;
         let mut recall = |committee, id: &Id| {
@@ -62,8 +62,8 @@ impl Book {
                 self.answer_proposal_item(*committee, id, None, past)
             }
             Request::Propose(proposal) => self.answer_proposal(proposal, now, past),
-            Request::Found(link) => self.answer_founding(link.epoch(), now),
-            Request::Order(order) => self.answer_order(order, now),
+            Request::Found(link) => self.answer_founding(link.epoch(), now.reached_ms),
+            Request::Order(order) => self.answer_order(order, now.reached_ms),
             Request::Committee { committee } => {
                 self.live(*committee).map(|live| Some(self.committee_reply(live)))
             }
@@ -181,7 +181,7 @@ impl Book {
         found: Option<Found<'_>>,
         open: &Open,
         id: &Id,
-        now: Millis,
+        now: Clocks,
         past: &impl Past,
     ) -> Standing {
         let Some(Found { decision, captured, .. }) = found else {
@@ -211,7 +211,7 @@ impl Book {
     fn answer_proposal(
         &self,
         signed: &Signed<Proposal>,
-        now: Millis,
+        now: Clocks,
         past: &impl Past,
     ) -> Standing {
         let proposal = &signed.body;
@@ -226,8 +226,8 @@ impl Book {
             found = winner.map(|it| it.view());
         }
         let why = || match refusal {
-            // It may have run and been dropped, and then lateness is not the reason.
-            Refusal::TooLate { .. } => {
+            // It may have run and been dropped, and then neither of these is the reason.
+            Refusal::TooLate { .. } | Refusal::Interrupted => {
                 self.ignorance(Subject::Proposal, &id, past).unwrap_or(refusal)
             }
             _ => refusal,

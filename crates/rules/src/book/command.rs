@@ -11,13 +11,29 @@ use std::sync::Arc;
 /// One log entry.
 #[derive(Debug, Clone, Default, PartialEq)]
 pub struct Batch {
-    /// A time that most replicas' clocks had reached, or 0.
-    pub time_ms: Millis,
+    pub clocks: Clocks,
     /// Every replica takes a checkpoint after this entry.
     pub checkpoint: Option<Settled>,
     pub commands: Vec<Command>,
     /// Release 0.1.0 wrote it.
     pub is_v1: bool,
+}
+
+/// What a leader makes of its replicas' clocks. Either time is 0 if it has heard too few.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub struct Clocks {
+    /// A quorum's clocks have reached this. Only this ends things, so a minority cannot end them early.
+    pub reached_ms: Millis,
+    /// The median of the running replicas' clocks, which says how far ahead a deadline may lie. With
+    /// two of five down, one slow clock holds `reached_ms` back, and must not refuse every request.
+    pub likely_ms: Millis,
+}
+
+impl Clocks {
+    /// Clocks that all agree.
+    pub fn at(time_ms: Millis) -> Self {
+        Self { reached_ms: time_ms, likely_ms: time_ms }
+    }
 }
 
 /// How far the log was committed when a checkpoint was proposed.

@@ -1,6 +1,6 @@
 //! One committee: its live epoch, and the older ones that decisions still hold.
 
-use super::{Book, Rate, Serial, Slot, State};
+use super::{Book, Clocks, Rate, Serial, Slot, State};
 use crate::{Epoch, EpochNumber, MAX_SUBMIT_WINDOW_MS, Millis, Name, Refusal, Terms};
 use std::sync::Arc;
 
@@ -99,7 +99,7 @@ impl Book {
         &self,
         terms: &Terms,
         live: &Epoch,
-        now: Millis,
+        now: Clocks,
     ) -> Result<(), Refusal> {
         let State { time_ms, generation, .. } = self.state;
         if terms.generation != generation {
@@ -109,7 +109,7 @@ impl Book {
             return Err(Refusal::TooLate { now_ms: time_ms });
         }
         let within = |field: &str, value: Millis, span: Millis| {
-            let latest_ms = now.saturating_add(span);
+            let latest_ms = now.likely_ms.saturating_add(span);
             if value <= latest_ms {
                 Ok(())
             } else {

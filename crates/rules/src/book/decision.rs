@@ -1,7 +1,7 @@
 //! Decisions. Each is judged only by the epoch that was live at its place in the log.
 
 use super::votes::{Counted, Votes};
-use super::{Book, Command, LogIndex, Novelty, Serial, Settled, Slot};
+use super::{Book, Clocks, Command, LogIndex, Novelty, Serial, Settled, Slot};
 use crate::reply::{Cast, Change, DecisionView, Outcome, Tally};
 use crate::{
     Choice, Epoch, EpochNumber, Id, Millis, Name, Open, Quorum, Refusal, Seat, Subject, Vote,
@@ -126,7 +126,7 @@ impl Book {
         &self,
         open: &Open,
         id: &Id,
-        now: Millis,
+        now: Clocks,
     ) -> Result<(Slot, Seat), Refusal> {
         let slot = self.slot_of(open.committee)?;
         let pinned = self.committee(slot).live();
@@ -153,9 +153,11 @@ impl Book {
         Ok((slot, seat))
     }
 
-    pub(super) fn apply_open(&mut self, index: LogIndex, open: &Open) {
+    pub(super) fn apply_open(&mut self, index: LogIndex, open: &Open, clocks: Clocks) {
         let (id, opened_ms, deadline_ms) = (open.id(), self.state.time_ms, open.terms.deadline_ms);
-        let Ok((slot, opener)) = self.check_open(open, &id, opened_ms) else { return };
+        let Ok((slot, opener)) = self.check_open(open, &id, self.no_earlier(clocks)) else {
+            return;
+        };
         let captured = self.committee(slot).live().epoch.clone();
         let pinned = self.committee_mut(slot).pinned_mut(captured.number());
         pinned.holders += 1;

@@ -32,7 +32,7 @@ mod warm;
 
 pub use answer::Gated;
 pub use checkpoint::Checkpoint;
-pub use command::{Adoption, Batch, Command, LoggedVote, Salvage, Salvaged, Settled};
+pub use command::{Adoption, Batch, Clocks, Command, LoggedVote, Salvage, Salvaged, Settled};
 pub use events::Happening;
 pub use ledger::Ledger;
 pub use past::Past;
@@ -138,11 +138,11 @@ impl Book {
     }
 
     /// The command that would carry out `request`, unless it is a read, a retry or refused.
-    pub fn prepare(&self, request: &Request, now: Millis) -> Option<Command> {
-        let now = now.max(self.state.time_ms);
+    pub fn prepare(&self, request: &Request, clocks: Clocks) -> Option<Command> {
+        let now = self.no_earlier(clocks);
         // Only the log's time makes a request too late, and that refusal is the one that is final.
         let has_lapsed =
-            |terms: &Terms| (self.state.time_ms + 1..=now).contains(&terms.submit_by_ms);
+            |terms: &Terms| (self.state.time_ms + 1..=now.reached_ms).contains(&terms.submit_by_ms);
         match request {
             Request::Vote(vote) if vote.subject == Subject::Decision => self.prepare_vote(vote),
             Request::Open(open) if has_lapsed(&open.body.terms) => Some(Command::Tick),
@@ -160,11 +160,12 @@ impl Book {
                 .check_proposal(&proposal.body, now)
                 .ok()
                 .map(|_| Command::Propose(proposal.clone())),
-            Request::Found(link) => {
-                self.check_founding(link.epoch(), now).ok().map(|()| Command::Found(link.clone()))
-            }
+            Request::Found(link) => self
+                .check_founding(link.epoch(), now.reached_ms)
+                .ok()
+                .map(|()| Command::Found(link.clone())),
             Request::Order(order) => {
-                self.check_order(order, now).ok().map(|_| Command::Order(order.clone()))
+                self.check_order(order, now.reached_ms).ok().map(|_| Command::Order(order.clone()))
             }
             _ => None,
         }
@@ -192,16 +193,16 @@ impl Book {
         }
         self.state.ledger.enter(entry);
         let index = entry.index;
-        let times = Times { before_ms: self.state.time_ms, clocks_ms: batch.time_ms };
-        self.advance_time(batch.time_ms);
+        let times = Times { before_ms: self.state.time_ms, clocks_ms: batch.clocks.likely_ms };
+        self.advance_time(batch.clocks.reached_ms);
         self.warm_commands(&batch.commands);
         for command in batch.commands {
             match command {
                 Command::Vote { decision, seat, weight, choice, .. } => {
                     self.apply_vote(index, decision, seat, weight, choice)
                 }
-                Command::Open(open) => self.apply_open(index, &open.body),
-                Command::Propose(proposal) => self.apply_proposal(*proposal),
+                Command::Open(open) => self.apply_open(index, &open.body, batch.clocks),
+                Command::Propose(proposal) => self.apply_proposal(*proposal, batch.clocks),
                 Command::VoteOnProposal(vote) => self.apply_proposal_vote(&vote),
                 Command::Found(link) => self.apply_founding(link),
                 Command::Order(order) => self.apply_order(order),
@@ -234,6 +235,12 @@ impl Book {
         if state.generation > 0 {
             state.recovery.add_gap(0, state.time_ms, GapCause::Loss);
         }
+    }
+
+    /// The clocks, or the log's time where that is later.
+    fn no_earlier(&self, Clocks { reached_ms, likely_ms }: Clocks) -> Clocks {
+        let reached_ms = reached_ms.max(self.state.time_ms);
+        Clocks { reached_ms, likely_ms: likely_ms.max(reached_ms) }
     }
 
     /// The greatest time in the log.

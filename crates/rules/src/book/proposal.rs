@@ -1,6 +1,6 @@
 //! Proposals, from submission to activation.
 
-use super::{Book, Novelty, Serial, Slot};
+use super::{Book, Clocks, Novelty, Serial, Slot};
 use crate::ledger::Record;
 use crate::reply::{Cast, Change, Outcome, ProposalView};
 use crate::{
@@ -95,7 +95,7 @@ impl Book {
             .filter(|rotation| rotation.parent.committee() == committee)
     }
 
-    pub(super) fn check_proposal(&self, proposal: &Proposal, now: Millis) -> Result<Slot, Refusal> {
+    pub(super) fn check_proposal(&self, proposal: &Proposal, now: Clocks) -> Result<Slot, Refusal> {
         let slot = self.slot_of(proposal.next.committee())?;
         let committee = self.committee(slot);
         let (live, named) = (&committee.live().epoch, proposal.next.number() - 1);
@@ -123,7 +123,7 @@ impl Book {
         {
             return Err(Refusal::limit("proposals_per_member", self.limits.proposals_per_member));
         }
-        if committee.rotations.count(now) >= self.limits.rotations_per_min {
+        if committee.rotations.count(now.reached_ms) >= self.limits.rotations_per_min {
             return Err(Refusal::limit("rotations_per_min", self.limits.rotations_per_min));
         }
         Ok(slot)
@@ -136,8 +136,8 @@ impl Book {
             .map_or(Ok(()), |_| Err(Refusal::BadSignature))
     }
 
-    pub(super) fn apply_proposal(&mut self, proposal: Signed<Proposal>) {
-        let Ok(slot) = self.check_proposal(&proposal.body, self.state.time_ms) else { return };
+    pub(super) fn apply_proposal(&mut self, proposal: Signed<Proposal>, clocks: Clocks) {
+        let Ok(slot) = self.check_proposal(&proposal.body, self.no_earlier(clocks)) else { return };
         if self.check_signature(proposal.endorsement(), &proposal.body.message()).is_err() {
             return;
         }

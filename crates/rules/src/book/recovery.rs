@@ -35,7 +35,7 @@ pub(super) struct Recovery {
     pub staged: Option<(Ballot, Salvaged)>,
 }
 
-/// The log's time before the entry that is being applied, and the clocks' time in that entry.
+/// The log's time before the entry that is being applied, and the likely time in that entry.
 #[derive(Clone, Copy)]
 pub(super) struct Times {
     pub before_ms: Millis,
@@ -81,6 +81,7 @@ impl Book {
         let staged = self.state.recovery.staged.take().filter(|(of, _)| *of == ballot);
         let ledger = &self.state.ledger;
         let reported = found.max(ledger.witnessed().length);
+        let has_served = ledger.established || reported > 0 || self.state.generation != 0;
         if !ledger.has_marks() {
             self.recover_as_v1(ballot, salvage);
         } else if let Some(mut salvage) = salvage {
@@ -90,7 +91,7 @@ impl Book {
             self.salvage(salvage);
             self.state.recovery.add_gap(from_ms, self.state.time_ms, GapCause::Loss);
             self.begin_generation(times);
-        } else if ledger.needs_sweep && (ledger.established || reported > 0) {
+        } else if ledger.needs_sweep && has_served {
             self.doubt(reported);
             self.state.recovery.add_gap(times.before_ms, self.state.time_ms, GapCause::Restart);
             self.begin_generation(times);

@@ -2,7 +2,7 @@
 
 use quorate_crypto::{BulkVerifier, Hash, SecretKey};
 use quorate_rules::book::Command;
-use quorate_rules::book::{Batch, Book, FORMAT, LogIndex, Past, Settled, Slot};
+use quorate_rules::book::{Batch, Book, Clocks, FORMAT, LogIndex, Past, Settled, Slot};
 use quorate_rules::fleet::{Charter, Node};
 use quorate_rules::ledger::{Ballot, EntryId, Record};
 use quorate_rules::proof::{Certificate, Chain, Receipt, Trust};
@@ -137,16 +137,22 @@ impl Shard {
             admitted
                 .iter()
                 .flatten()
-                .filter_map(|request| self.book.prepare(request, self.now))
+                .filter_map(|request| self.book.prepare(request, Clocks::at(self.now)))
                 .collect(),
         );
         let mut answer = |request: Verified| loop {
-            match self.book.answer(&request, self.now, &self.disk).map(|gated| gated.answer) {
+            match self
+                .book
+                .answer(&request, Clocks::at(self.now), &self.disk)
+                .map(|gated| gated.answer)
+            {
                 Some(Ok(reply)) => return Ok(reply),
                 Some(Err(Failure::Refused(refusal))) => return Err(refusal),
                 Some(Err(unknown)) => panic!("{unknown}"),
                 None => self.log(vec![
-                    self.book.prepare(&request, self.now).expect("an unanswered request can run"),
+                    self.book
+                        .prepare(&request, Clocks::at(self.now))
+                        .expect("an unanswered request can run"),
                 ]),
             }
         };
@@ -159,8 +165,8 @@ impl Shard {
 
     /// Runs a request whose signature the node where it entered has wrongly let through.
     pub fn run_unchecked(&mut self, request: &Request) -> Option<Answer> {
-        self.log(self.book.prepare(request, self.now).into_iter().collect());
-        self.book.answer(request, self.now, &self.disk).map(|gated| gated.answer)
+        self.log(self.book.prepare(request, Clocks::at(self.now)).into_iter().collect());
+        self.book.answer(request, Clocks::at(self.now), &self.disk).map(|gated| gated.answer)
     }
 
     /// Applies one entry, and has the fleet witness it at once.
@@ -175,7 +181,7 @@ impl Shard {
         if self.book.ledger().owes_mark() {
             commands.insert(1, Command::Mark { lease_ms: 0 });
         }
-        let batch = Batch { time_ms: self.now, commands, ..Batch::default() };
+        let batch = Batch { clocks: Clocks::at(self.now), commands, ..Batch::default() };
         self.disk.log.push(batch.clone());
         self.book.apply(EntryId { term: 1, index: self.disk.log.len() as LogIndex }, batch);
         for record in self.book.ledger().records_after(0) {

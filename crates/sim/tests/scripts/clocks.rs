@@ -66,3 +66,15 @@ fn a_minority_of_slow_clocks_sets_no_time_back() {
     script.world.sleep(30_000);
     assert_eq!(script.read(shard[0]).1, 0);
 }
+
+#[test]
+fn one_slow_clock_refuses_nothing_while_a_bare_majority_is_up() {
+    for (nodes, down) in [(3, 2..3), (5, 3..5)] {
+        let mut script = Script::new(Scenario::calm(nodes, nodes, 1));
+        script.cut_power(&FIVE[down]);
+        script.skew(&[1], -YEAR_MS);
+        script.world.sleep(10_000);
+        let item = script.open(0, 7 * DAY_MS - 1000);
+        assert_eq!(script.send(0, item.vote(Choice::Approve)), Ok(Outcome::Approved));
+    }
+}

@@ -38,13 +38,18 @@ layouts! {
 #[derive(Deserialize)]
 #[serde(remote = "book::Batch")]
 struct Batch {
-    time_ms: u64,
+    #[serde(deserialize_with = "one_time")]
+    clocks: book::Clocks,
     #[serde(deserialize_with = "checkpoint_of_everything")]
     checkpoint: Option<book::Settled>,
     #[serde(with = "V1")]
     commands: Vec<book::Command>,
     #[serde(skip)]
     is_v1: bool,
+}
+
+fn one_time<'de, D: serde::Deserializer<'de>>(from: D) -> Result<book::Clocks, D::Error> {
+    u64::deserialize(from).map(book::Clocks::at)
 }
 
 fn checkpoint_of_everything<'de, D: serde::Deserializer<'de>>(

@@ -12,6 +12,7 @@ use std::sync::Arc;
 layouts! {
     version 2:
     book::Batch => Batch,
+    book::Clocks => Clocks,
     book::Settled => Settled,
     book::Command => Command,
     book::Adoption => Adoption,
@@ -33,13 +34,21 @@ layouts! {
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "book::Batch")]
 struct Batch {
-    time_ms: u64,
+    #[serde(with = "V2")]
+    clocks: book::Clocks,
     #[serde(with = "V2")]
     checkpoint: Option<book::Settled>,
     #[serde(with = "V2")]
     commands: Vec<book::Command>,
     #[serde(skip)]
     is_v1: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "book::Clocks")]
+struct Clocks {
+    reached_ms: u64,
+    likely_ms: u64,
 }
 
 #[derive(Serialize, Deserialize)]
