@@ -35,4 +35,4 @@ pub use client::{Client, terms};
 pub use cluster_file::{ClusterFile, ConfigError, NodeEntry};
 pub use lists::{ChainError, Inbox};
 pub use options::Options;
-pub use watch::{Position, Watch};
+pub use watch::{Missing, Position, Progress, Watch};

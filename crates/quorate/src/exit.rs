@@ -136,6 +136,11 @@ pub fn report(result: anyhow::Result<()>, json: bool) -> ExitCode {
         terminal::print_json(&to_json(&error)).ok();
     }
     terminal::note(format!("error: {error:#}"));
+    if let Some(Failure::Refused(Refusal::Unauthenticated { .. })) = error.downcast_ref() {
+        terminal::note(
+            "the token is wrong or missing: see `token` or `token_file` in the cluster file",
+        );
+    }
     code(&error).into()
 }
 

@@ -254,3 +254,185 @@ fn an_export_takes_any_offset_and_states_its_period() {
     let older = "sed 's/,\"coverage\".*/}}/' audit.jsonl > older.jsonl; quorate verify older.jsonl";
     desk.exits(0, older, "NOT STATED");
 }
+
+/// What a watch prints up to its `count`th event, as pairs of an id or an epoch, and an outcome.
+fn watched(desk: &Desk, watch: &str, count: usize) -> Vec<(String, String)> {
+    let output = desk.ok(&format!("quorate watch {watch} --count {count} --json 2>/dev/null"));
+    let pair = |line| {
+        let event: Value = serde_json::from_str(line).unwrap();
+        let item = &event["change"]["item"];
+        match (item["id"].as_str(), item["outcome"].as_str()) {
+            (Some(id), Some(outcome)) => (id.into(), outcome.into()),
+            _ => (
+                format!("{} {}", event["committee"].as_str().unwrap(), event["epoch"]),
+                "live".into(),
+            ),
+        }
+    };
+    output.lines().map(pair).collect()
+}
+
+fn assert_same(mut seen: Vec<(String, String)>, expected: &[(&str, &str)]) {
+    let mut expected: Vec<_> =
+        expected.iter().map(|(a, b)| (a.to_string(), b.to_string())).collect();
+    seen.sort();
+    expected.sort();
+    assert_eq!(seen, expected);
+}
+
+const RESTART: &str = "quorate cluster down --dir net && quorate cluster up --dir net";
+
+#[test]
+fn a_saved_watch_tells_each_outcome_once_across_a_restart_of_everything() {
+    let desk = treasury("--nodes 1 --shards 1");
+    let open = |options: &str| desk.id(&format!("quorate decision open treasury pay {options}"));
+    let approve = |id: &str| desk.json(&format!("quorate decision approve treasury {id} -p bob"));
+    let both = "--approve -k alice.key -k bob.key";
+    let (_before, early, lasting) = (open(both), open("--approve"), open("--approve"));
+    let watches = ["treasury --state committee.json", "--state inbox.json"];
+    watches.iter().for_each(|watch| assert_same(watched(&desk, watch, 0), &[]));
+    let (told, half_told) = (open(both), open("--approve"));
+    for watch in watches {
+        let expected = [(&*told, "open"), (&told, "approved"), (&half_told, "open")];
+        assert_same(watched(&desk, watch, 3), &expected);
+    }
+
+    approve(&early);
+    approve(&half_told);
+    let unseen = open(both);
+    let rotation =
+        desk.id(&format!("quorate rotation propose treasury --remove alice {both} -k carol.key"));
+    let without_alice = open("-p bob");
+    desk.json("quorate committee found other carol.pub --threshold 1 -p carol");
+    desk.json("quorate committee found own alice.pub --threshold 1");
+    desk.ok(RESTART);
+    let missed = [
+        (&*early, "approved"),
+        (&half_told, "approved"),
+        (&unseen, "open"),
+        (&unseen, "approved"),
+        (&rotation, "open"),
+        (&rotation, "executed"),
+        ("treasury 2", "live"),
+    ];
+    for (watch, also) in watches.iter().zip([(&*without_alice, "open"), ("own 1", "live")]) {
+        assert_same(watched(&desk, watch, 8), &[&missed[..], &[also]].concat());
+    }
+
+    approve(&lasting);
+    desk.ok(RESTART);
+    for watch in watches {
+        assert_same(watched(&desk, watch, 1), &[(&lasting, "approved")]);
+    }
+}
+
+#[test]
+fn a_running_watch_and_signer_outlast_a_rollback_of_everything() {
+    let desk = treasury(ONE_NODE);
+    let open = || desk.id("quorate decision open treasury pay --approve");
+    let restart = |between: &str| desk.ok(&RESTART.replace("&&", &format!("&& {between} &&")));
+    restart("cp -R net/nodes/0/data backup");
+    desk.ok("quorate watch --state state.json --count 0");
+    let mut watch = Running::start(&desk, "quorate watch --state state.json --json");
+    let mut expect = |id: &str, outcome: &str| {
+        let item = &watch.next()["change"]["item"];
+        assert_eq!([&item["id"], &item["outcome"]], [id, outcome]);
+    };
+    let lost = open();
+    expect(&lost, "open");
+    let policy = format!("if grep -q {lost}; then echo abstain; else echo approve; fi");
+    let mut signer =
+        Running::start(&desk, &format!("quorate signer -p bob --json -- sh -c '{policy}'"));
+    assert_eq!(signer.next()["action"], "abstain");
+
+    restart("rm -r net/nodes/0/data && mv backup net/nodes/0/data");
+    expect(&lost, "interrupted");
+    let later = open();
+    expect(&later, "open");
+    expect(&later, "approved");
+}
+
+#[test]
+fn a_state_file_without_a_memory_misses_nothing() {
+    let desk = treasury(ONE_NODE);
+    let pay = || desk.id("quorate decision open treasury pay --approve -k alice.key -k bob.key");
+    let first = pay();
+    desk.ok("quorate watch treasury --state new.json --count 0");
+    let mut state: Value = serde_json::from_str(&desk.read("new.json")).unwrap();
+    state["position"][0].as_array_mut().unwrap().truncate(2);
+    ["valid.json", "expired.json"].iter().for_each(|file| desk.write(file, state.to_string()));
+    let second = pay();
+    let since = [(&*second, "open"), (&second, "approved")];
+    assert_same(watched(&desk, "treasury --state valid.json", 2), &since);
+
+    desk.ok(RESTART);
+    let before = [("treasury 1", "live"), (&first, "open"), (&first, "approved")];
+    assert_same(
+        watched(&desk, "treasury --state expired.json", 5),
+        &[&before[..], &since].concat(),
+    );
+    let third = desk.id("quorate decision open treasury pay");
+    assert_same(watched(&desk, "treasury --state valid.json", 1), &[(&third, "open")]);
+}
+
+#[test]
+fn what_is_past_the_retention_fails_an_export_and_is_reported_by_a_watch() {
+    let desk = treasury("--nodes 1 --shards 1 --retention 1s");
+    let pay = "quorate decision open treasury pay --life 2s --approve -k alice.key -k bob.key";
+    desk.ok("quorate watch treasury --state state.json --count 0");
+    let show = format!("quorate decision show treasury {} --json", desk.id(pay));
+    let is_dropped = |_| {
+        desk.json(pay);
+        desk.ok("sleep 0.2");
+        desk.run(&show).1.contains("past_retention")
+    };
+    assert!((0..600).any(is_dropped), "the retention dropped nothing");
+
+    let export = "quorate audit export treasury --out audit.jsonl";
+    desk.exits(3, export, "is past the retention; pass --since");
+    desk.exits(3, &format!("{export} --since 2020-01-01"), "nothing is written");
+    assert!(!desk.path("audit.jsonl").exists());
+    desk.ok(&format!("{export} --allow-gaps"));
+    assert!(!desk.exits(0, "quorate verify audit.jsonl", "GAP").contains("from the founding"));
+    desk.exits(0, "quorate decision list treasury --all", "This list is incomplete");
+
+    desk.ok(RESTART);
+    desk.exits(6, "quorate watch treasury --state state.json --json", r#"{"missing":{"period""#);
+    let next = desk.id("quorate decision open treasury pay");
+    assert_same(watched(&desk, "treasury --state state.json", 1), &[(&next, "open")]);
+}
+
+#[test]
+fn what_a_restart_leaves_in_doubt_is_never_said_to_have_had_no_effect() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.id("quorate decision open treasury pay");
+    desk.json("quorate decision open treasury late --out late.json");
+    desk.json("quorate sign late.json");
+    desk.ok("quorate watch treasury --state state.json --count 0");
+    desk.ok(RESTART);
+
+    desk.exits(6, "quorate submit late.json", "MAY HAVE TAKEN EFFECT");
+    let late = result(&desk, 6, "quorate submit late.json");
+    assert_eq!([&late["error"], &late["code"]], ["unknown", "interrupted"]);
+    desk.exits(0, &format!("quorate decision withdraw treasury {id} -y"), "cannot vouch for how");
+    desk.exits(8, &format!("quorate decision wait treasury {id}"), "is interrupted");
+    assert_same(watched(&desk, "treasury --state state.json", 1), &[(&id, "interrupted")]);
+    desk.ok("quorate audit export treasury --out audit.jsonl");
+    let report = desk.exits(0, "quorate verify audit.jsonl", "most of the shard restarted");
+    assert!(report.contains("1 interrupted") && report.contains("from the founding"), "{report}");
+}
+
+#[test]
+fn a_wrong_token_is_named_and_stops_the_signer() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate decision open treasury pay");
+    let mut signer = Running::start(&desk, "quorate signer -p bob --json -- echo approve");
+    assert_eq!(signer.next()["action"], "approve");
+    desk.ok("echo a-token-that-no-client-has > net/nodes/0/token; chmod 600 net/nodes/0/token
+         sed -i '1i token_file = \"token\"' net/nodes/0/node.toml
+         quorate cluster stop --dir net 0 && quorate cluster start --dir net 0");
+    let last = std::iter::repeat_with(|| signer.next()).find(|line| line.get("error").is_some());
+    assert_eq!(last.unwrap()["code"], "unauthenticated");
+    desk.exits(3, "quorate inbox", "the token is wrong or missing");
+    desk.exits(3, "quorate watch treasury --state state.json", "the token is wrong or missing");
+}

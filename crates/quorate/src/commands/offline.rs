@@ -6,6 +6,7 @@ use crate::session::Session;
 use crate::signing::{Act, Bundle, Signable, review};
 use crate::{terminal, verified};
 use anyhow::Result;
+use quorate_rules::Failure;
 use serde_json::json;
 use std::path::PathBuf;
 
@@ -94,7 +95,17 @@ pub async fn submit(session: &Session, args: Submit) -> Result<()> {
         }
     }
     match items.as_slice() {
-        [item] => session.submit_one(item).await?.print(session),
+        [item] => session.submit_one(item).await.map_err(|why| qualify(why, item))?.print(session),
         items => session.print_results(session.submit(items).await),
+    }
+}
+
+/// Anyone who holds the file can send it, and we know only of the copies sent from here.
+fn qualify(error: anyhow::Error, item: &Signable) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(Failure::Refused(why)) if item.requests().iter().any(|it| why.can_clear(it)) => {
+            error.context("refused for now; a copy that anyone else submits may still take effect")
+        }
+        _ => error,
     }
 }

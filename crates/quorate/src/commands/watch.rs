@@ -1,16 +1,17 @@
 //! `quorate watch`.
 
-use crate::describe::short;
-use crate::exit::usage;
+use crate::describe::{self, short};
+use crate::exit::{self, Stop, usage};
 use crate::files::{self, Version};
 use crate::session::Session;
 use crate::{edits, terminal};
 use anyhow::Result;
-use quorate_client::Position;
+use quorate_client::{Missing, Position, Progress};
 use quorate_crypto::Hash;
 use quorate_rules::reply::{Change, Event, Outcome};
-use quorate_rules::{Failure, Name, Subject, Topic};
+use quorate_rules::{Failure, Name, Subject};
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -42,39 +43,79 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         Some(committee) => committee.to_string(),
         None => session.public_key()?.to_string(),
     };
-    let position = match (args.state.as_deref().filter(|path| path.exists()), args.committee) {
+    let old_state = args.state.as_deref().filter(|path| path.exists());
+    let position = match (old_state, args.committee) {
         (Some(path), _) => match files::read_json::<State>(path)? {
             state if (state.network, &state.about) == (network, &about) => state.position,
             _ => return Err(usage(format!("{} belongs to another watch", path.display()))),
         },
-        (None, Some(committee)) => Position::committee(
-            committee,
-            Some(client.pending(Topic::Committee(committee)).await?.cursor),
-        ),
+        (None, Some(committee)) => Position::committee(committee, None),
         (None, None) => client.inbox(session.public_key()?).await?.position,
     };
-    let mut watch = client.watch(position);
-    terminal::note(format!("watching {about}"));
-    let mut printed = 0;
+    // Only here has nothing answered yet, so a wrong address is not retried for ever.
+    let is_untried = old_state.is_none() && args.committee.is_some();
+    let (mut watch, mut saved) = (client.watch(position), Vec::new());
+    let (mut printed, mut has_started, mut is_gapless) = (0, false, true);
     loop {
         // Saved after printing, so a crash in between repeats events rather than losing them.
         if let Some(path) = &args.state {
-            let position = watch.position().clone();
-            files::write_json(
-                path,
-                &State { version: Version, network, about: about.clone(), position },
-            )?;
+            let (about, position) = (about.clone(), watch.position().clone());
+            let state = serde_json::to_vec(&State { version: Version, network, about, position })?;
+            if state != saved {
+                files::write_private(path, &state)?;
+                saved = state;
+            }
         }
-        if args.count.is_some_and(|count| printed >= count) {
+        if !is_gapless {
+            let summary = "some outcomes cannot be recovered; run this again to go on without them";
+            return Err(Stop::Partly { code: exit::UNKNOWN, summary: summary.into() }.into());
+        }
+        if !has_started && watch.position().has_started() {
+            has_started = true;
+            terminal::note(format!("watching {about}"));
+        }
+        if has_started && args.count.is_some_and(|count| printed >= count) {
             return Ok(());
         }
-        match watch.next().await {
-            Ok(events) => {
-                events.iter().try_for_each(|event| session.print(event, || describe(event)))?;
-                printed += events.len();
+        match watch.advance().await {
+            Ok(progress) => {
+                print(session, &progress)?;
+                printed += progress.events.len();
+                is_gapless = progress.missing.is_empty();
             }
-            Err(Failure::Unknown(why)) => terminal::note(format!("still trying: {why}")),
-            Err(refused) => return Err(refused.into()),
+            Err(Failure::Unknown(why)) if has_started || !is_untried => {
+                terminal::note(format!("still trying: {why}"));
+            }
+            Err(why) => return Err(why.into()),
+        }
+    }
+}
+
+fn print(session: &Session, progress: &Progress) -> Result<()> {
+    if progress.recovered && !progress.events.is_empty() {
+        terminal::note("catching up from the history, since the events are no longer held");
+    }
+    for event in &progress.events {
+        let mut json = json!(event);
+        if progress.recovered {
+            json["recovered"] = true.into();
+        }
+        session.print(&json, || describe(event))?;
+    }
+    progress.missing.iter().try_for_each(|missing| {
+        session.print(&json!({"missing": missing}), || describe_missing(missing))
+    })
+}
+
+fn kind(subject: Subject) -> &'static str {
+    if subject == Subject::Decision { "decision" } else { "proposal" }
+}
+
+fn describe_missing(missing: &Missing) -> String {
+    match missing {
+        Missing::Period(gap) => format!("GAP: {}", describe::gap(gap)),
+        Missing::Item { committee, subject, id } => {
+            format!("GAP: {committee}: {} {id} has been dropped with its outcome", kind(*subject))
         }
     }
 }
@@ -84,10 +125,10 @@ fn describe(event: &Event) -> String {
     match change {
         Change::EpochActivated => format!("{committee}: epoch {epoch} is live"),
         Change::Item { subject, id, outcome } => {
-            let kind = if *subject == Subject::Decision { "decision" } else { "proposal" };
+            let (kind, caveat) = (kind(*subject), describe::caveat(*outcome));
             let what =
                 if *outcome == Outcome::Open { "opened".into() } else { format!("is {outcome}") };
-            format!("{committee}: {kind} {} {what} (epoch {epoch})", short(*id))
+            format!("{committee}: {kind} {} {what} (epoch {epoch}){caveat}", short(*id))
         }
     }
 }

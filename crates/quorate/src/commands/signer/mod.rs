@@ -310,7 +310,7 @@ fn refusal(error: &anyhow::Error) -> Option<&Refusal> {
 
 /// Whether the fault is with this signer's cluster file, and not with one decision or cursor.
 fn is_turned_away(error: &anyhow::Error) -> bool {
-    matches!(refusal(error), Some(Refusal::Invalid { .. }))
+    matches!(refusal(error), Some(Refusal::Unauthenticated { .. } | Refusal::Invalid { .. }))
 }
 
 fn is_final(error: &anyhow::Error) -> bool {
