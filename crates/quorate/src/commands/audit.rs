@@ -11,12 +11,14 @@ use crate::{edits, terminal};
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use jiff::{Timestamp, civil, tz::Offset};
-use quorate_crypto::Hash;
+use quorate_crypto::{Hash, PublicKey};
+use quorate_rules::fleet::RosterHistory;
+use quorate_rules::proof::Receipt;
 use quorate_rules::reply::{DecisionView, Gap, GapCause, ProposalView};
 use quorate_rules::{Failure, Id, MAX_PAGE, Millis, Name, Refusal};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use std::{ops::Range, path::PathBuf};
+use std::{collections::HashSet, ops::Range, path::PathBuf, sync::Arc};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -39,7 +41,7 @@ pub enum Command {
     },
 }
 
-/// The lines of an export that are not a bare chain or certificate. No receipt vouches for them.
+/// The lines of an export that are not a bare chain, certificate or history of the roster. No receipt vouches for them.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Entry {
@@ -122,9 +124,28 @@ fn time(text: &str) -> Result<Millis, &'static str> {
 struct Export {
     file: Draft,
     lines: u64,
+    /// The keys of the receipts so far, and the last history written for them.
+    shown: HashSet<PublicKey>,
+    history: Option<Arc<RosterHistory>>,
 }
 
 impl Export {
+    /// The roster's history goes before the first proof that needs it.
+    async fn add_proof(
+        &mut self,
+        session: &Session,
+        proof: &impl Serialize,
+        receipt: &Receipt,
+    ) -> Result<()> {
+        if self.shown.insert(receipt.key)
+            && let Some(history) = session.history_for(receipt).await?
+            && self.history.replace(history.clone()).as_ref() != Some(&history)
+        {
+            self.add(&history)?;
+        }
+        self.add(proof)
+    }
+
     fn add(&mut self, value: &impl Serialize) -> Result<()> {
         self.lines += 1;
         self.file.append((serde_json::to_string(value)? + "\n").as_bytes())
@@ -140,9 +161,10 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     let client = session.client()?;
     let chain = session.chain(committee).await?;
     let epochs = chain.links.len();
-    let mut export = Export { file: Draft::new(&out)?, lines: 0 };
+    let mut export =
+        Export { file: Draft::new(&out)?, lines: 0, shown: HashSet::new(), history: None };
     export.add(&Entry::Export { version: Version, committee, since_ms: since, until_ms: until })?;
-    export.add(&chain)?;
+    export.add_proof(session, &chain, &chain.receipt).await?;
 
     // A decision under a later epoch than the chain's last opened after the export began.
     let wanted =
@@ -170,7 +192,8 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
                 }
                 certificate => {
                     certificates += 1;
-                    export.add(&certificate?)?;
+                    let certificate = certificate?;
+                    export.add_proof(session, &certificate, &certificate.receipt).await?;
                 }
             }
         }

@@ -142,8 +142,9 @@ async fn list(session: &Session) -> Result<()> {
 
 async fn history(session: &Session, committee: Name, out: Option<PathBuf>) -> Result<()> {
     let chain = session.chain(committee).await?;
+    let portable = session.portable(&chain, &chain.receipt).await?;
     if let Some(path) = out {
-        files::write_json(&path, &chain)?;
+        files::write_json(&path, &portable)?;
         return session.print(&json!({"file": path, "epochs": chain.links.len()}), || {
             format!(
                 "wrote {} of {committee} to {}",
@@ -152,7 +153,7 @@ async fn history(session: &Session, committee: Name, out: Option<PathBuf>) -> Re
             )
         });
     }
-    session.print(&chain, || {
+    session.print(&portable, || {
         let parents =
             std::iter::once(None).chain(chain.links.iter().map(|link| Some(&**link.epoch())));
         let row = |(link, parent): (&Arc<Link>, Option<&Epoch>)| {

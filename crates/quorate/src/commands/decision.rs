@@ -117,8 +117,9 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         }
         Command::Certificate { target, out } => {
             let certificate = fetch(session, &target).await?;
-            let Some(path) = out else { return terminal::print_json(&certificate) };
-            files::write_json(&path, &certificate)?;
+            let portable = session.portable(&certificate, &certificate.receipt).await?;
+            let Some(path) = out else { return terminal::print_json(&portable) };
+            files::write_json(&path, &portable)?;
             session.print(&json!({"file": path, "outcome": certificate.outcome}), || {
                 format!("wrote {}: {}", path.display(), headline(&certificate))
             })

@@ -11,6 +11,7 @@ use crate::files::{self, parse_json};
 use crate::hindsight::Hindsight;
 use crate::session::Session;
 use crate::terminal;
+use crate::verified::portable::{learn_roster, unpack};
 use crate::verified::{contradiction, epoch_in, proof_error};
 use anyhow::{Context, Result};
 use quorate_crypto::{BulkVerifier, Hash, PublicKey};
@@ -26,7 +27,8 @@ use std::sync::Arc;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Audit exports, chains and certificates; a chain comes before its certificates
+    /// Audit exports, chains and certificates; a chain comes before its certificates, and a node's
+    /// /v1/roster before the proofs that need it
     #[arg(required = true)]
     files: Vec<PathBuf>,
     /// Exit with code 8 unless every certificate is an approval; needs --genesis or a pin
@@ -39,6 +41,8 @@ pub struct Args {
 struct Shape {
     links: Option<IgnoredAny>,
     open: Option<IgnoredAny>,
+    charter: Option<IgnoredAny>,
+    roster: Option<IgnoredAny>,
 }
 
 /// What has been verified about one committee.
@@ -73,7 +77,7 @@ struct Verifier<'a> {
 pub async fn run(session: &Session, args: Args) -> Result<()> {
     let mut verifier = Verifier {
         session,
-        trust: session.cluster()?.trust(),
+        trust: session.offline_trust()?,
         signatures: BulkVerifier::default(),
         committees: BTreeMap::new(),
         seen: HashSet::new(),
@@ -85,6 +89,9 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         verifier.read(path).with_context(|| path.display().to_string())?;
     }
     let Verifier { committees, seen, latest, unproven, not_approved, .. } = verifier;
+    if committees.is_empty() {
+        return Err(unverified("these files hold no proof"));
+    }
     if args.approved && seen.is_empty() {
         return Err(usage("--approved needs a certificate, and these files hold none"));
     }
@@ -151,18 +158,29 @@ impl Verifier<'_> {
                 progress.set_message(format!("verified {}", count(self.seen.len(), "decision")));
             }
         }
-        match (export_began, self.committees.is_empty()) {
-            (Some(_), _) => Err(unverified("the export is cut short")),
-            (_, empty) if empty || read == 0 => Err(unverified("it holds no proof")),
-            _ => Ok(()),
+        match export_began {
+            Some(_) => Err(unverified("the export is cut short")),
+            None if read == 0 => Err(unverified("it holds no proof")),
+            None => Ok(()),
         }
     }
 
     /// Verifies a proof, or returns what is not one.
     fn take(&mut self, json: &str) -> Result<Option<Entry>> {
         match parse::<Shape>(json)? {
-            Shape { links: Some(_), .. } => self.take_chain(parse(json)?).map(|()| None),
-            Shape { open: Some(_), .. } => self.take_certificate(parse(json)?).map(|()| None),
+            Shape { links: Some(_), roster, .. } => {
+                let chain =
+                    roster.map_or_else(|| parse(json), |_| unpack(&mut self.trust, json))?;
+                self.take_chain(chain).map(|()| None)
+            }
+            Shape { open: Some(_), roster, .. } => {
+                let proof =
+                    roster.map_or_else(|| parse(json), |_| unpack(&mut self.trust, json))?;
+                self.take_certificate(proof).map(|()| None)
+            }
+            Shape { charter: Some(_), .. } => {
+                learn_roster(&mut self.trust, &parse(json)?).map(|()| None)
+            }
             _ => parse(json).map(Some).context("not a chain, a certificate or a line of an export"),
         }
     }

@@ -1,0 +1,62 @@
+//! Proofs that travel. One whose receipt is by a later node carries the roster's history, so that
+//! it verifies offline against any cluster file of its network.
+
+use super::{chain_error, proof_error};
+use crate::exit::unverified;
+use crate::files::parse_json;
+use crate::session::Session;
+use anyhow::Result;
+use quorate_rules::fleet::RosterHistory;
+use quorate_rules::proof::{Receipt, Trust};
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
+use std::{collections::BTreeMap, sync::Arc};
+
+/// A chain or a certificate, as it is saved.
+#[derive(Serialize)]
+pub struct Portable<'a, T> {
+    #[serde(flatten)]
+    proof: &'a T,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    roster: Option<Arc<RosterHistory>>,
+}
+
+impl Session {
+    pub async fn portable<'a, T>(&self, proof: &'a T, by: &Receipt) -> Result<Portable<'a, T>> {
+        Ok(Portable { proof, roster: self.history_for(by).await? })
+    }
+
+    /// What a reader needs beside a proof with this receipt, if anything.
+    pub async fn history_for(&self, receipt: &Receipt) -> Result<Option<Arc<RosterHistory>>> {
+        self.client()?.history_for(receipt).await.map_err(chain_error)
+    }
+
+    /// The cluster file's trust, and what earlier commands have learned of the roster.
+    pub fn offline_trust(&self) -> Result<Trust> {
+        let trust = self.cluster()?.trust();
+        let remembered = self.pins.roster(trust.network);
+        Ok(remembered.and_then(|history| trust.extended(&history).ok()).unwrap_or(trust))
+    }
+}
+
+pub fn learn_roster(trust: &mut Trust, history: &RosterHistory) -> Result<()> {
+    *trust = trust.extended(history).map_err(proof_error)?;
+    Ok(())
+}
+
+/// Reads a [`Portable`], and extends `trust` by the history that it carries.
+pub fn unpack<T: DeserializeOwned>(trust: &mut Trust, json: &str) -> Result<T> {
+    #[derive(Deserialize)]
+    struct Packed<T> {
+        roster: RosterHistory,
+        #[serde(flatten)]
+        proof: T,
+        #[serde(flatten)]
+        rest: BTreeMap<String, IgnoredAny>,
+    }
+    let Packed { roster, proof, rest } = parse_json(json).map_err(unverified)?;
+    if let Some(name) = rest.keys().next() {
+        return Err(unverified(format!("unknown field `{name}`")));
+    }
+    learn_roster(trust, &roster).map(|()| proof)
+}
