@@ -93,8 +93,7 @@ impl Core {
                 if last.is_none_or(|last| last.metrics.ready != metrics.ready) {
                     self.transport.use_contacts(!metrics.ready);
                 }
-                report.replica =
-                    Some(Sample::new(metrics, lanes.writing_for(), Moment::now(), last));
+                report.replica = Some(Sample::new(metrics, Moment::now(), last));
                 next_report_ms = (now.monotonic_ms + 1).next_multiple_of(REPORT_EVERY_MS);
             }
             drop(report);

@@ -9,8 +9,6 @@ const STALE_AFTER: Duration = Duration::from_secs(2);
 /// Frames that waited in the kernel make a woken node believe in leaders and peers that may be long
 /// gone. This outlasts the timeouts by which it finds out.
 const DOUBT_AFTER_WAKING: Duration = Duration::from_secs(3);
-/// A write that takes this long acknowledges nothing meanwhile, however sure the replica is.
-const DISK_PATIENCE: Duration = Duration::from_secs(5);
 
 /// By both clocks, because the monotonic one may stop while a machine is suspended.
 #[derive(Clone, Copy)]
@@ -32,26 +30,22 @@ pub struct Sample {
     pub metrics: Metrics,
     at: Moment,
     woke_at: Option<Instant>,
-    /// How long the write in progress had taken.
-    writing_for: Duration,
 }
 
 impl Sample {
-    pub fn new(metrics: Metrics, writing_for: Duration, at: Moment, last: Option<&Self>) -> Self {
+    pub fn new(metrics: Metrics, at: Moment, last: Option<&Self>) -> Self {
         let woke_at = last.and_then(|last| match at.since(last.at) > STALE_AFTER {
             true => Some(at.0),
             false => last.woke_at,
         });
-        Self { metrics, at, woke_at, writing_for }
+        Self { metrics, at, woke_at }
     }
 
-    /// Why the node is not ready, in the words of [`Metrics::unready`] and two more.
+    /// Why the node is not ready, in the words of [`Metrics::unready`] and one more.
     pub fn unready(&self, now: Moment) -> Option<&'static str> {
         let just_woke = self.woke_at.is_some_and(|at| now.0 < at + DOUBT_AFTER_WAKING);
         if just_woke || now.since(self.at) > STALE_AFTER {
             Some("paused")
-        } else if self.writing_for > DISK_PATIENCE {
-            Some("disk_stalled")
         } else {
             self.metrics.unready
         }
@@ -70,7 +64,7 @@ mod tests {
     fn a_node_that_stood_still_is_not_ready_until_it_has_run_for_a_while() {
         // A stopped process, and a suspended machine.
         for frozen_s in [60, 0] {
-            let sample = |at, last| Sample::new(Metrics::default(), Duration::ZERO, at, last);
+            let sample = |at, last| Sample::new(Metrics::default(), at, last);
             let start = Moment::now();
             let before = sample(start, None);
             assert_eq!(before.unready(later(start, 1, 1)), None);
@@ -82,12 +76,5 @@ mod tests {
             assert_eq!(second.unready(later(woke, 2, 2)), Some("paused"));
             assert_eq!(second.unready(later(woke, 3, 3)), None);
         }
-    }
-
-    #[test]
-    fn a_node_whose_disk_hangs_is_not_ready() {
-        let now = Moment::now();
-        let sample = Sample::new(Metrics::default(), Duration::from_secs(6), now, None);
-        assert_eq!(sample.unready(now), Some("disk_stalled"));
     }
 }

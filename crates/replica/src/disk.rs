@@ -66,11 +66,15 @@ pub(crate) struct LogDisk {
     pub store: Store,
     pub is_low: bool,
     retry_at: u64,
+    /// The last durable batch, and when it was last seen that nothing waited or that a batch was added.
+    progress: (u64, u64),
+    /// How long writes have waited without one succeeding.
+    pub unsynced_for_ms: u64,
 }
 
 impl LogDisk {
     pub fn new(store: Store) -> Self {
-        Self { store, is_low: false, retry_at: 0 }
+        Self { store, is_low: false, retry_at: 0, progress: (u64::MAX, 0), unsynced_for_ms: 0 }
     }
 
     pub fn finish(&mut self, now: u64, done: quorate_store::Done) -> Result<(), Stop> {
@@ -93,6 +97,11 @@ impl LogDisk {
     }
 
     pub fn measure(&mut self, now: u64, reserve_bytes: u64) -> Result<(), Stop> {
+        let durable = self.store.durable();
+        if durable != self.progress.0 || durable == self.store.staged() {
+            self.progress = (durable, now);
+        }
+        self.unsynced_for_ms = now - self.progress.1;
         let (free, was_low) = (self.store.free_bytes()?, self.is_low);
         self.is_low =
             free < reserve_bytes || now < self.retry_at + FULL_RETRY_MS && self.retry_at > 0;

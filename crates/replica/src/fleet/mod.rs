@@ -79,8 +79,9 @@ impl Fleet {
 
     pub fn advance(&mut self, host: &mut Host) -> Result<(), Stop> {
         if !self.to_show_history.is_empty() {
-            let history = Reply::Roster(reads::roster_history(host)?.into());
-            self.to_show_history.drain(..).for_each(|to| host.reply(to, Ok(history.clone())));
+            let history = reads::roster_history(host).map(|it| Ok(Reply::Roster(it.into())));
+            let answer = or_busy(history)?;
+            self.to_show_history.drain(..).for_each(|to| host.reply(to, answer.clone()));
         }
         self.lookout.advance(host);
         for (shard, group) in std::mem::take(&mut self.to_refresh) {

@@ -19,6 +19,8 @@ use std::collections::BTreeSet;
 const PING_EVERY_MS: u64 = 500;
 /// How long a node counts as in touch after it was heard.
 const IN_TOUCH_MS: u64 = 2000;
+/// A replica whose disk hangs or is full stays sure and answers heartbeats, but acknowledges nothing.
+const DISK_PATIENCE_MS: u64 = 5000;
 
 /// The first reason why the node is not ready.
 pub(crate) fn unready(host: &Host, shards: &Shards) -> Option<&'static str> {
@@ -29,6 +31,8 @@ pub(crate) fn unready(host: &Host, shards: &Shards) -> Option<&'static str> {
         "stopping"
     } else if !is_member(host) {
         "not_in_roster"
+    } else if is_disk_stalled(host) {
+        "disk_stalled"
     } else if host.health().damaged > 0 {
         "damaged"
     } else if !host.witness_is_sure() {
@@ -55,6 +59,10 @@ pub(crate) fn is_removed(host: &Host) -> bool {
     host.id() < roster.next_id() && roster.node(host.id()).is_none()
 }
 
+fn is_disk_stalled(host: &Host) -> bool {
+    host.disk.unsynced_for_ms > DISK_PATIENCE_MS
+}
+
 /// The replicas whose own membership gives this node a vote.
 pub(crate) fn voting<'a>(
     host: &'a Host,
@@ -65,7 +73,7 @@ pub(crate) fn voting<'a>(
 }
 
 /// Shards that count on this node, by the fleet's record or by their own log, and that it does not
-/// hold as a sure replica.
+/// hold as a sure replica that can write.
 pub(crate) fn lacks(host: &Host, shards: &Shards) -> Vec<ShardId> {
     let names_us = |placement: &Placement| placement.nodes().any(|node| node == host.id());
     let is_lacking = |shard: &ShardId| {
@@ -82,7 +90,8 @@ pub(crate) fn lacks(host: &Host, shards: &Shards) -> Vec<ShardId> {
                     .placement()
                     .is_some_and(|it| it.lineage >= placement.lineage && names_us(it))
         };
-        !raft.is_some_and(|raft| raft.is_sure()) && (votes || is_named())
+        let counts = raft.is_some_and(|raft| raft.is_sure()) && !is_disk_stalled(host);
+        !counts && (votes || is_named())
     };
     (0..host.settings.charter.shards).filter(is_lacking).collect()
 }

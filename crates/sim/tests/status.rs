@@ -1,4 +1,4 @@
-//! The map and the fleet's status agree on which shards are lost.
+//! What nodes tell their operator, in states that real processes are hard to hold in.
 
 #[path = "scripts/script.rs"]
 mod script;
@@ -44,4 +44,25 @@ fn a_loss_that_only_a_survey_can_find_shows_in_the_map_until_the_rebuild() {
     script.order(leader, Order::Rebuild { shard: 0, lineage: 1, replicas }).unwrap();
     script.world.sleep(3000);
     assert_eq!(lost_by_status_and_map(&mut script), (false, false));
+}
+
+#[test]
+fn a_replica_whose_disk_hangs_is_not_ready_and_the_status_says_so() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let replicas = script.replicas(0);
+    let (leader, slow) = (replicas[0], replicas[1]);
+    let standing = |script: &mut Script| {
+        let lacks = script.fleet(leader).reports.remove(slow as usize).lacks;
+        (script.world.metrics(slow).unwrap().unready, lacks)
+    };
+    assert_eq!(standing(&mut script), (None, vec![]));
+
+    script.world.machine(slow).slow_disk_ms = 20_000;
+    script.decide(leader);
+    script.world.sleep(6000);
+    assert_eq!(standing(&mut script), (Some("disk_stalled"), vec![0]));
+
+    script.world.machine(slow).slow_disk_ms = 0;
+    script.world.sleep(20_000);
+    assert_eq!(standing(&mut script), (None, vec![]));
 }
