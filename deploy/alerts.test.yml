@@ -117,6 +117,17 @@ tests:
           - { labels: '{alertname="QuorateSheddingLoad"}', value: 1 }
           - { labels: '{alertname="QuorateCoreSaturated"}', value: 1 }
 
+  - name: a reload failed
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x10 }
+      - { series: 'quorate_reload_failed{instance="a"}', values: 1x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="QuorateReloadFailed"}', value: 1 }
+
   - name: a stranger keeps calling
     interval: 1m
     input_series:

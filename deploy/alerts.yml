@@ -102,6 +102,13 @@ groups:
         annotations:
           summary: "The core thread of {{ $labels.instance }} is nearly full. Add nodes."
 
+      - alert: QuorateReloadFailed
+        expr: quorate_reload_failed == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps its old credentials, and would not start with the new ones. See its log."
+
       - alert: QuorateStrangerCalling
         expr: rate(quorate_peer_refusals_total[10m]) > 0
         for: 30m

@@ -32,6 +32,7 @@ pub struct Report {
     /// Absent while the replica is being opened.
     pub replica: Option<Sample>,
     pub stopping: bool,
+    pub reload_failed: bool,
     pub steps: u64,
     pub busy_seconds: f64,
 }

@@ -6,14 +6,15 @@ use crate::core_loop::{Clock, Core};
 use crate::inbox::Input;
 use crate::known_peers::{self, KnownPeers};
 use crate::listen::listen;
+use crate::reload::{Reloader, guard_secrets, read_security};
 use crate::transport::{self, Transport};
-use crate::{data_dir, make_durable, private};
+use crate::{data_dir, make_durable};
 use anyhow::{Context, Result, ensure};
 use quorate_crypto::{BulkVerifier, PublicKey};
-use quorate_keys::{no_passphrase, read_secret_key, read_text};
+use quorate_keys::{no_passphrase, read_secret_key};
 use quorate_replica::{Settings, Tuning};
 use quorate_rules::fleet::{self, Charter};
-use quorate_server::{Security, Server};
+use quorate_server::Server;
 use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 use std::collections::BTreeSet;
@@ -49,10 +50,10 @@ pub struct Args {
 /// Runs a node on the calling thread until it is told to stop, or cannot go on.
 pub fn run(args: Args) -> Result<()> {
     let mut config = Config::load(&args.config)?;
-    config.pace = args.pace_ms.map(Duration::from_millis).or(config.pace);
     start_logging(&config);
     allow_many_files();
-    keep_private(&config);
+    umask(Mode::RWXG | Mode::RWXO);
+    guard_secrets(&config);
     if config.retention.is_some() {
         warn!(
             "`retention` in {} is ignored, and deletes nothing. The network has one retention: set \
@@ -60,9 +61,8 @@ pub fn run(args: Args) -> Result<()> {
             args.config.display()
         );
     }
-    let peers_file = config.peers_file.clone().unwrap_or(known_peers::default_path(&args.config));
     let runtime = runtime(&config)?;
-    let core = runtime.block_on(start(config.clone(), peers_file))?;
+    let core = runtime.block_on(start(&config, &args))?;
     make_durable(config.paths().into_iter().map(|path| &**path).chain([&*args.config]));
     if let Some(path) = args.wait_for {
         let waited = File::open(&path).and_then(|file| file.lock_shared());
@@ -97,19 +97,11 @@ fn allow_many_files() {
     }
 }
 
-/// A secret on a read-only mount cannot be mended, and is no reason to stay down.
-fn keep_private(config: &Config) {
-    umask(Mode::RWXG | Mode::RWXO);
-    for error in config.secrets().filter_map(|path| private::restrict(path).err()) {
-        warn!("{error:#}");
-    }
-}
-
 fn runtime(config: &Config) -> std::io::Result<Runtime> {
     let spare_cores = std::thread::available_parallelism()?.get() - 1;
     let workers = config.threads.map_or(spare_cores.clamp(1, MAX_DEFAULT_WORKERS), usize::from);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    // Blocking threads only look up host names.
+    // Blocking threads only look up host names, and read or write a few small files.
     builder
         .worker_threads(workers)
         .max_blocking_threads(2)
@@ -118,18 +110,20 @@ fn runtime(config: &Config) -> std::io::Result<Runtime> {
         .build()
 }
 
-async fn start(config: Config, peers_file: PathBuf) -> Result<Core> {
+async fn start(config: &Config, args: &Args) -> Result<Core> {
     let stop = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
-    let Config { id, .. } = config;
+    let hangups = signal(SignalKind::hangup())?;
+    let id = config.id;
     let key = read_secret_key(&config.key, no_passphrase)?;
     let charter = read_charter(&config.charter)?;
     let contacts: Vec<_> = config.contacts.as_deref().map_or(Ok(Vec::new()), read_json)?;
-    let [peer_address, client_address] = addresses(&config, key.public_key(), &charter, &contacts)?;
+    let [peer_address, client_address] = addresses(config, key.public_key(), &charter, &contacts)?;
     let network = charter.network();
     let disk = Arc::new(data_dir::open(&config.data_dir, network, id)?);
 
     let cache = config.verifier_cache_mib.map(|mib| (mib as usize) << 20);
     let cache = cache.unwrap_or(BulkVerifier::DEFAULT_CACHE_BYTES);
+    let peers_file = config.peers_file.clone().unwrap_or(known_peers::default_path(&args.config));
     let known = watch::Sender::new(KnownPeers::load(&peers_file, network, id));
     let node = Arc::new(Node::new(config.id, BulkVerifier::new(cache), known.subscribe()));
     tokio::spawn(known_peers::keep_saved(peers_file, known.subscribe()));
@@ -138,7 +132,7 @@ async fn start(config: Config, peers_file: PathBuf) -> Result<Core> {
     let options = quorate_server::Options {
         node: id,
         network,
-        security: security(&config)?,
+        security: read_security(config)?,
         limits: config.limits.unwrap_or_default(),
         verifier: node.verifier.clone(),
         responder: node.responder.clone(),
@@ -153,11 +147,15 @@ async fn start(config: Config, peers_file: PathBuf) -> Result<Core> {
         charter: Arc::new(charter),
         contacts: others.into_iter().collect(),
         seed: rand::random(),
-        tuning: tuning(&config)?,
+        tuning: tuning(config, args)?,
     };
-    let peers = transport::Settings { id, key, network, contacts, dial: config.dial, known };
+    let peers =
+        transport::Settings { id, key, network, contacts, dial: config.dial.clone(), known };
     let listener = listen(&peer_address).await?;
     let transport = Transport::start(peers, listener, node.clone(), node.traffic.clone())?;
+    let (path, credentials) = (args.config.clone(), server.credentials());
+    let reloader = Reloader { path, running: config.clone(), credentials, node: node.clone() };
+    tokio::spawn(reloader.run(hangups));
     tokio::spawn(serve_clients(server, node.clone(), stop));
     let (version, verifier) = (env!("CARGO_PKG_VERSION"), node.verifier.engine());
     info!(node = id, %network, peer_address, client_address, version, %verifier, "listening");
@@ -191,9 +189,9 @@ fn addresses(
     ])
 }
 
-fn tuning(config: &Config) -> Result<Tuning> {
+fn tuning(config: &Config, args: &Args) -> Result<Tuning> {
     let default = Tuning::default();
-    let pace_ms = config.pace.map_or(default.pace_ms, millis);
+    let pace_ms = args.pace_ms.or(config.pace.map(millis)).unwrap_or(default.pace_ms);
     ensure!(pace_ms <= MAX_PACE_MS, "a pace above {MAX_PACE_MS} ms would delay heartbeats");
     let reserve = config.disk_reserve_mib.map(|mib| u64::from(mib) << 20);
     Ok(Tuning {
@@ -207,15 +205,6 @@ fn tuning(config: &Config) -> Result<Tuning> {
 /// Capped at some 9,000 years, so that sums with a clock cannot overflow.
 fn millis(span: Duration) -> u64 {
     span.as_millis().min(1 << 48) as u64
-}
-
-fn security(config: &Config) -> Result<Security> {
-    let token = config.token_file.as_ref().map(read_text).transpose()?;
-    let tls = config.tls.as_ref().map(|tls| {
-        let (certificate_pem, key_pem) = (read_text(&tls.certificate)?, read_text(&tls.key)?);
-        anyhow::Ok(quorate_server::Tls { certificate_pem, key_pem })
-    });
-    Ok(Security { tls: tls.transpose()?, token: token.map(|token| token.trim().into()) })
 }
 
 /// A planned stop hands over first and drains second, so that no request meets an election.

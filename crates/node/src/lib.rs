@@ -22,6 +22,7 @@ mod listen;
 mod metrics;
 pub mod private;
 mod readiness;
+mod reload;
 mod transport;
 
 pub use command::{Args, run};

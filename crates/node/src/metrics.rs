@@ -22,6 +22,7 @@ pub fn collect(
 ) -> Vec<Metric> {
     let mut samples = samples! {
         ready = u8::from(unready.is_none()), "1 while /readyz passes.";
+        reload_failed = u8::from(report.reload_failed), "1 if the last SIGHUP found unusable files.";
         core_steps_total = report.steps, "Turns of the core thread.";
         core_busy_seconds_total = report.busy_seconds, "Time that the core thread spent working.";
         verifier_cached_keys = verifier.cached_keys(), "Keys with tables in the verifier's cache.";

@@ -3,6 +3,7 @@
 mod commands;
 mod harness;
 mod readiness;
+mod reload;
 mod removal;
 mod settings;
 

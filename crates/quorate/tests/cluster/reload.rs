@@ -1,0 +1,78 @@
+//! SIGHUP, as the manual uses it.
+
+use crate::harness::{BINARY, Network, fleet_file, run, until};
+use quorate_client::{Client, ClusterFile, Options};
+use quorate_cluster::LocalCluster;
+use std::fs;
+use std::time::Duration;
+
+impl Network {
+    /// Signals the only node, and waits until its log says `outcome` once more.
+    fn reload(&self, outcome: &str) {
+        let before = self.log(0).matches(outcome).count();
+        run("kill", &["-HUP", &self.cluster.pid(0).unwrap().to_string()], self.dir.path());
+        until(outcome, || self.log(0).matches(outcome).count() > before);
+    }
+}
+
+#[test]
+fn the_token_and_the_authority_are_replaced_under_load_and_no_request_fails() {
+    let dir = tempfile::tempdir().unwrap();
+    let root = dir.path().to_owned();
+    fs::write(root.join("fleet.toml"), fleet_file("replicas = 1\nshards = 2", 1)).unwrap();
+    // The second network is never started, and only lends its credentials.
+    for out in ["old", "new"] {
+        run(BINARY, &["cluster", "found", "fleet.toml", "--out", out], &root);
+    }
+    run("cp", &["-R", "old/machines/127.0.0.1", "copy"], &root);
+    let network =
+        Network::of(LocalCluster::open(BINARY.as_ref(), &root.join("copy")).unwrap(), dir);
+    network.heal();
+    let (pid, mut committees) = (network.cluster.pid(0), network.found_committees());
+
+    // Clients read the same files as the node, and present the first token.
+    let put = |name: &str, from: &[&str]| {
+        let read = |out| fs::read_to_string(root.join(out).join("machines/127.0.0.1").join(name));
+        let text: String = from.iter().map(|out| read(out).unwrap()).collect();
+        quorate_node::private::write(&root.join("copy").join(name), &text).unwrap();
+    };
+    let steps: [&[(&str, &[&str])]; 3] = [
+        &[("client.token", &["old", "new"]), ("ca.pem", &["old", "new"])],
+        &[("client.token", &["new", "old"]), ("server.pem", &["new"]), ("server.key", &["new"])],
+        &[("client.token", &["new"]), ("ca.pem", &["new"])],
+    ];
+    for step in steps {
+        network.work_during(&mut committees, || {
+            step.iter().for_each(|(name, from)| put(name, from));
+            network.reload("reloaded the tokens");
+        });
+    }
+
+    let mut stale = ClusterFile::load(network.cluster.cluster_file()).unwrap();
+    stale.token_file = Some(root.join("old/client.token"));
+    let options = Options { deadline: Duration::from_secs(1), ..Options::default() };
+    let refusal = network.runtime.block_on(async {
+        Client::new(&stale, options).unwrap().committee(committees[0].name()).await.unwrap_err()
+    });
+    assert!(refusal.to_string().contains("token"), "{refusal}");
+
+    put("server.key", &["old"]);
+    network.reload("the old credentials stay");
+    network.work(&mut committees);
+    assert_eq!(network.cluster.pid(0), pid);
+}
+
+#[test]
+fn a_reload_that_fails_shows_in_the_metrics_until_one_succeeds() {
+    let network = Network::up(1, 1);
+    let path = network.cluster.node(0).unwrap().config;
+    let sound = fs::read_to_string(&path).unwrap();
+    fs::write(&path, format!("token_file = 'missing'\n{sound}")).unwrap();
+    network.reload("cannot reload");
+    assert_eq!(network.metric(0, "quorate_reload_failed"), Some(1.0));
+
+    fs::write(&path, format!("heal_after = '5min'\n{sound}")).unwrap();
+    network.reload("reloaded the tokens");
+    assert_eq!(network.metric(0, "quorate_reload_failed"), Some(0.0));
+    assert!(network.log(0).contains("heal_after"), "{}", network.log(0));
+}
