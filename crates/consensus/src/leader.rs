@@ -22,6 +22,8 @@ pub(crate) struct Leader {
     since: u64,
     /// When its disk last finished a write or held every commit, on the awake clock.
     disk_kept_up: u64,
+    /// When it was last seen not to be [in the way](Self::is_in_the_way), on the awake clock.
+    useful_at: u64,
 }
 
 /// A transfer of leadership. Nothing is appended during one, so that the successor can catch up.
@@ -50,6 +52,7 @@ impl Leader {
             first,
             since: local.awake,
             disk_kept_up: local.awake,
+            useful_at: local.awake,
         };
         leader.track_members(local);
         leader
@@ -147,7 +150,29 @@ impl Leader {
         let handover_failed = self.handover.take_if(|it| it.deadline <= local.awake).is_some();
         let support = self.reached_by_quorum(local.awake, |it| it.last_support().unwrap_or(0));
         let has_quorum = local.awake < support.max(self.since) + local.config.election_ms.end;
-        has_quorum && !(handover_failed && self.is_leaving(local))
+        if !self.is_in_the_way(local) {
+            self.useful_at = local.awake;
+        }
+        let is_useful = local.awake < self.useful_at + local.config.election_ms.start;
+        has_quorum && is_useful && !(handover_failed && self.is_leaving(local))
+    }
+
+    /// Whether a unanimous election would do at once what this leader must wait for.
+    ///
+    /// E is refilling an empty disk when C and D restart. Their markers need a sure majority, and so
+    /// E's whole refill, though A to D all hold the log. After an election by all five, those four are sure.
+    fn is_in_the_way(&self, local: &Local) -> bool {
+        let is_quorum = |test: &dyn Fn(&Progress) -> bool| {
+            self.membership.is_quorum(|node| self.followers.get(&node).is_none_or(test))
+        };
+        let answers = |node: &NodeId| {
+            let is_recent = |at| local.awake < at + local.config.election_ms.start;
+            self.followers.get(node).is_none_or(|it| it.heard.is_some_and(is_recent))
+        };
+        self.followers.values().any(Progress::awaits_marker)
+            && !is_quorum(&Progress::is_sure)
+            && is_quorum(&|it| it.matched > local.log.commit())
+            && self.membership.electors(&local.written_off).iter().all(answers)
     }
 
     pub fn wants_flush(&self, local: &Local) -> bool {

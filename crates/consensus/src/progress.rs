@@ -104,6 +104,11 @@ impl Progress {
         self.standing == Standing::NeedsMarker
     }
 
+    /// Whether its marker has been appended, and is not yet committed.
+    pub fn awaits_marker(&self) -> bool {
+        matches!(self.standing, Standing::Marked(_))
+    }
+
     pub fn note_marker(&mut self, index: Index) {
         if self.needs_marker() {
             self.standing = Standing::Marked(index);

@@ -317,3 +317,31 @@ fn a_record_that_is_intact_but_does_not_decode_stops_the_node_and_is_kept() {
         assert_eq!((open().last_index(0), aged.copies_aside()), (index, vec![]));
     }
 }
+
+/// The restarted two wait for markers, which only a majority with the refilling one can commit.
+#[test]
+fn two_plain_restarts_do_not_stall_a_shard_for_a_whole_refill() {
+    // A narrow window and a slow disk stand for a long history.
+    let mut scenario = Scenario::calm(5, 5, 1);
+    scenario.tuning.consensus.append_bytes = 1 << 10;
+    scenario.tuning.consensus.in_flight_bytes = 2 << 10;
+    let mut script = Script::new(scenario);
+    let shard = script.replicas(0);
+    (0..2000).for_each(|_| script.decide(shard[0]));
+    let (open, vote) = script.decision(shard[1]);
+    script.insist(shard[1], open).unwrap();
+    script.cut_power(&shard[4..]);
+    script.world.machine(shard[4]).disk.wipe();
+    script.world.machine(shard[4]).slow_disk_ms = 30;
+    script.start(&shard[4..]);
+    script.world.sleep(500);
+
+    script.cut_power(&shard[2..4]);
+    script.start(&shard[2..4]);
+    let start = script.world.now();
+    script.world.sleep(100);
+    script.insist(shard[1], vote).unwrap();
+    let wait = script.world.now() - start;
+    assert!(wait < 3000, "the shard stalled for {wait} ms");
+    assert_eq!(script.world.metrics(shard[4]).unwrap().unsure, 1, "the refill is still under way");
+}

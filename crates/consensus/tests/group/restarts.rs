@@ -3,7 +3,7 @@
 use quorate_consensus::{Refusal, Role};
 
 use crate::host::Disk;
-use crate::network::{Fate, Group};
+use crate::network::{Fate, Group, Packet};
 use crate::script::*;
 
 /// B votes for C, forgets it, and rejoins A. C's election must not complete over a commit of A's.
@@ -325,4 +325,31 @@ fn ordinary_restarts_need_no_unanimous_election() {
         group.run(2000);
     }
     assert_eq!(group.unanimous_elections(), 1);
+}
+
+/// E refills slowly when C and D restart. The leader makes way only if an election by all can succeed.
+#[test]
+fn a_leader_whose_markers_wait_for_a_refill_makes_way() {
+    for b_is_up in [true, false] {
+        let mut group = Group::led_by_a(5, 5);
+        group.commit(A, "x");
+        group.restore(E, Disk::default());
+        let is_refill = |it: &Packet| it.to == E && !it.entries().is_empty();
+        group.route(move |it| if is_refill(it) { Fate::Lost } else { DELIVER });
+        group.run(SHORT * 2);
+        if !b_is_up {
+            group.pause(B);
+        }
+        group.restart(C);
+        group.restart(D);
+        group.run(LONG);
+
+        assert_eq!(group.unanimous_elections(), 1 + usize::from(b_is_up));
+        if b_is_up {
+            group.commit(group.leader().unwrap(), "y");
+            assert!(!group.raft(E).is_sure());
+        }
+        group.resume(B);
+        group.converge();
+    }
 }
