@@ -189,11 +189,12 @@ impl Replica {
         (self.host.handing_over, self.housekeeping_at) = (true, 0);
     }
 
+    /// Damage is no reason to stop. The work that met it comes round again.
     fn handle(&mut self, now: Now, work: impl FnOnce(&mut Self) -> Result<(), Stop>) {
         self.host.now = Now { monotonic_ms: now.monotonic_ms.max(self.host.clock()), ..now };
         self.has_input = true;
         if self.stop.is_none()
-            && let Err(stop) = work(self)
+            && let Err(stop) = unless_damaged(work(self))
         {
             self.stop = Some(stop);
         }
@@ -290,7 +291,7 @@ impl Replica {
             self.close(shard);
         }
         if let Some(local) = self.shards.get(&shard)
-            && local.is_rival_of(&self.host, placement)?
+            && unless_damaged(local.is_rival_of(&self.host, placement))? == Some(true)
         {
             self.host.disk.store.drop_group(local.core.group.id());
             self.close(shard);
@@ -322,7 +323,12 @@ impl Replica {
         }
         self.handle(now, |this| {
             this.has_input = false;
-            this.work()
+            unless_damaged(this.work())?;
+            // Even if damage has cut the work short, since these are what repair it.
+            this.has_input |= this.repairs.advance(&mut this.host, &mut this.shards)?;
+            this.has_input |= this.drain_witness()?;
+            this.host.disk.hand_out(this.host.clock(), &mut this.host.outbox.output);
+            Ok(())
         });
         self.pace.record_step(now.monotonic_ms, !self.host.outbox.output.jobs.is_empty());
         if self.stop.is_none() {
@@ -355,11 +361,7 @@ impl Replica {
             .into_iter()
             .for_each(|pending| self.dispatch(pending));
         self.router.advance(&mut self.host, &mut self.shards);
-        self.fleet.advance(&mut self.host)?;
-        self.has_input |= self.repairs.advance(&mut self.host, &mut self.shards)?;
-        self.has_input |= self.drain_witness()?;
-        self.host.disk.hand_out(self.host.clock(), &mut self.host.outbox.output);
-        Ok(())
+        self.fleet.advance(&mut self.host)
     }
 
     /// Returns whether there was any event, which may have left work for another step.

@@ -4,10 +4,11 @@
 mod script;
 
 use quorate_replica::Stop;
+use quorate_rules::fleet::Order;
 use quorate_rules::{Id, NodeId, Reply, Request};
 use quorate_sim::Scenario;
 use quorate_store::{Disk, Options, Scrub, SimDisk, Store};
-use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use script::Script;
 use std::sync::Arc;
 
@@ -21,7 +22,10 @@ struct Aged {
 
 impl Aged {
     fn new(seed: u64) -> Self {
-        let mut scenario = Scenario::calm(5, 5, 1);
+        Self::of(Scenario::calm(5, 5, 1), seed)
+    }
+
+    fn of(mut scenario: Scenario, seed: u64) -> Self {
         scenario.tuning.segment_bytes = 16 << 10;
         scenario.tuning.checkpoint_bytes = 4 << 10;
         scenario.tuning.consensus.tail_bytes = 0;
@@ -65,9 +69,9 @@ impl Aged {
         file.sync().unwrap();
     }
 
-    /// Flips a bit in the last entry of a node's log that holds these bytes.
-    fn spoil(&mut self, node: NodeId, bytes: &[u8]) {
-        let place = self.files(node, "log", ".log").into_iter().rev().find_map(|(path, _)| {
+    /// Flips a bit in the last entry of a store that holds these bytes.
+    fn spoil(&mut self, node: NodeId, dir: &str, bytes: &[u8]) {
+        let place = self.files(node, dir, ".log").into_iter().rev().find_map(|(path, _)| {
             let at = self.contents(node, &path).windows(bytes.len()).rposition(|it| it == bytes)?;
             Some((path, at as u64))
         });
@@ -84,8 +88,11 @@ impl Aged {
         Request::Certificate { committee: self.script.name, id }
     }
 
-    fn damaged(&self) -> [u32; 5] {
-        ALL.map(|node| self.script.world.metrics(node).expect("it is up").health.damaged)
+    fn damaged(&mut self) -> [u32; 5] {
+        ALL.map(|node| match self.script.world.metrics(node) {
+            Some(metrics) => metrics.health.damaged,
+            None => panic!("node {node} stopped: {:?}", self.script.world.machine(node).stopped),
+        })
     }
 
     fn copies_aside(&mut self) -> Vec<NodeId> {
@@ -119,9 +126,7 @@ impl Aged {
 
     fn assert_disks_are_sound(&mut self) {
         for (node, dir) in ALL.into_iter().flat_map(|node| [(node, "log"), (node, "witness")]) {
-            let copy = SimDisk::new(0);
-            copy.restore(&self.disk(node).snapshot());
-            let (mut store, _) = Store::open(Arc::new(copy), dir, Options::default()).unwrap();
+            let mut store = open_copy(&self.disk(node), dir);
             for now in (0..10_000).step_by(100) {
                 store.tick(now);
                 store.flush().unwrap();
@@ -131,6 +136,17 @@ impl Aged {
             assert_eq!(found, (1, 0, 0), "`{dir}` of node {node}");
         }
     }
+}
+
+/// The end of the first shard's log, in a copy of the store.
+fn last_index(disk: &SimDisk, dir: &str) -> u64 {
+    open_copy(disk, dir).last_index(0)
+}
+
+fn open_copy(disk: &SimDisk, dir: &str) -> Store {
+    let copy = SimDisk::new(0);
+    copy.restore(&disk.snapshot());
+    Store::open(Arc::new(copy), dir, Options::default()).unwrap().0
 }
 
 /// A refill reads every entry, so each leader in turn meets its own damage.
@@ -262,7 +278,7 @@ fn an_entry_with_no_good_copy_costs_only_its_own_certificate() {
     let (lost, signature) = (signed.body.id(), cast.signature);
     [open, vote].into_iter().for_each(|request| drop(aged.script.insist(0, request).unwrap()));
     aged.script.world.sleep(200_000);
-    ALL.into_iter().for_each(|node| aged.spoil(node, &signature.0));
+    ALL.into_iter().for_each(|node| aged.spoil(node, "log", &signature.0));
     aged.wait_for_the_scrubber();
     aged.restart_all();
     aged.wait_for_the_scrubber();
@@ -283,7 +299,7 @@ fn a_damaged_entry_that_was_never_committed_is_given_up_only_on_the_word_of_othe
     aged.script.world.isolate(&[leader]);
     aged.script.world.call(leader, open).unwrap_err();
     aged.script.cut_power(&[leader]);
-    aged.spoil(leader, &signed.signature.0);
+    aged.spoil(leader, "log", &signed.signature.0);
     aged.script.start(&[leader]);
     aged.script.world.sleep(20_000);
     assert_eq!((aged.damaged()[leader as usize], aged.copies_aside()), (1, vec![]));
@@ -316,6 +332,112 @@ fn a_record_that_is_intact_but_does_not_decode_stops_the_node_and_is_kept() {
         }
         assert_eq!((open().last_index(0), aged.copies_aside()), (index, vec![]));
     }
+}
+
+/// Two nodes at a time meet any kind of damage, while decisions go on and nodes restart.
+#[test]
+fn random_damage_under_load_loses_nothing() {
+    for seed in 0..6 {
+        println!("seed {seed}");
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let shards = rng.random_range(1..=3);
+        let scenario = Scenario { loss: 0.01, latency_ms: 4, ..Scenario::calm(5, 5, shards) };
+        let mut aged = Aged::of(scenario, seed);
+        for _ in 0..3 {
+            let victims = Vec::from_iter(ALL.choose_multiple(&mut rng, 2).copied());
+            for _ in 0..12 {
+                let node = *victims.choose(&mut rng).unwrap();
+                let mut files = aged.files(node, "log", "");
+                files.extend(aged.files(node, "witness", ""));
+                let Some((path, size @ 1..)) = files.choose(&mut rng).cloned() else { continue };
+                let (disk, at) = (aged.disk(node), rng.random_range(0..size));
+                match rng.random_range(0..8) {
+                    0 => disk.remove(&path).unwrap(),
+                    1 => disk.open(&path).unwrap().truncate(at).unwrap(),
+                    2 | 3 => aged.smash(node, &path, at),
+                    _ => disk.flip_bit(&path, at * 8).unwrap(),
+                }
+                if rng.random_ratio(1, 4) {
+                    aged.script.cut_power(&[node]);
+                    aged.script.start(&[node]);
+                }
+                aged.script.world.sleep(rng.random_range(0..3000));
+                aged.decide();
+            }
+            aged.script.rotate(0);
+            aged.assert_all_reads();
+            aged.wait_for_the_scrubber();
+            assert_eq!(aged.damaged(), [0; 5]);
+        }
+        aged.assert_disks_are_sound();
+    }
+}
+
+#[test]
+fn a_damaged_write_off_is_written_anew() {
+    let mut aged = Aged::of(Scenario::calm(6, 5, 1), 1);
+    aged.script.world.kill(5);
+    aged.script.order(0, Order::WriteOff { nodes: vec![5] }).unwrap();
+    let signed = aged.script.world.charter.fleet_genesis().hash();
+    aged.script.world.sleep(5000);
+    ALL.into_iter().for_each(|node| aged.spoil(node, "witness", &signed.0));
+    aged.wait_for_the_scrubber();
+    aged.script.cut_power(&ALL);
+    aged.spoil(0, "witness", &signed.0);
+    aged.script.start(&ALL);
+    aged.script.world.sleep(5000);
+    for node in ALL {
+        assert_eq!(aged.script.fleet(node).network.written_off, [5]);
+    }
+    assert_eq!(aged.damaged(), [0; 5]);
+}
+
+/// The others lose their disks and go on without the end of the history. Then node 4's returns.
+#[test]
+fn a_replica_that_the_shard_contradicts_keeps_its_history_aside() {
+    let mut aged = Aged::new(1);
+    let old = ALL.map(|node| aged.disk(node).snapshot());
+    (0..60).for_each(|_| aged.decide());
+    aged.script.world.sleep(1000);
+    let (newest, end) = (aged.disk(4).snapshot(), last_index(&aged.disk(4), "log"));
+    aged.script.cut_power(&ALL);
+    ALL.into_iter().for_each(|node| aged.disk(node).restore(&old[node as usize]));
+    aged.script.start(&ALL);
+    aged.script.world.sleep(10_000);
+    (0..60).for_each(|_| aged.decide());
+
+    aged.script.cut_power(&[4]);
+    aged.disk(4).restore(&newest);
+    aged.script.start(&[4]);
+    aged.script.world.sleep(10_000);
+    assert!(aged.script.world.metrics(4).unwrap().ready);
+    assert_eq!(last_index(&aged.disk(4), "log.aside-1"), end);
+}
+
+/// The leader's base is the only one at its index, so only another leader can refill a follower.
+#[test]
+fn a_leader_whose_base_is_past_repair_hands_over_for_a_refill() {
+    let mut aged = Aged::new(1);
+    let shard = aged.script.replicas(0);
+    let (leader, wiped) = (shard[0], shard[4]);
+    aged.script.cut_power(&[leader]);
+    let mut store = Store::open(Arc::new(aged.disk(leader)), "log", Options::default()).unwrap().0;
+    store.trim(0, u64::MAX).unwrap();
+    store.flush().unwrap();
+    assert!(store.base(0).is_some());
+    aged.script.start(&[leader]);
+    aged.script.world.sleep(10_000);
+    (0..60).for_each(|_| aged.decide());
+    assert_eq!(aged.script.replicas(0)[0], leader);
+
+    let (base, _) = aged.files(leader, "log", ".checkpoint").remove(0);
+    aged.smash(leader, &base, 40);
+    aged.script.cut_power(&[wiped]);
+    aged.disk(wiped).wipe();
+    aged.script.start(&[wiped]);
+    aged.script.world.sleep(10_000);
+    assert!(aged.script.world.metrics(wiped).unwrap().ready);
+    assert_eq!((aged.damaged()[leader as usize], aged.copies_aside()), (1, vec![]));
 }
 
 /// The restarted two wait for markers, which only a majority with the refilling one can commit.

@@ -7,7 +7,7 @@ use super::{Disk, File};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 const SECTOR: usize = 512;
 
@@ -56,6 +56,8 @@ struct Inode {
     cached: Contents,
     durable: Contents,
     dirty: BTreeSet<usize>,
+    /// Alive while the file is open, which keeps it even without a name.
+    handles: Weak<()>,
 }
 
 #[derive(Clone, Default)]
@@ -122,7 +124,7 @@ impl SimImage {
     fn forget_nameless_inodes(&mut self) {
         let unsynced = self.unsynced_names.iter().flatten().filter_map(|(_, inode)| inode.as_ref());
         let named: BTreeSet<_> = self.durable_names.values().chain(unsynced).collect();
-        self.inodes.retain(|inode, _| named.contains(inode));
+        self.inodes.retain(|id, inode| named.contains(id) || inode.handles.strong_count() > 0);
     }
 
     fn lookup(&self, path: &str) -> io::Result<u64> {
@@ -301,11 +303,13 @@ impl Disk for SimDisk {
         sim.next_inode += 1;
         sim.image.inodes.insert(inode, Arc::default());
         sim.image.change_names(vec![(path.into(), Some(inode))]);
-        Ok(Arc::new(SimFile { disk: self.clone(), inode }))
+        SimFile::open(self, &mut sim.image, inode)
     }
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(SimFile { disk: self.clone(), inode: self.sim().image.lookup(path)? }))
+        let image = &mut self.sim().image;
+        let inode = image.lookup(path)?;
+        SimFile::open(self, image, inode)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -375,6 +379,16 @@ impl Disk for SimDisk {
 struct SimFile {
     disk: SimDisk,
     inode: u64,
+    _handle: Arc<()>,
+}
+
+impl SimFile {
+    fn open(disk: &SimDisk, image: &mut SimImage, inode: u64) -> io::Result<Arc<dyn File>> {
+        let handles = &mut image.inode_mut(inode)?.handles;
+        let handle = handles.upgrade().unwrap_or_default();
+        *handles = Arc::downgrade(&handle);
+        Ok(Arc::new(Self { disk: disk.clone(), inode, _handle: handle }))
+    }
 }
 
 /// Splits `offset..offset + len` at sector boundaries: (sector, start in it, position in the buffer).

@@ -22,6 +22,7 @@ pub enum Repair {
     Volume {
         group: GroupId,
         after: u64,
+        first_index: u64,
         rebuild: Rebuild,
     },
 }
@@ -165,8 +166,9 @@ impl Repair {
             Self::Checkpoint(repair) => (repair.wanted_chunk().into_iter())
                 .map(|chunk| (repair.group, Want::Checkpoint { index: repair.file.index, chunk }))
                 .collect(),
-            Self::Volume { group, after, rebuild } => (rebuild.gaps.iter())
-                .map(|gap| (*group, Want::Records(Lost::new(*after, rebuild.old.last_index, gap))))
+            Self::Volume { group, after, first_index, rebuild } => (rebuild.gaps.iter())
+                .map(|gap| Lost::new(*after, rebuild.old.last_index, *first_index, gap))
+                .map(|lost| (*group, Want::Records(lost)))
                 .collect(),
         }
     }

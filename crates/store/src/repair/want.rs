@@ -39,6 +39,8 @@ pub struct Lost {
     /// They were archived by the checkpoints at `after + 1..=through`.
     pub after: u64,
     pub through: u64,
+    /// The first entry of the log that wants them. A store trimmed further may lack some.
+    pub(crate) first_index: u64,
     stamps: Stamps,
     low: Vec<u8>,
     high: Vec<u8>,
@@ -85,9 +87,9 @@ impl Want {
 }
 
 impl Lost {
-    pub(crate) fn new(after: u64, through: u64, gap: &Gap) -> Self {
+    pub(crate) fn new(after: u64, through: u64, first_index: u64, gap: &Gap) -> Self {
         let (low, high) = (gap.low.to_vec(), gap.high.to_vec());
-        Self { after, through, stamps: gap.stamps.clone(), low, high }
+        Self { after, through, first_index, stamps: gap.stamps.clone(), low, high }
     }
 
     pub fn includes(&self, key: &Key) -> bool {

@@ -1,9 +1,10 @@
 //! Answering another store's wants.
 
 use super::Store;
+use crate::catalog::Group;
 use crate::files::checksum;
 use crate::repair::{STEP_BYTES, Source};
-use crate::{Error, GroupId, Loan, Supply, Want, unless_damaged};
+use crate::{Error, GroupId, Loan, Lost, Supply, Want, unless_damaged};
 use bytes::Bytes;
 
 impl Store {
@@ -28,7 +29,7 @@ impl Store {
                 file.map_or(absent, |&file| Source::Checkpoint { file, chunk })
             }
             Want::Records(ref lost) => match group.newest_checkpoint() {
-                Some(newest) if newest.index >= lost.through => {
+                Some(newest) if newest.index >= lost.through && reaches_back(group, lost) => {
                     let volumes = group.volumes.iter().filter(|it| it.last_index > lost.after);
                     let (volumes, lost) = (volumes.cloned().collect(), lost.clone());
                     Source::Archive { volumes, lost, as_of: newest.index }
@@ -48,4 +49,10 @@ impl Store {
             unless_damaged(self.log.read(group, from, STEP_BYTES as usize, count))?;
         Ok(entries.map_or(Supply::Damaged, Supply::Entries))
     }
+}
+
+/// Whether the archive still has its runs from that far back, or all that the asker's would have.
+fn reaches_back(group: &Group, lost: &Lost) -> bool {
+    group.first_index() <= lost.first_index
+        || group.volumes.first().is_some_and(|oldest| oldest.last_index <= lost.after)
 }

@@ -279,7 +279,7 @@ impl Store {
                     catalog.volume(number).expect("only a needed file is repaired");
                 let rebuild = Rebuild::new(old.clone(), self.next_file);
                 self.next_file += 1;
-                Some(Repair::Volume { group, after, rebuild })
+                Some(Repair::Volume { group, after, first_index: self.first_index(group), rebuild })
             }
         })
     }

@@ -289,3 +289,22 @@ fn the_scrubber_keeps_to_its_rate_and_rests_between_passes() {
     let [first, second] = finished_at[..] else { panic!("passes ended at {finished_at:?}") };
     assert!(first <= least_ms + 500 && (20_000..=20_500 + least_ms).contains(&second));
 }
+
+#[test]
+fn a_peer_that_has_trimmed_further_does_not_lend_its_shorter_archive() {
+    let disk = SimDisk::new(1);
+    let mut store = open(&disk);
+    for index in 1..=3 {
+        fill(&mut store, 1, index);
+        store.checkpoint(1, index, 100 * index, index + 1, entry(index), crate::run_of([index]));
+        store.flush().unwrap();
+    }
+    let (whole, mut trimmed) = (open(&copy_of(&disk)), open(&copy_of(&disk)));
+    trimmed.trim(1, 250).unwrap();
+    remove_durably(&disk, &files_ending(&disk, ".archive")[0]);
+
+    mend(&mut store, &trimmed).unwrap();
+    assert!(store.get(1, &stamped(1)).is_err(), "the record must not read as absent");
+    while borrow(&mut store, &[&whole]).unwrap() {}
+    assert_eq!(store.get(1, &stamped(1)).unwrap(), Some(entry(1)));
+}

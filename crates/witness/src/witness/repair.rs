@@ -6,7 +6,7 @@ use quorate_store::{GroupId, Store, Supply, Want, unless_damaged};
 
 use super::Witness;
 use crate::Error;
-use crate::ledger::format::encode;
+use crate::fleet::Fleet;
 use crate::message::Ask;
 use crate::relay::waves::Respondent;
 use crate::respond::Responder;
@@ -25,7 +25,10 @@ impl Witness {
         store.tick(now);
         for (group, want) in store.wants() {
             if group >= shards {
-                refill(store, group, cx.fleet.orders().values().map(encode));
+                // Memory has every detached order, and to a blank fleet each is new.
+                store.drop_group(group);
+                let mut blank = Fleet::open(cx.peers.me, cx.fleet.newest().clone(), store)?;
+                cx.fleet.orders().values().for_each(|order| _ = blank.add_order(store, order));
             } else if let Want::Checkpoint { index, .. } = want {
                 // It only shortens a start, and the next one will do as well.
                 store.give_up_checkpoint(group, index);
@@ -74,15 +77,13 @@ pub(super) fn shed_damaged_orders(store: &mut Store, shards: u32) -> Result<(), 
         store.flush()?;
         let orders = read(store)?;
         if orders.contains(&None) {
-            refill(store, group, orders.into_iter().flatten());
+            store.drop_group(group);
+            (1..)
+                .zip(orders.iter().flatten())
+                .for_each(|(at, order)| store.append(group, at, order));
         }
     }
     Ok(())
-}
-
-fn refill(store: &mut Store, group: GroupId, entries: impl Iterator<Item = impl AsRef<[u8]>>) {
-    store.drop_group(group);
-    (1..).zip(entries).for_each(|(index, entry)| store.append(group, index, entry.as_ref()));
 }
 
 /// Keeps a stalled copy out of sweeps. Were it counted, a sweep could miss a witnessed record that
