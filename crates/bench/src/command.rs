@@ -163,9 +163,16 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
 
     let target = args.target()?;
     let (rotations, hints) = sync_channel(ROTATION_HINTS);
-    let mut injector =
-        Injector::new(&target, &args.faults, args.fault_seed, &args.fault_at, hints)?;
-    if let Some(local) = target.local.as_ref().filter(|_| target.is_scratch()) {
+    let mut injector = Injector::new(
+        &target,
+        &args.faults,
+        args.fault_seed,
+        &args.fault_at,
+        hints,
+        cues.upsets.clone(),
+    )?;
+    if let Some(local) = target.local.as_ref().filter(|_| target.is_scratch() && injector.is_none())
+    {
         local.start_all()?;
         local.wait_until_serving(local.patience())?;
     }
@@ -196,7 +203,7 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
     };
     let header = observed.header(clock.origin_unix_us, CLOCK_ERROR);
     // Whoever else has a hand on the cluster may restart it at any time.
-    if !target.is_scratch() || injector.is_some() {
+    if !target.is_scratch() {
         cues.upsets.make(None, Upset::Restart, false);
     }
     if args.expect_rebuilds {

@@ -97,6 +97,51 @@ fn killing_two_nodes_and_then_all_loses_nothing() {
         let report =
             clean(dir, &format!("@smoke.toml --nodes 5 --duration 10 --fault-at {script}"));
         assert_eq!(report["faults_injected"], 3);
+        assert!(report["counts"]["generations"].as_u64() > Some(0), "{}", report["counts"]);
+    });
+}
+
+#[test]
+fn everything_is_drawn_and_no_answer_is_wrong_after_rot_and_a_rollback() {
+    alone(|dir| {
+        let cluster = "--nodes 7 --replicas 3 --shards 2 --retention 5";
+        let script = "3:rot-all,4:copy-shard,7:rollback-shard,8:heal,11:kill-leader,12:heal";
+        let line =
+            format!("@everything.toml {cluster} --duration 14 --fault-at {script} --history h");
+        let report = clean(dir, &line);
+        assert!(report["faults"].to_string().contains("shardrollback"), "{}", report["faults"]);
+        for figure in [
+            "/decisions/approved",
+            "/decisions/withdrawn",
+            "/decisions/interrupted",
+            "/proposals/executed",
+            "/failures/frozen",
+            "/counts/pages",
+            "/counts/generations",
+        ] {
+            assert!(
+                report.pointer(figure).and_then(Value::as_u64) > Some(0),
+                "no {figure} in {report}"
+            );
+        }
+        let verdict: Value = serde_json::from_slice(&succeed(dir, "check h --json")).unwrap();
+        assert_eq!(verdict, report["verdict"]);
+    });
+}
+
+#[test]
+#[ignore = "needs faketime"]
+fn one_wrong_clock_changes_nothing_and_a_shard_outlives_most_being_wrong() {
+    alone(|dir| {
+        let run = |script| {
+            let cluster = "--nodes 3 --replicas 3 --shards 2 --retention 60";
+            clean(dir, &format!("@everything.toml {cluster} --duration 12 --fault-at {script}"))
+        };
+        assert_eq!(run("2:skew-leader")["counts"]["generations"], 0);
+        let report = run("2:skew-all,5:heal");
+        assert!(report["counts"]["generations"].as_u64() > Some(0), "{}", report["counts"]);
+        let last_second = &report["timeline"]["decisions"].as_array().unwrap()[11..];
+        assert!(last_second.iter().any(|it| it.as_u64() > Some(0)), "{}", report["timeline"]);
     });
 }
 
@@ -147,6 +192,7 @@ fn bad_input_is_named_before_anything_starts() {
         ("bench @smoke.toml --nodes 5 --prefix C", "--prefix"),
         ("bench @smoke.toml --nodes 5 --fault-at 1:kill-99", "node 99"),
         ("bench @smoke.toml --nodes 5 --fault-at 9:heal", "after the workload"),
+        ("bench @smoke.toml --nodes 5 --faults shard-rollback", "need 11 nodes"),
         ("check typo.toml", "not a history"),
     ] {
         complain(dir.path(), line, complaint);

@@ -1,63 +1,18 @@
-//! Losing disks, but never more than the promises allow.
-//!
-//! A wiped or rolled-back node counts as lost until it has restarted and reports itself sure. The
-//! lost nodes are always a minority of every shard, and of the fleet.
+//! Emptying, copying, restoring and damaging a node's data directory.
 
-use super::scout::Scout;
 use anyhow::{Context, Result};
 use quorate_cluster::LocalCluster;
 use quorate_rules::NodeId;
-use std::collections::BTreeMap;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fs, io, thread};
 
 /// For a node that was just told to pause to finish the writes that it is in.
 const SETTLE: Duration = Duration::from_millis(30);
-
-/// Each lost node, and when it was last started.
-#[derive(Default)]
-pub struct Losses(BTreeMap<NodeId, Option<Instant>>);
-
-impl Losses {
-    /// Counts `node` as lost, unless that would be one too many.
-    pub fn admit(&mut self, node: NodeId, scout: &Scout) -> bool {
-        let Some(sighting) = scout.latest() else { return false };
-        let network = &sighting.fleet.network;
-        let is_lost = |id: &&NodeId| {
-            **id == node || self.0.contains_key(id) || network.written_off.contains(id)
-        };
-        let keeps_majority =
-            |group: &Vec<NodeId>| 2 * group.iter().filter(is_lost).count() < group.len();
-        let fleet = network.nodes.iter().map(|node| node.id).collect();
-        let admitted =
-            keeps_majority(&fleet) && network.shards.iter().all(|it| keeps_majority(&it.replicas));
-        if admitted {
-            self.0.insert(node, None);
-        }
-        admitted
-    }
-
-    pub fn note_start(&mut self, node: NodeId) {
-        self.0.entry(node).and_modify(|started| *started = Some(Instant::now()));
-    }
-
-    /// Forgets the nodes that have been seen sure since they started.
-    pub fn review(&mut self, scout: &Scout) {
-        let Some(sighting) = scout.latest() else { return };
-        let fleet = &sighting.fleet;
-        self.0.retain(|node, started| {
-            let hosted =
-                fleet.network.shards.iter().filter(|it| it.replicas.contains(node)).count();
-            let is_sure = fleet.reports.iter().any(|report| {
-                report.node == *node
-                    && report.witness_sure
-                    && report.replicas.iter().filter(|it| it.sure).count() >= hosted
-            });
-            !(is_sure && started.is_some_and(|started| started < sighting.asked))
-        });
-    }
-}
+const STORED: [&str; 3] = ["log", "checkpoint", "archive"];
 
 fn paths(cluster: &LocalCluster, node: NodeId) -> Result<(PathBuf, PathBuf)> {
     let data = cluster.node(node)?.data_dir;
@@ -91,6 +46,46 @@ pub fn restore(cluster: &LocalCluster, node: NodeId) -> Result<()> {
 
 pub fn discard_copy(cluster: &LocalCluster, node: NodeId) -> Result<()> {
     remove(&paths(cluster, node)?.1)
+}
+
+/// Flips a bit in the older half of any file of the node's stores. False if it finds no such file.
+pub fn rot(cluster: &LocalCluster, node: NodeId, rng: &mut impl Rng) -> Result<bool> {
+    let (data, _) = paths(cluster, node)?;
+    let mut flip = || {
+        let mut files = Vec::new();
+        for store in ["log", "witness"] {
+            for entry in fs::read_dir(data.join(store))? {
+                files.push(entry?.path());
+            }
+        }
+        files.retain(|file| {
+            file.extension().is_some_and(|kind| STORED.iter().any(|it| kind == *it))
+        });
+        files.sort();
+        files.choose(rng).map_or(Ok(false), |file| flip_old_bit(file, rng))
+    };
+    match flip() {
+        // The node deletes files as it goes, and a wiped one has none.
+        Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(false),
+        flipped => flipped.with_context(|| format!("cannot damage {}", data.display())),
+    }
+}
+
+fn flip_old_bit(path: &Path, rng: &mut impl Rng) -> io::Result<bool> {
+    let file = fs::File::options().read(true).write(true).open(path)?;
+    // A file may end in zeros that are yet to be written over.
+    let (mut written, mut sample) = (file.metadata()?.len(), [0; 64]);
+    while written > 0 && sample == [0; 64] {
+        written /= 2;
+        _ = file.read_at(&mut sample, written)?;
+    }
+    if written == 0 {
+        return Ok(false);
+    }
+    let (offset, mut byte) = (rng.random_range(0..written), [0]);
+    file.read_exact_at(&mut byte, offset)?;
+    file.write_all_at(&[byte[0] ^ 1 << rng.random_range(0..8)], offset)?;
+    Ok(true)
 }
 
 fn remove(dir: &Path) -> Result<()> {

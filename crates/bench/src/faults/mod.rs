@@ -5,33 +5,39 @@
 //! deciding vote of one of its rotations arrives. Whatever is still in force at the end is undone.
 //!
 //! Kills, pauses and partitions know no bound, since they may cost only time. Lost disks do: see
-//! `disks`.
+//! `upsets`.
 
+mod clocks;
 mod disks;
 mod proxy;
 mod random;
+mod rig;
 mod scout;
 mod script;
+mod upsets;
 
 pub use random::FaultKind;
 pub use script::Scripted;
 
+use crate::announcements::Announcements;
 use crate::lane::Plan;
 use crate::session::Clock;
 use crate::target::{Target, describe_crash};
 use crate::{Micros, SECOND, micros, seconds};
 use anyhow::{Context, Result, ensure};
-use disks::Losses;
+use clocks::Clocks;
 use proxy::{Cut, Proxies};
 use quorate_cluster::LocalCluster;
 use quorate_rules::{NodeId, ShardId};
 use rand::{SeedableRng, rngs::SmallRng};
+use rig::Rig;
 use scout::Scout;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::mem;
-use std::sync::{atomic::Ordering::SeqCst, mpsc::Receiver};
+use std::sync::{Arc, atomic::Ordering::SeqCst, mpsc::Receiver};
 use tokio::runtime::Runtime;
+use upsets::{Bound, Upsets};
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct FaultLog {
@@ -64,10 +70,14 @@ enum Action {
     CopyDisk(NodeId),
     /// Kills the node and puts the copy of its disk back.
     Rollback(NodeId),
+    /// The same for most of a shard at once.
+    ShardRollback(Vec<NodeId>),
+    Rot(NodeId),
+    /// Sets their time of day this many seconds ahead.
+    SetClocks(Vec<NodeId>, i64),
 }
 
 pub struct Injector<'a> {
-    target: &'a Target,
     cluster: &'a LocalCluster,
     kinds: Vec<FaultKind>,
     /// The kinds that have yet to come in this turn.
@@ -76,9 +86,10 @@ pub struct Injector<'a> {
     script: Vec<Scripted>,
     rng: SmallRng,
     rotations: Receiver<(ShardId, Micros)>,
-    proxies: Option<Proxies>,
+    rig: Rig<'a>,
     scout: Scout,
-    losses: Losses,
+    upsets: Upsets,
+    announcements: Arc<Announcements>,
     /// Nodes that were running at the start. No other is touched.
     nodes: Vec<NodeId>,
     stopped: BTreeSet<NodeId>,
@@ -90,13 +101,15 @@ pub struct Injector<'a> {
 }
 
 impl<'a> Injector<'a> {
-    /// None if no fault is asked for. To be partitioned, running nodes are restarted.
+    /// None if no fault is asked for. This starts a scratch cluster; and to be partitioned or given
+    /// wrong clocks, running nodes are restarted.
     pub fn new(
         target: &'a Target,
         kinds: &[FaultKind],
         seed: u64,
         script: &[Scripted],
         rotations: Receiver<(ShardId, Micros)>,
+        announcements: Arc<Announcements>,
     ) -> Result<Option<Self>> {
         if kinds.is_empty() && script.is_empty() {
             return Ok(None);
@@ -113,47 +126,44 @@ impl<'a> Injector<'a> {
 
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-        let partitions =
-            kinds.contains(&FaultKind::Partition) || script.iter().any(Scripted::partitions);
+        let needs =
+            |kind| kinds.contains(&kind) || script.iter().any(|it| it.is_like() == Some(kind));
+        let (partitions, skews) = (needs(FaultKind::Partition), needs(FaultKind::Clock));
         ensure!(
-            !partitions || nodes.len() == cluster.ids().len(),
-            "partitions restart the cluster, so every node must be running"
+            !(partitions || skews) || nodes.len() == cluster.ids().len(),
+            "partitions and wrong clocks restart the cluster, so every node must be running"
+        );
+        let replicas = cluster.charter().replicas as usize;
+        ensure!(
+            !needs(FaultKind::ShardRollback) || nodes.len() > 2 * replicas,
+            "shard-rollback must spare most of the fleet, so shards of {replicas} replicas need {} nodes",
+            2 * replicas + 1
         );
         let proxies = partitions.then(|| Proxies::start(&runtime, cluster)).transpose()?;
-        let injector = Self {
-            target,
+        let clocks = skews.then(|| Clocks::new(&nodes)).transpose()?;
+        let rig = Rig::install(target, proxies, clocks)?;
+        let scout = Scout::start(&runtime, &target.file)?;
+        if skews {
+            scout.follow_times(&runtime);
+        }
+        Ok(Some(Self {
             cluster,
             kinds,
             turns: Vec::new(),
             script,
             rng: SmallRng::seed_from_u64(seed),
             rotations,
-            proxies,
-            scout: Scout::start(&runtime, &target.file)?,
-            losses: Losses::default(),
+            rig,
+            scout,
+            upsets: Upsets::default(),
+            announcements,
             nodes,
             stopped: BTreeSet::new(),
             paused: BTreeSet::new(),
             agenda: Vec::new(),
             log: FaultLog::default(),
             _runtime: runtime,
-        };
-        injector.proxies.iter().try_for_each(|proxies| injector.redial(Some(proxies)))?;
-        Ok(Some(injector))
-    }
-
-    /// Points the nodes at the proxies, or at each other. They read that only when they start.
-    fn redial(&self, proxies: Option<&Proxies>) -> Result<()> {
-        let cluster = self.cluster;
-        for &node in &self.nodes {
-            cluster.set_dial(node, proxies.map(|it| it.dial_table(node)).unwrap_or_default())?;
-        }
-        if self.target.is_scratch() {
-            return Ok(());
-        }
-        self.nodes.iter().try_for_each(|&node| cluster.kill(node))?;
-        self.nodes.iter().try_for_each(|&node| cluster.start(node))?;
-        cluster.wait_until_serving(cluster.patience())
+        }))
     }
 
     /// Injects faults until the arrivals end, and then undoes them all.
@@ -164,7 +174,18 @@ impl<'a> Injector<'a> {
             self.perform(action, clock.now().saturating_sub(start))?;
         }
         self.nodes.iter().try_for_each(|&node| disks::discard_copy(self.cluster, node))?;
-        injected.map(|()| mem::take(&mut self.log))
+        injected?;
+        // The read-back is judged strictly only where the upsets are over.
+        let deadline = clock.now() + plan.patience;
+        while !self.upsets.are_over() && clock.now() < deadline && !plan.cues.abort.load(SeqCst) {
+            clock.nap(deadline);
+            self.review();
+        }
+        Ok(mem::take(&mut self.log))
+    }
+
+    fn review(&mut self) {
+        self.upsets.review(&self.scout, &self.announcements);
     }
 
     fn inject(&mut self, plan: &Plan, clock: &Clock, start: Micros) -> Result<()> {
@@ -172,7 +193,7 @@ impl<'a> Injector<'a> {
         let (mut next_random, mut next_roll_call) = (random::GAP.start, 0);
         while clock.now() < start + end && !plan.cues.abort.load(SeqCst) {
             let now = clock.now().saturating_sub(start);
-            self.losses.review(&self.scout);
+            self.review();
             if let Some(step) = self.script.pop_if(|step| clock.now() >= start + micros(step.at_s))
             {
                 let actions = self.interpret(&step)?;
@@ -207,26 +228,27 @@ impl<'a> Injector<'a> {
         let list = |nodes: &BTreeSet<NodeId>| {
             Some(Vec::from_iter(nodes.clone())).filter(|it| !it.is_empty())
         };
-        let cut = self.proxies.as_ref().is_some_and(Proxies::is_cut).then_some(Action::Reconnect);
+        let cut =
+            self.rig.proxies.as_ref().is_some_and(Proxies::is_cut).then_some(Action::Reconnect);
         let (resume, start) = (list(&self.paused), list(&self.stopped));
-        [cut, resume.map(Action::Resume), start.map(Action::Start)].into_iter().flatten().collect()
+        let clocks = list(&self.upsets.wrong_clocks()).map(|nodes| Action::SetClocks(nodes, 0));
+        [cut, clocks, resume.map(Action::Resume), start.map(Action::Start)]
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     fn perform(&mut self, action: Action, now: Micros) -> Result<()> {
         let cluster = self.cluster;
         match action {
-            Action::Kill(ref nodes) => {
-                // They all stop at one moment, as in a power cut.
-                nodes.iter().try_for_each(|&node| cluster.pause(node))?;
-                nodes.iter().try_for_each(|&node| self.end(node, LocalCluster::kill))?;
-            }
+            Action::Kill(ref nodes) => self.kill(nodes)?,
             Action::Stop(ref nodes) => {
                 nodes.iter().try_for_each(|&node| self.end(node, LocalCluster::stop))?;
             }
             Action::Start(ref nodes) => {
                 for &node in nodes.iter().filter(|node| self.stopped.remove(node)) {
                     cluster.start(node)?;
-                    self.losses.note_start(node);
+                    self.upsets.note_start(node);
                 }
             }
             Action::Pause(ref nodes) => {
@@ -237,8 +259,10 @@ impl<'a> Injector<'a> {
                 nodes.iter().try_for_each(|&node| cluster.resume(node))?;
                 self.paused.retain(|node| !nodes.contains(node));
             }
-            Action::Partition(ref cut) => self.proxies.iter().for_each(|it| it.set(cut.clone())),
-            Action::Reconnect => self.proxies.iter().for_each(|it| it.set(Cut::default())),
+            Action::Partition(ref cut) => {
+                self.rig.proxies.iter().for_each(|it| it.set(cut.clone()))
+            }
+            Action::Reconnect => self.rig.proxies.iter().for_each(|it| it.set(Cut::default())),
             Action::CopyDisk(node) => {
                 cluster.pause(node)?;
                 disks::copy(cluster, node)?;
@@ -246,28 +270,66 @@ impl<'a> Injector<'a> {
                     cluster.resume(node)?;
                 }
             }
-            Action::Wipe(node) | Action::Rollback(node) => {
-                let rollback = matches!(action, Action::Rollback(_));
-                let possible = !rollback || disks::has_copy(cluster, node)?;
-                if !(possible && self.losses.admit(node, &self.scout)) {
-                    return Ok(());
-                }
-                self.end(node, LocalCluster::kill)?;
-                if rollback { disks::restore(cluster, node) } else { disks::wipe(cluster, node) }?;
+            Action::Wipe(node) if self.lose(&[node], Bound::EveryShard)? => {
+                disks::wipe(cluster, node)?
+            }
+            Action::Rollback(node) if self.roll_back(&[node], Bound::EveryShard)? => {}
+            Action::ShardRollback(ref nodes) if self.roll_back(nodes, Bound::TheFleet)? => {}
+            Action::Rot(node) if disks::rot(cluster, node, &mut self.rng)? => {}
+            // These could not be done.
+            Action::Wipe(_) | Action::Rollback(_) | Action::ShardRollback(_) | Action::Rot(_) => {
+                return Ok(());
+            }
+            Action::SetClocks(ref nodes, ahead_s) => {
+                nodes.iter().for_each(|&node| self.upsets.note_clock(node, ahead_s != 0));
+                self.review();
+                let clocks = self.rig.clocks.as_ref().expect("clock faults are on");
+                nodes.iter().try_for_each(|&node| clocks.set(node, ahead_s))?;
             }
         }
         let is_fault = !matches!(
             action,
-            Action::Start(_) | Action::Resume(_) | Action::Reconnect | Action::CopyDisk(_)
+            Action::Start(_)
+                | Action::Resume(_)
+                | Action::Reconnect
+                | Action::CopyDisk(_)
+                | Action::SetClocks(_, 0)
         );
         let action = format!("{action:?}").to_lowercase();
         self.log.steps.push(Step { at_s: seconds(now), action, is_fault });
         Ok(())
     }
 
+    /// They all stop at one moment, as in a power cut.
+    fn kill(&mut self, nodes: &[NodeId]) -> Result<()> {
+        nodes.iter().try_for_each(|&node| self.cluster.pause(node))?;
+        nodes.iter().try_for_each(|&node| self.end(node, LocalCluster::kill))
+    }
+
+    /// Kills nodes whose disks are about to be replaced. False if that would break the bound.
+    fn lose(&mut self, nodes: &[NodeId], bound: Bound) -> Result<bool> {
+        let admitted = self.upsets.admit_loss(nodes, bound, &self.scout.latest().fleet.network);
+        if admitted {
+            self.kill(nodes)?;
+        }
+        Ok(admitted)
+    }
+
+    fn roll_back(&mut self, nodes: &[NodeId], bound: Bound) -> Result<bool> {
+        let copies: Result<Vec<_>> =
+            nodes.iter().map(|&it| disks::has_copy(self.cluster, it)).collect();
+        let is_done = !copies?.contains(&false) && self.lose(nodes, bound)?;
+        if is_done {
+            nodes.iter().try_for_each(|&node| disks::restore(self.cluster, node))?;
+        }
+        Ok(is_done)
+    }
+
     fn end(&mut self, node: NodeId, how: fn(&LocalCluster, NodeId) -> Result<()>) -> Result<()> {
         self.note_if_crashed(node)?;
         self.stopped.insert(node);
+        self.upsets.note_stop(node);
+        self.review();
         self.paused.remove(&node);
         how(self.cluster, node)
     }
@@ -284,19 +346,9 @@ impl<'a> Injector<'a> {
     fn note_if_crashed(&mut self, node: NodeId) -> Result<bool> {
         let crashed = self.cluster.pid(node).is_none() && self.stopped.insert(node);
         if crashed {
+            self.upsets.note_stop(node);
             self.log.crashes.push(describe_crash(self.cluster, node)?);
         }
         Ok(crashed)
-    }
-}
-
-impl Drop for Injector<'_> {
-    /// A cluster that outlives the bench must not go on dialling its proxies.
-    fn drop(&mut self) {
-        if self.proxies.is_some()
-            && let Err(why) = self.redial(None)
-        {
-            eprintln!("cannot reconnect the nodes directly: {why:#}");
-        }
     }
 }

@@ -1,7 +1,7 @@
 //! Choosing faults by chance. The seed fixes the draws; whom they hit depends on who leads.
 
 use super::proxy::{Cut, MAX_PROXIED_NODES};
-use super::{Action, Injector};
+use super::{Action, Injector, clocks};
 use crate::{MILLISECOND, Micros, SECOND};
 use quorate_rules::{NodeId, ShardId};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -14,6 +14,10 @@ const LENGTH: Range<Micros> = 50 * MILLISECOND..3 * SECOND;
 const INTO_ROTATION: Range<Micros> = 0..20 * MILLISECOND;
 /// The age of the disk that a rollback restores.
 const COPY_AGE: Range<Micros> = SECOND / 2..8 * SECOND;
+/// A node takes a while to notice its clock's offset, so that fault lasts this much longer.
+const CLOCK_DELAY: Micros = clocks::CACHE.as_micros() as Micros;
+/// Seconds by which a clock is wrong, either way: a minute, an hour and a year.
+const CLOCK_ERRORS: [i64; 3] = [60, 3600, clocks::YEAR_S];
 /// How long the minority of an ambush falls behind.
 const AMBUSH_LAG: Micros = SECOND;
 
@@ -29,8 +33,14 @@ pub enum FaultKind {
     Wipe,
     /// Kill nodes and restore earlier copies of their disks
     Rollback,
-    /// All of these
+    /// Each of the five above
     All,
+    /// Flip a bit in an old file on each of one node to all
+    Rot,
+    /// Set the time of day wrong on one node to all; needs faketime
+    Clock,
+    /// Restore earlier copies of most or all of a shard's disks; needs over twice as many nodes as replicas
+    ShardRollback,
 }
 
 impl FaultKind {
@@ -44,6 +54,11 @@ impl FaultKind {
             2..=MAX_PROXIED_NODES => all.push(Self::Partition),
             _ => eprintln!("leaving out partitions, which need {MAX_PROXIED_NODES} nodes or fewer"),
         }
+        all.extend(
+            kinds
+                .iter()
+                .filter(|kind| matches!(kind, Self::Rot | Self::Clock | Self::ShardRollback)),
+        );
         all
     }
 }
@@ -80,11 +95,18 @@ impl Injector<'_> {
         {
             return self.plan_ambush(kind, now, shard, leader, rng);
         }
+        if kind == FaultKind::ShardRollback {
+            let shards = self.scout.latest().fleet.network.shards.len() as ShardId;
+            let shard = aim.map_or_else(|| rng.random_range(0..shards), |&(shard, _)| shard);
+            self.plan_shard_rollback(shard, (now, now + age, length), rng);
+            return now + rng.random_range(GAP);
+        }
         let mut victims = self.line_up(aim.copied(), rng);
         let (all, minority) = (victims.len(), ((victims.len() - 1) / 2).max(1));
         let most = match (kind, rng.random_range(0..10)) {
             (_, 0..5) => 1,
-            (FaultKind::Kill, 9) => all,
+            (FaultKind::Kill, 9) | (FaultKind::Rot, _) | (FaultKind::Clock, 8..) => all,
+            (FaultKind::Clock, 7) => all / 2 + 1,
             (FaultKind::Kill | FaultKind::Pause | FaultKind::Partition, 8) => all / 2 + 1,
             _ => rng.random_range(minority.min(2)..=minority),
         };
@@ -92,7 +114,8 @@ impl Injector<'_> {
 
         let mut plan = |at, action| self.agenda.push((at, action));
         match kind {
-            FaultKind::Kill | FaultKind::All => {
+            FaultKind::All | FaultKind::ShardRollback => unreachable!("it was dealt with"),
+            FaultKind::Kill => {
                 plan(at, Action::Kill(victims.clone()));
                 // They come back one by one, so that a shard sees every number of sure replicas.
                 victims.iter().for_each(|&it| {
@@ -117,6 +140,15 @@ impl Injector<'_> {
                 );
                 plan(at + length, Action::Reconnect);
             }
+            FaultKind::Rot => victims.iter().for_each(|&node| plan(at, Action::Rot(node))),
+            FaultKind::Clock => {
+                let error = CLOCK_ERRORS[rng.random_range(0..CLOCK_ERRORS.len())];
+                plan(
+                    at,
+                    Action::SetClocks(victims.clone(), if rng.random() { error } else { -error }),
+                );
+                plan(at + CLOCK_DELAY + length, Action::SetClocks(victims, 0));
+            }
             FaultKind::Wipe => {
                 victims.iter().for_each(|&node| plan(at, Action::Wipe(node)));
                 plan(at + length, Action::Start(victims));
@@ -130,6 +162,24 @@ impl Injector<'_> {
             }
         }
         now + rng.random_range(GAP)
+    }
+
+    /// The disks are copied at one time and restored at another, and stay down for `length`.
+    fn plan_shard_rollback(
+        &mut self,
+        shard: ShardId,
+        (copied, restored, length): (Micros, Micros, Micros),
+        rng: &mut SmallRng,
+    ) {
+        let mut victims = self.scout.replicas(shard);
+        victims.shuffle(rng);
+        // One that is spared usually gives the shard everything back, so that is the rarer case.
+        if rng.random_bool(0.25) {
+            victims.truncate(victims.len() / 2 + 1);
+        }
+        self.agenda.extend(victims.iter().map(|&node| (copied, Action::CopyDisk(node))));
+        self.agenda.push((restored, Action::ShardRollback(victims.clone())));
+        self.agenda.push((restored + length, Action::Start(victims)));
     }
 
     /// The schedule in which trusting one lost disk loses data, and which chance seldom finds: a

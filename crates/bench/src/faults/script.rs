@@ -1,13 +1,14 @@
 //! Faults at set times, as in `20:kill-leader,30:heal`.
 
 use super::proxy::Cut;
-use super::{Action, Injector};
+use super::{Action, FaultKind, Injector, clocks};
 use anyhow::{Context, Result, ensure};
 use quorate_rules::NodeId;
 use std::str::FromStr;
 
 const GRAMMAR: &str = "a step is SECONDS:heal or SECONDS:VERB-WHOM, where VERB is kill, stop, \
-    restart, pause, isolate or wipe, and WHOM is leader, follower, all or a node's number";
+    restart, pause, isolate, wipe, copy, rollback, rot or skew, and WHOM is leader, follower, \
+    shard, all or a node's number";
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct Scripted {
@@ -24,6 +25,10 @@ enum Verb {
     Pause,
     Isolate,
     Wipe,
+    Copy,
+    Rollback,
+    Rot,
+    Skew,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -32,6 +37,8 @@ enum Whom {
     Leader,
     /// The running node that leads the fewest.
     Follower,
+    /// The replicas of shard 0.
+    Shard,
     All,
     Node(NodeId),
 }
@@ -52,14 +59,20 @@ impl FromStr for Scripted {
             "pause" => Verb::Pause,
             "isolate" => Verb::Isolate,
             "wipe" => Verb::Wipe,
+            "copy" => Verb::Copy,
+            "rollback" => Verb::Rollback,
+            "rot" => Verb::Rot,
+            "skew" => Verb::Skew,
             _ => return Err(GRAMMAR),
         };
         let whom = match whom {
             "leader" => Whom::Leader,
             "follower" => Whom::Follower,
-            "all" if matches!(verb, Verb::Isolate | Verb::Wipe) => {
-                return Err("isolate and wipe take one node");
+            "all" if matches!(verb, Verb::Isolate | Verb::Wipe | Verb::Rollback) => {
+                return Err("isolate, wipe and rollback cannot take every node");
             }
+            "shard" if verb == Verb::Wipe => return Err("wipe takes one node"),
+            "shard" => Whom::Shard,
             "all" => Whom::All,
             number => Whom::Node(number.parse().or(Err(GRAMMAR))?),
         };
@@ -68,8 +81,14 @@ impl FromStr for Scripted {
 }
 
 impl Scripted {
-    pub(super) fn partitions(&self) -> bool {
-        matches!(self.fault, Some((Verb::Isolate, _)))
+    /// The random fault that needs what this step does of the cluster, if it needs anything.
+    pub(super) fn is_like(&self) -> Option<FaultKind> {
+        match self.fault? {
+            (Verb::Isolate, _) => Some(FaultKind::Partition),
+            (Verb::Skew, _) => Some(FaultKind::Clock),
+            (Verb::Rollback, Whom::Shard) => Some(FaultKind::ShardRollback),
+            _ => None,
+        }
     }
 
     pub(super) fn check(&self, nodes: &[NodeId]) -> Result<()> {
@@ -94,6 +113,7 @@ impl Injector<'_> {
         let nodes = match whom {
             Whom::Leader => vec![running.max_by_key(led).with_context(none_left)?],
             Whom::Follower => vec![running.min_by_key(led).with_context(none_left)?],
+            Whom::Shard => self.scout.replicas(0),
             Whom::All => self.nodes.clone(),
             Whom::Node(node) => vec![node],
         };
@@ -106,6 +126,11 @@ impl Injector<'_> {
                 vec![Action::Partition(Cut { side: nodes, mute: true, deaf: true, resets: false })]
             }
             Verb::Wipe => nodes.into_iter().map(Action::Wipe).collect(),
+            Verb::Copy => nodes.into_iter().map(Action::CopyDisk).collect(),
+            Verb::Rollback if whom == Whom::Shard => vec![Action::ShardRollback(nodes)],
+            Verb::Rollback => nodes.into_iter().map(Action::Rollback).collect(),
+            Verb::Rot => nodes.into_iter().map(Action::Rot).collect(),
+            Verb::Skew => vec![Action::SetClocks(nodes, clocks::YEAR_S)],
         })
     }
 }

@@ -34,7 +34,7 @@ use rand::rngs::SmallRng;
 use slab::Slab;
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::sync::{OnceLock, mpsc::SyncSender};
+use std::sync::{Arc, OnceLock, mpsc::SyncSender};
 
 /// Requests of the founding and of the read-back that a lane has in flight at once.
 const WINDOW: usize = 256;
@@ -73,8 +73,8 @@ pub struct Cues {
     pub start: OnceLock<Micros>,
     /// When the last fault was undone.
     pub healed: OnceLock<Micros>,
-    pub upsets: Announcements,
-    pub abort: std::sync::Arc<AtomicBool>,
+    pub upsets: Arc<Announcements>,
+    pub abort: Arc<AtomicBool>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
