@@ -29,6 +29,10 @@ enum Bar {
 const NEVER: Micros = Micros::MAX;
 
 impl Ballots {
+    pub fn make_room(&mut self, voters: usize) {
+        self.0.reserve_exact(voters);
+    }
+
     pub fn send(&mut self, (voter, choice): Cast, weight: u32, has_ended: bool) {
         match self.find((voter, choice)) {
             Some(ballot) => ballot.sends.add(),

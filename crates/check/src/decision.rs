@@ -61,6 +61,7 @@ impl Decision {
         self.item.check_life(epoch.max_life, moment)?;
         self.total_weight = epoch.weight_where(|_| true);
         self.item.judged_by = Some(epoch.hash);
+        self.item.ballots.make_room(epoch.members.len());
         self.captured = Some(epoch);
         std::mem::take(&mut self.early)
             .into_iter()

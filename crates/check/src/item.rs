@@ -93,7 +93,10 @@ impl Item {
         require!(self.may_exist(), R, "it was refused, yet it exists");
         require!(!self.held.is_gone, F, "it was interrupted, yet it exists");
         self.accepted_at.get_or_insert(moment.at);
-        self.held.since.get_or_insert(moment.at);
+        // A winner that was lost can still be read for a while, from its link.
+        if outcome != Outcome::Executed || !self.may_be_lost(moment) {
+            self.held.since.get_or_insert(moment.at);
+        }
         match self.held.end {
             Some((first, ended_at)) => {
                 let overtaken = outcome == Outcome::Open && moment.sent < ended_at;

@@ -39,7 +39,7 @@ impl Committee {
                     List::Inbox(key) if !self.surely_awaits(id, key) => true,
                     List::Inbox(_) | List::Pending => self.may_have_ended(id, item, moment),
                 };
-                require!(excused, List, "the page leaves out item {id:x}");
+                require!(excused, List, "it leaves out item {id:x}, with the gaps {:?}", page.gaps);
             }
         }
         self.offer_start(page.cursor, moment);

@@ -104,6 +104,16 @@ fn a_history_lacks_only_what_is_really_gone_and_says_so() {
 }
 
 #[test]
+fn a_lost_winner_may_be_readable_and_yet_lie_in_a_gap() {
+    let two = epoch(2, &[1, 2], 2, 2);
+    let gaps = vec![Gap { from: 0, until: 20 * SECOND, cause: Cause::Loss }];
+    let mut story = Story::founded(&one());
+    story.rotate(0, &two, &[1, 2]).upset(Upset::Loss).read(0, proposal(&two, Executed, &[1, 2]));
+    story.clone().list(List::History, page(&[])).breaks(Promise::List);
+    story.list(List::History, Page { gaps, ..page(&[]) }).passes();
+}
+
+#[test]
 fn the_directory_lists_a_committee_by_its_live_epoch() {
     let two = epoch(2, &[1, 2], 2, 2);
     let list = |key, answer| {
