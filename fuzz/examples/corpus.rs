@@ -60,15 +60,7 @@ fn save_frames() {
     let start = |id| {
         let (key, charter, tuning) =
             (node_key(id).clone(), STORY.charter.clone(), Tuning::default());
-        let settings = Settings {
-            id,
-            key,
-            charter,
-            contacts: Vec::new(),
-            seed: id.into(),
-            retention_ms: None,
-            tuning,
-        };
+        let settings = Settings { id, key, charter, contacts: Vec::new(), seed: id.into(), tuning };
         let now = Now { monotonic_ms: 0, wall_ms: NOW };
         Replica::open(settings, Arc::new(SimDisk::new(0)), VERIFIER.clone(), now).unwrap()
     };

@@ -7,7 +7,12 @@ use quorate_store::{Disk, Error, KEY_BYTES, Options, Run, SimDisk, SimImage, Sto
 use std::sync::{Arc, LazyLock};
 
 fn open(disk: &SimDisk) -> Result<Store, Error> {
-    let options = Options { segment_bytes: 400, segment_entries: 6, retention_ms: Some(16) };
+    let options = Options {
+        segment_bytes: 400,
+        segment_entries: 6,
+        retention_ms: Some(16),
+        ..Options::default()
+    };
     Ok(Store::open(Arc::new(disk.clone()), "store", options)?.0)
 }
 
