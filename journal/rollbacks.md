@@ -80,6 +80,8 @@ again, if somebody also sends the old founding again.
 ## Wrong guesses
 
 - That a new generation at each recovery was the whole answer. It handles a lost suffix, and none of the overwritten tail.
+- That every election by all replicas follows a restart of most. One seed in 10,000 had one restart and a one-way cut between
+  the other two, and paid the price for nothing. Electors now say whether they have been sure since they started.
 - That a rollback of the whole fleet could contradict only a withdrawal. The model found the overwritten tail there too, where no
   ledger survives to show it. `docs/promises.md` has the full list.
 - That a mark must be the very next record after the ending that waits for it, and must name an index. The model shows that the

@@ -38,16 +38,23 @@ const STAGGER_MS: u64 = 20;
 pub(crate) struct Poll {
     membership: Membership,
     number: u64,
-    /// The start of each willing replica, and whether it is sure. It includes the poller.
-    willing: BTreeMap<NodeId, (StartId, bool)>,
+    /// It includes the poller.
+    willing: BTreeMap<NodeId, Elector>,
     highest_term: Term,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Elector {
+    pub start: StartId,
+    pub sure: bool,
+    pub intact: bool,
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct Campaign {
     pub membership: Membership,
     /// The starts whose votes a unanimous campaign needs. `None` in an ordinary one.
-    electors: Option<BTreeMap<NodeId, StartId>>,
+    electors: Option<BTreeMap<NodeId, Elector>>,
     votes: BTreeSet<NodeId>,
 }
 
@@ -121,7 +128,8 @@ impl Raft {
             return;
         }
         self.timer.polls += 1;
-        let willing = BTreeMap::from([(local.id(), (local.config.start, local.sure))]);
+        let own = Elector { start: local.config.start, sure: local.sure, intact: local.intact };
+        let willing = BTreeMap::from([(local.id(), own)]);
         let poll =
             Poll { membership, number: self.timer.polls, willing, highest_term: local.term() };
         poll.ask(&mut self.local);
@@ -153,9 +161,9 @@ impl Raft {
     }
 
     pub(crate) fn handle_poll(&mut self, from: Peer, number: u64, last: Position, is_sure: bool) {
-        let (own_last, sure) = (self.local.log.last(), self.local.sure);
+        let (own_last, sure, intact) = (self.local.log.last(), self.local.sure, self.local.intact);
         let willing = last >= own_last && !self.has_live_leader();
-        self.local.send_to_start(from, Body::PollReply { number, willing, sure });
+        self.local.send_to_start(from, Body::PollReply { number, willing, sure, intact });
 
         // Two campaigns at once would split the vote, so make way for a poller that is no worse.
         if !willing || (sure && !is_sure) {
@@ -175,16 +183,15 @@ impl Raft {
 
     pub(crate) fn handle_poll_reply(
         &mut self,
-        from: Peer,
+        from: NodeId,
         term: Term,
         number: u64,
-        willing: bool,
-        sure: bool,
+        willing: Option<Elector>,
     ) {
         let State::Polling(poll) = &mut self.state else { return };
-        if number == poll.number && poll.membership.contains(from.id) {
+        if number == poll.number && poll.membership.contains(from) {
             poll.highest_term = poll.highest_term.max(term);
-            if willing && poll.willing.insert(from.id, (from.start, sure)).is_none() {
+            if willing.is_some_and(|elector| poll.willing.insert(from, elector).is_none()) {
                 self.judge_poll();
             }
         }
@@ -194,12 +201,13 @@ impl Raft {
         let State::Polling(poll) = &self.state else { return };
         let Poll { membership, willing, .. } = poll;
         let term = poll.highest_term + 1;
-        let sure_majority = membership.is_quorum(|node| willing.get(&node).is_some_and(|it| it.1));
+        let sure_majority =
+            membership.is_quorum(|node| willing.get(&node).is_some_and(|it| it.sure));
         if sure_majority && self.may_stand_ordinarily(membership) {
             return self.campaign(term, membership.clone(), None);
         }
         let electors = membership.electors(&self.local.written_off).into_iter();
-        let starts = electors.map(|node| willing.get(&node).map(|&(start, _)| (node, start)));
+        let starts = electors.map(|node| willing.get(&node).map(|elector| (node, *elector)));
         let Some(starts) = starts.collect() else { return };
         if sure_majority && self.timer.patient_polls < PATIENCE_POLLS {
             self.timer.patient_polls += 1;
@@ -229,7 +237,7 @@ impl Raft {
         &mut self,
         term: Term,
         membership: Membership,
-        electors: Option<BTreeMap<NodeId, StartId>>,
+        electors: Option<BTreeMap<NodeId, Elector>>,
     ) {
         self.enter_term(term);
         let local = &mut self.local;
@@ -237,7 +245,9 @@ impl Raft {
         let own_id = local.id();
         for id in membership.members().filter(|&id| id != own_id) {
             match electors.as_ref().map(|starts| starts.get(&id)) {
-                Some(Some(&start)) => local.send_to_start(Peer { id, start }, request.clone()),
+                Some(Some(&Elector { start, .. })) => {
+                    local.send_to_start(Peer { id, start }, request.clone())
+                }
                 None if membership.is_voter(id) => local.send(id, request.clone()),
                 _ => {}
             }
@@ -283,8 +293,8 @@ impl Raft {
         if !has_won || !self.local.term_is_durable() {
             return;
         }
-        let starts = electors.as_ref().unwrap_or(const { &BTreeMap::new() });
-        let mut leader = Leader::new(&self.local, membership.clone(), starts);
+        let unanimous = electors.as_ref().unwrap_or(const { &BTreeMap::new() });
+        let mut leader = Leader::new(&self.local, membership.clone(), unanimous);
         if electors.is_none() {
             leader.begin(&mut self.local, false);
         }

@@ -120,7 +120,7 @@ impl Follower {
         let Some(leader) = self.leader.filter(|_| local.term_is_durable()) else { return };
         let holds = self.matched.min(local.log.durable());
         if !local.sure && self.sure_at.is_some_and(|index| holds >= index) {
-            local.sure = true;
+            local.become_sure();
             self.owes_reply = true;
         }
         if self.owes_reply || holds > self.reported {

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use crate::election::Elector;
 use crate::local::{Local, Peer};
 use crate::message::{AppendReply, Body};
 use crate::progress::Progress;
 use crate::window::Window;
-use crate::{Entry, History, Index, Membership, NodeId, Payload, Round, StartId};
+use crate::{Entry, History, Index, Membership, NodeId, Payload, Round};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Leader {
@@ -16,6 +17,8 @@ pub(crate) struct Leader {
     /// The entries of this term that are not yet both committed and durable here.
     pub backlog: Window,
     pub handover: Option<Handover>,
+    /// It was elected unanimously, though a quorum had forgotten nothing.
+    pub had_intact_quorum: bool,
     /// Where its first entry is, or will be.
     first: Index,
     /// When it won, on the awake clock.
@@ -40,11 +43,13 @@ impl Leader {
     pub fn new(
         local: &Local,
         membership: Membership,
-        electors: &BTreeMap<NodeId, StartId>,
+        electors: &BTreeMap<NodeId, Elector>,
     ) -> Self {
         let first = local.log.last().index + 1;
-        let followers = electors.iter().map(|(&id, &start)| (id, Progress::elector(start, first)));
+        let followers = electors.iter().map(|(&id, it)| (id, Progress::elector(it.start, first)));
         let mut leader = Self {
+            had_intact_quorum: membership
+                .is_quorum(|id| electors.get(&id).is_some_and(|it| it.intact)),
             membership,
             followers: followers.collect(),
             backlog: Window::default(),

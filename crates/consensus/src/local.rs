@@ -49,6 +49,8 @@ pub(crate) struct Local {
     pub config: Config,
     pub log: Log,
     pub sure: bool,
+    /// It has been sure since it started. A vote in a unanimous election does not end this.
+    pub intact: bool,
     pub known_membership: Option<Membership>,
     pub written_off: BTreeSet<NodeId>,
     pub time_of_day_ms: Option<u64>,
@@ -78,6 +80,7 @@ impl Local {
             config,
             log,
             sure: false,
+            intact: false,
             known_membership: None,
             written_off: BTreeSet::new(),
             time_of_day_ms: None,
@@ -94,6 +97,10 @@ impl Local {
 
     pub fn id(&self) -> NodeId {
         self.config.id
+    }
+
+    pub fn become_sure(&mut self) {
+        (self.sure, self.intact) = (true, true);
     }
 
     pub fn term(&self) -> Term {

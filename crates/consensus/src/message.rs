@@ -46,6 +46,8 @@ pub enum Body {
         willing: bool,
         /// Whether the sender is sure.
         sure: bool,
+        /// Whether it has been sure since it started, and so has forgotten nothing.
+        intact: bool,
     },
     /// Asks for a vote in the message's term.
     VoteRequest {

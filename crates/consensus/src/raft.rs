@@ -6,7 +6,7 @@ use std::io;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::election::{Campaign, Poll, Timer};
+use crate::election::{Campaign, Elector, Poll, Timer};
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::local::{Local, Peer};
@@ -143,8 +143,9 @@ impl Raft {
             }
             Body::Outdated if term > local.term() => self.enter_term(term),
             Body::Poll { number, last, sure } => self.handle_poll(from, number, last, sure),
-            Body::PollReply { number, willing, sure } => {
-                self.handle_poll_reply(from, term, number, willing, sure);
+            Body::PollReply { number, willing, sure, intact } => {
+                let elector = willing.then_some(Elector { start: from.start, sure, intact });
+                self.handle_poll_reply(from.id, term, number, elector);
             }
             Body::VoteRequest { last, unanimous } => {
                 self.handle_vote_request(from, term, last, unanimous);

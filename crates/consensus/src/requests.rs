@@ -98,7 +98,7 @@ impl Raft {
         let local = &mut self.local;
         match &mut self.state {
             State::Leader(leader) if leader.is_provisional(local) && local.term() == term => {
-                local.sure = true;
+                local.become_sure();
                 leader.begin(local, true);
                 Ok(())
             }

@@ -84,6 +84,12 @@ impl Raft {
         self.local.sure
     }
 
+    /// Whether it leads by a unanimous election in which a quorum had been sure since they started,
+    /// but could not reach each other. Such an election has lost no committed entry.
+    pub fn had_intact_quorum(&self) -> bool {
+        matches!(&self.state, State::Leader(leader) if leader.had_intact_quorum)
+    }
+
     /// The end of its log.
     pub fn last_index(&self) -> Index {
         self.local.log.last().index

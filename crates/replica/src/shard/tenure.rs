@@ -127,7 +127,8 @@ impl Tenure {
         found: u64,
         salvage: Option<Salvage>,
     ) -> Result<(), Stop> {
-        let adoption = Adoption { ballot, placement: core.placement(), found, salvage };
+        let (placement, had_intact_quorum) = (core.placement(), core.raft.had_intact_quorum());
+        let adoption = Adoption { ballot, placement, found, had_intact_quorum, salvage };
         let commands = vec![Command::Adopt(Box::new(adoption))];
         let batch = Batch { clocks: core.clocks(host), commands, ..Batch::default() };
         if let Some(index) = core.propose(&batch)? {

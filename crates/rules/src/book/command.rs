@@ -116,6 +116,8 @@ pub struct Adoption {
     pub placement: Placement,
     /// The length of the ledger that it found.
     pub found: u64,
+    /// A quorum of the replicas that elected this leader had not restarted.
+    pub had_intact_quorum: bool,
     /// Present if the shard has lost data.
     pub salvage: Option<Salvage>,
 }

@@ -177,6 +177,7 @@ impl Book {
         self.state.ledger.enter(entry);
         if unanimous {
             self.state.ledger.require_sweep();
+            self.state.recovery.elections += u64::from(self.state.ledger.has_marks());
         }
     }
 

@@ -183,7 +183,7 @@ impl Book {
 
     /// Why an item that was not found may have existed, if it may.
     pub(super) fn ignorance(&self, subject: Subject, id: &Id, past: &impl Past) -> Option<Refusal> {
-        let may_be_dropped = id.submit_by_ms() <= self.horizon(past).submit_by_ms
+        let may_be_dropped = (1..=self.horizon(past).submit_by_ms).contains(&id.submit_by_ms())
             && (subject == Subject::Proposal || !self.could_be_accepted(id));
         if may_be_dropped {
             return Some(Refusal::PastRetention);

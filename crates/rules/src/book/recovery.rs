@@ -27,6 +27,8 @@ pub(super) struct Recovery {
     pub used: BTreeSet<Generation>,
     /// The ledger position of the present generation, which every answer reveals.
     pub position: u64,
+    /// Elections by every replica since the last adoption. Those under version 1 are not counted.
+    pub elections: u64,
     /// Items with lower serials were in the log at the last recovery.
     pub doubted_decisions: Serial,
     pub doubted_proposals: Serial,
@@ -77,7 +79,10 @@ impl Book {
     }
 
     pub(super) fn apply_adoption(&mut self, adoption: Adoption, times: Times) {
-        let Adoption { ballot, placement, found, salvage } = adoption;
+        let Adoption { ballot, placement, found, had_intact_quorum, salvage } = adoption;
+        // An earlier election, whose winner never got this far, may have followed a restart.
+        let is_intact =
+            std::mem::take(&mut self.state.recovery.elections) == 1 && had_intact_quorum;
         let staged = self.state.recovery.staged.take().filter(|(of, _)| *of == ballot);
         let ledger = &self.state.ledger;
         let reported = found.max(ledger.witnessed().length);
@@ -91,7 +96,7 @@ impl Book {
             self.salvage(salvage);
             self.state.recovery.add_gap(from_ms, self.state.time_ms, GapCause::Loss);
             self.begin_generation(times);
-        } else if ledger.needs_sweep && has_served {
+        } else if ledger.needs_sweep && has_served && !is_intact {
             self.doubt(reported);
             self.state.recovery.add_gap(times.before_ms, self.state.time_ms, GapCause::Restart);
             self.begin_generation(times);

@@ -305,3 +305,15 @@ fn a_node_restored_to_before_its_last_restart_starts_anew() {
     script.world.sleep(1000);
     assert!(matches!(script.world.machine(3).stopped, Some(Stop::Rewound { .. })));
 }
+
+/// The two that stayed up cannot reach each other, so it takes every replica to elect the third.
+#[test]
+fn an_election_by_every_replica_doubts_nothing_if_most_never_restarted() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let shard = script.replicas(0);
+    let item = script.open(0, DAY_MS);
+    script.world.cuts.insert((shard[1], shard[2]));
+    script.restart(&shard[..1]);
+    assert_eq!(script.send(shard[0], item.vote(Withdraw)), Ok(Outcome::Withdrawn));
+    assert_eq!(script.read(shard[0]).1, 0);
+}

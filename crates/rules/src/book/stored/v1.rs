@@ -96,6 +96,8 @@ struct Adoption {
     salvage: Option<book::Salvage>,
     #[serde(skip)]
     found: u64,
+    #[serde(skip)]
+    had_intact_quorum: bool,
 }
 
 #[derive(Deserialize)]

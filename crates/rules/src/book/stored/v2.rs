@@ -109,6 +109,7 @@ struct Adoption {
     #[serde(with = "V2")]
     placement: Placement,
     found: u64,
+    had_intact_quorum: bool,
     #[serde(with = "V2")]
     salvage: Option<book::Salvage>,
 }
@@ -207,6 +208,7 @@ struct Endings {
 struct Recovery {
     used: BTreeSet<u16>,
     position: u64,
+    elections: u64,
     doubted_decisions: u64,
     doubted_proposals: u64,
     #[serde(with = "V2")]
