@@ -10,8 +10,7 @@ use script::Script;
 
 /// The shard enters a move that the fleet never witnesses, and then loses most of its new voters.
 /// By the fleet's record it has lost only one of three.
-#[test]
-fn a_loss_that_only_a_survey_can_find_shows_in_the_map_until_the_rebuild() {
+fn lose_a_shard_in_mid_move(remove_a_survivor: bool) {
     let mut scenario = Scenario::calm(9, 3, 1);
     scenario.tuning.heal_after_ms = 2000;
     let mut script = Script::new(scenario);
@@ -19,6 +18,10 @@ fn a_loss_that_only_a_survey_can_find_shows_in_the_map_until_the_rebuild() {
     let (leader, follower, silent) = (old[0], old[1], old[2]);
     let others = script.others(&old);
     let down = [&others[..4], &[silent]].concat();
+    if remove_a_survivor {
+        let order = Order::ChangeRoster { from_version: 0, put: Vec::new(), remove: vec![silent] };
+        script.order(leader, order).unwrap();
+    }
     script.cut_power(&down);
     script.world.sleep(15_000);
 
@@ -40,10 +43,20 @@ fn a_loss_that_only_a_survey_can_find_shows_in_the_map_until_the_rebuild() {
     };
     assert_eq!(lost_by_status_and_map(&mut script), (true, true));
 
-    let replicas = script.others(&gone)[..3].to_vec();
+    let replicas = script.others(&[&gone[..], &[silent]].concat())[..3].to_vec();
     script.order(leader, Order::Rebuild { shard: 0, lineage: 1, replicas }).unwrap();
     script.world.sleep(3000);
     assert_eq!(lost_by_status_and_map(&mut script), (false, false));
+}
+
+#[test]
+fn a_loss_that_only_a_survey_can_find_shows_in_the_map_until_the_rebuild() {
+    lose_a_shard_in_mid_move(false);
+}
+
+#[test]
+fn a_survivor_that_has_left_the_roster_does_not_hide_a_loss() {
+    lose_a_shard_in_mid_move(true);
 }
 
 #[test]

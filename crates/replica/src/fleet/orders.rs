@@ -68,13 +68,18 @@ pub(crate) struct Losses {
 
 impl Losses {
     pub(super) fn of(host: &Host, reached: &BTreeMap<NodeId, Status>) -> Self {
-        let gone = host.witness.written_off();
+        let (roster, gone) = (host.witness.roster(), host.witness.written_off());
         let is_confirmed = |(shard, placement): &(ShardId, Placement)| {
-            let survivors =
-                || placement.nodes().filter(|it| !gone.contains(it)).map(|it| reached.get(&it));
+            let is_stuck =
+                |node: &NodeId| reached.get(node).is_some_and(|it| it.stuck.contains(shard));
+            let survivors = || placement.nodes().filter(|node| !gone.contains(node));
+            // A removed node is in no survey, so it is harmless only if it could not be elected.
+            let has_no_quorum = placement.is_lost(|node| gone.contains(node) || is_stuck(node));
+            let is_accounted_for =
+                |node| reached.contains_key(&node) || roster.node(node).is_none() && has_no_quorum;
             let mut replicas = reached.values().flat_map(|status| &status.report.replicas);
-            survivors().flatten().any(|status| status.stuck.contains(shard))
-                && survivors().all(|status| status.is_some())
+            survivors().any(|node| is_stuck(&node))
+                && survivors().all(is_accounted_for)
                 && !replicas.any(|it| it.shard == *shard && it.leads)
         };
         let named: BTreeSet<_> = reached.values().flat_map(|status| &status.stuck).collect();
