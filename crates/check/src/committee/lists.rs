@@ -103,8 +103,6 @@ fn may_lie_in(gap: &Gap, item: &Item, moment: &Moment) -> bool {
     let opened_by = item.accepted_at.unwrap_or(moment.at).saturating_add(moment.header.clock_error);
     let is_covered = gap.from <= opened_by && gap.until >= moment.earliest_reading(item.first_sent)
         || moment.upset_since(Upset::Clocks, item.first_sent);
-    // A lost winner can still be read from its link.
-    let is_held = item.held.since.is_some() && item.outcome != Some(Outcome::Executed);
-    let is_lost = item.may_be_lost(moment) && (!is_held || moment.is_shaky());
+    let is_lost = item.may_be_lost(moment) && (item.held.since.is_none() || moment.is_shaky());
     is_covered && (is_lost || item.may_be_dropped(moment))
 }
