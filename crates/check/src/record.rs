@@ -102,7 +102,7 @@ pub struct Terms {
     pub stamp: u64,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Epoch {
     pub number: u64,
     pub hash: Digest,

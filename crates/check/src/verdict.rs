@@ -5,12 +5,12 @@
 //! last such read for each N, and the first report of each N, are all that needs comparing.
 
 use crate::chain::Chain;
-use crate::record::{Header, Micros};
+use crate::record::{Epoch, Header, Micros};
 use crate::violation::{Breach, Checked, require};
 use crate::{Findings, Promise, Violation};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 /// Violations of each promise that are described; the rest are only counted.
 const MAX_EXAMPLES: usize = 5;
@@ -85,7 +85,11 @@ fn compare(views: &[(&Header, &Chain)], skew: Micros) -> Checked {
     let mut whole = Chain::default();
     let mut reports = Vec::new();
     for (header, chain) in views {
-        chain.epochs.values().try_for_each(|epoch| whole.link(epoch))?;
+        for epoch in chain.epochs.values() {
+            // Its hash stands for the rest, which version 1 wrote otherwise.
+            let Epoch { number, hash, parent, .. } = **epoch;
+            whole.link(&Arc::new(Epoch { number, hash, parent, ..Epoch::default() }))?;
+        }
         let surely_by = |at: Micros| at.saturating_add(header.origin_unix_us).saturating_add(skew);
         reports.extend(chain.reported.iter().map(|&(number, at)| (surely_by(at), number)));
     }

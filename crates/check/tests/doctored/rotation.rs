@@ -186,6 +186,13 @@ fn p3_two_machines_see_different_chains() {
 }
 
 #[test]
+fn two_machines_that_number_members_otherwise_see_one_chain() {
+    let renumbered = reader(live(epoch(2, &[7, 8, 9], 3, 3)));
+    let verdict = judge(vec![honest().check(header()), renumbered.check(part())], 0);
+    assert_eq!(verdict.violations, 0, "{verdict}");
+}
+
+#[test]
 fn p4_a_decision_is_judged_by_the_live_epoch() {
     let refused = Answer::Refused(Refusal::NotAVoter { epoch: 1 });
     honest().with("leaver on old", refused).breaks(Promise::P4);
