@@ -1,9 +1,12 @@
-//! Trust in nodes follows from the fleet committee's orders, with no file handed out again.
+//! Trust in nodes follows from the fleet committee's orders, with no file handed out again, and no
+//! node is believed about what it cannot know.
 
 mod desk;
 
 use desk::{Desk, Running, treasury};
 use serde_json::{Value, json};
+use std::io::{self, Write};
+use std::net::TcpStream;
 
 const OPERATOR: &str = "-k net/fleet/operator.key";
 const PROOFS: [&str; 3] = ["chain", "certificate", "export"];
@@ -97,7 +100,12 @@ fn the_founding_file_outlasts_every_founder_and_the_first_fleet_committee() {
     let mut signer_votes = || {
         let id = desk.id("quorate decision open treasury more -p alice");
         let is_vote = |line: &Value| line["id"] == json!(id) && line["action"] == "approve";
-        while !is_vote(&signer.next()) {}
+        // An answer lost in a failover is logged as an error too, and tried again.
+        while let line = signer.next()
+            && !is_vote(&line)
+        {
+            assert_ne!(line["failure"]["code"], "unverified", "{line}");
+        }
     };
     let visit = || desk.ok("QUORATE_HOME=visitor quorate committee show treasury -c founding.toml");
     signer_votes();
@@ -126,4 +134,19 @@ fn the_founding_file_outlasts_every_founder_and_the_first_fleet_committee() {
     );
     desk.ok(&verify("founding.toml", &last));
     desk.ok(&verify("net/cluster.toml", &first));
+}
+
+#[test]
+fn a_node_that_is_cut_off_gives_no_list() {
+    let desk = treasury("--nodes 3 --shards 2");
+    desk.ok("quorate cluster stop --dir net 1 2");
+    let url = desk.cluster().node(0).unwrap().http;
+    let mut socket = TcpStream::connect(&url["http://".len()..]).unwrap();
+    write!(socket, "GET /v1/committees HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
+    let response = io::read_to_string(socket).unwrap();
+    assert!(response.starts_with("HTTP/1.0 503"), "{response}");
+    for list in ["committee list", "inbox -p alice"] {
+        let output = desk.exits(6, &format!("quorate {list} --json --timeout 1s 2>/dev/null"), "");
+        assert_eq!(serde_json::from_str::<Value>(&output).unwrap()["error"], "unknown");
+    }
 }
