@@ -61,6 +61,12 @@ impl Follower {
             local.is_contradicted = true;
             return Ok(());
         }
+        // Entries of a second timeline are a suffix, so one that is equal proves all before it.
+        if log.unproven(previous.index).is_some()
+            && !entries.first().is_some_and(|first| log.unproven(first.index) == Some(first))
+        {
+            return Err(log.position(previous.index - 1));
+        }
         // Each rewind and each new leader opens a fresh window, so those alone do not bound memory.
         if log.is_full(&local.config.limits) {
             entries.clear();
@@ -72,7 +78,8 @@ impl Follower {
                 local.is_contradicted = true;
                 return Ok(());
             }
-            if position.index > log.commit() && !log.contains(position) {
+            let differs = log.unproven(position.index).is_some_and(|own| *own != entry);
+            if differs || position.index > log.commit() && !log.contains(position) {
                 // No honest leader contradicts itself, or sends terms that fall.
                 if position.index <= self.matched || position.term < log.position(matched).term {
                     return Ok(());
@@ -81,6 +88,7 @@ impl Follower {
                 log.push(entry);
             }
             matched = position.index;
+            log.prove_through(matched);
         }
         self.matched = self.matched.max(matched);
         Ok(())

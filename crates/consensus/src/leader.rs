@@ -64,6 +64,7 @@ impl Leader {
     }
 
     pub fn begin(&mut self, local: &mut Local, unanimous: bool) {
+        local.log.prove_through(self.first);
         self.append(local, Payload::Elected { unanimous, membership: self.membership.clone() });
     }
 

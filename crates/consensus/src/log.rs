@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 
 use crate::{Base, Committed, Entry, History, Index, Limits, Membership, Position, Summary, Write};
 
@@ -22,6 +23,8 @@ pub(crate) struct Log {
     durable: Index,
     commit: Index,
     applied: Index,
+    /// Entries that an earlier start wrote, and that no leader's have been compared with.
+    inherited: Range<Index>,
     /// For each write under way, its sequence number and how far it makes the log durable.
     writes: VecDeque<(u64, Index)>,
     base_to_write: Option<Base>,
@@ -33,7 +36,7 @@ impl Log {
         assert!(summary == Summary::default() || summary.is_valid(), "bad checkpoint: {summary:?}");
         let mut log = Self { applied: summary.index, ..Self::after(summary) };
         entries.into_iter().for_each(|entry| log.push(entry));
-        Self { written: log.last, durable: log.last, ..log }
+        Self { written: log.last, durable: log.last, inherited: 1..log.last + 1, ..log }
     }
 
     fn after(Summary { index, terms, membership }: Summary) -> Self {
@@ -74,6 +77,21 @@ impl Log {
 
     pub fn contains(&self, position: Position) -> bool {
         position.index <= self.last && self.position(position.index) == position
+    }
+
+    /// The entry at `index`, if its term and index may not tell it from another.
+    ///
+    /// A leader whose machine is restored with its memory can write a second entry at one index of its
+    /// term before it finds out and starts anew. So a start compares the end of its log by content.
+    pub fn unproven(&self, index: Index) -> Option<&Entry> {
+        let is_unproven =
+            index > self.commit && self.inherited.contains(&index) && self.is_in_memory(index);
+        is_unproven.then(|| self.tail_from(index).next()).flatten()
+    }
+
+    /// Notes that the entries up to `index` are those of a leader.
+    pub fn prove_through(&mut self, index: Index) {
+        self.inherited.start = self.inherited.start.max(index + 1);
     }
 
     /// Whether a log with an entry at `position` would disagree with what is committed here.
@@ -117,6 +135,7 @@ impl Log {
         self.terms.retain(|first| first.index <= index);
         self.memberships.retain(|(since, _)| *since <= index);
         self.last = index;
+        self.inherited.end = self.inherited.end.min(index + 1);
         self.written = self.written.min(index);
         self.durable = self.durable.min(index);
         self.writes.iter_mut().for_each(|(_, reach)| *reach = index.min(*reach));

@@ -317,3 +317,20 @@ fn an_election_by_every_replica_doubts_nothing_if_most_never_restarted() {
     assert_eq!(script.send(shard[0], item.vote(Withdraw)), Ok(Outcome::Withdrawn));
     assert_eq!(script.read(shard[0]).1, 0);
 }
+
+/// Before it hears a peer, it writes a second entry at an index of its term that the others have filled.
+#[test]
+fn what_a_restored_leader_writes_is_not_taken_for_the_real_log() {
+    let mut script = Script::new(Scenario { latency_ms: 10, ..Scenario::calm(3, 3, 1) });
+    let leader = script.replicas(0)[0];
+    let [real, phantom] = [(); 2].map(|()| script.sign_open(leader, DAY_MS));
+    let snapshot = script.world.snapshot(leader);
+    script.send(leader, real.request.clone()).unwrap();
+    script.world.sleep(3000);
+    script.world.restore(leader, &snapshot);
+    script.world.submit(leader, 1, phantom.request.clone());
+    script.world.sleep(10_000);
+    assert_eq!(script.replicas(0)[0], leader);
+    assert_eq!(script.outcome(leader, &real), Ok(Outcome::Open));
+    assert_eq!(script.outcome(leader, &phantom), Err(Refusal::NoSuchItem));
+}
