@@ -40,3 +40,12 @@ correction as a gap, the state remembers which gaps it has seen, and a new one m
 
 A state file from 0.1.0 has no memory, and an upgrade expires its cursor. Its modification time would be a guess that a copy
 falsifies. It repeats the history instead, since a consumer already had to bear repeats and cannot detect a miss.
+
+## Checked
+
+Two writers opened and rotated in 200 committees on 8 shards while the whole cluster was restarted four times. A running inbox watch
+printed 2,001 events, 99 of them recovered, and a watch that was off throughout printed the same 2,001. Both matched the history exactly, with no
+repeat. A watch saved while the nodes' clocks were a day ahead reported a decision that opened after they were corrected.
+
+The filter at first dropped any event that looked like a repeat, and hung a test whose mock sends one epoch three times. A shard's
+own stream needs no second opinion, so events are now dropped only up to the cursor at which the last recovery ended.
