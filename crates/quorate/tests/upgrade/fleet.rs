@@ -161,8 +161,16 @@ impl Fleet {
         }
         // Peers would refill a store that was set aside, and hide that it could not be read.
         for (path, _) in self.disks.values().flat_map(SimDisk::files) {
-            assert!(!path.contains("damaged"), "{path} was set aside");
+            assert!(!path.contains(".aside"), "{path} was set aside");
         }
+    }
+
+    /// Lets each node's scrubber read all its files, and counts what was repaired since it started.
+    pub fn scrub(&mut self) -> u64 {
+        self.run(60_000);
+        let all: Vec<_> = self.running.values().map(|replica| replica.metrics().health).collect();
+        assert!(all.iter().all(|it| it.scrub_passes > 0 && it.damaged == 0), "{all:#?}");
+        all.iter().map(|it| it.repaired).sum()
     }
 
     /// Asks again for as long as the outcome is unknown.

@@ -14,6 +14,7 @@ use quorate_rules::{
     Choice, Epoch, Failure, Id, Member, Name, Nonce, Open, Payload, Refusal, Reply, Request,
     Subject, Terms, Vote,
 };
+use quorate_store::Disk;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
@@ -250,6 +251,7 @@ impl Fleet {
 fn the_fleet_answers_as_before_and_finishes_what_was_open() {
     let mut fleet = Fleet::unpack();
     fleet.restart_all();
+    assert_eq!(fleet.scrub(), 0, "an old file was taken for a damaged one");
     fleet.check_everything(OpenItems::Untouched);
     fleet.finish_open_items();
     fleet.decide_anew();
@@ -296,4 +298,35 @@ fn the_power_may_fail_at_any_write_of_the_first_start() {
         fleet.restart_all();
         fleet.check_everything(OpenItems::Untouched);
     }
+}
+
+#[test]
+fn a_flipped_bit_in_every_file_of_every_node_is_repaired() {
+    let mut fleet = Fleet::unpack();
+    for (id, disk) in &fleet.disks {
+        for (path, size) in disk.files() {
+            // At a different place on each node, and short of the last batch, which may be torn.
+            disk.flip_bit(&path, size * (1 + u64::from(*id))).unwrap();
+        }
+    }
+    fleet.restart_all();
+    assert!(fleet.scrub() > 0);
+    fleet.check_everything(OpenItems::Untouched);
+    fleet.finish_open_items();
+    fleet.restart_all();
+    fleet.check_everything(OpenItems::Finished);
+}
+
+/// No node has a good copy, so each replays the old entries, and must archive what 0.1.0 did.
+#[test]
+fn old_archives_that_every_node_has_lost_are_computed_again() {
+    let mut fleet = Fleet::unpack();
+    for disk in fleet.disks.values() {
+        for (path, _) in disk.files().into_iter().filter(|(path, _)| path.ends_with(".archive")) {
+            disk.remove(&path).unwrap();
+        }
+        disk.sync_dir("log").unwrap();
+    }
+    fleet.restart_all();
+    fleet.check_everything(OpenItems::Untouched);
 }
