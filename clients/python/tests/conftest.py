@@ -4,12 +4,17 @@ import json
 import os
 import secrets
 import subprocess
+import threading
 from dataclasses import dataclass
+from http.server import ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
+import urllib3
+from msgspec.structs import replace
+from proxy import Relay
 
-from quorate import Client, Config, Member, PrivateKey
+from quorate import Client, Cluster, Config, Member, PrivateKey
 
 REPOSITORY = Path(__file__).parents[3]
 
@@ -62,6 +67,41 @@ def cli(cluster, tmp_path):
 def client(cluster):
     with Client(cluster, timeout=30) as client:
         yield client
+
+
+@pytest.fixture
+def proxy(cluster):
+    """`alter(path, answer)` gives what the client sees, or `None` to drop the connection.
+
+    The next `writes_to_delay` writes get no answer, and `deliver()` lets the last of them arrive.
+    """
+    cluster = Cluster.load(cluster)
+    with ThreadingHTTPServer(("127.0.0.1", 0), Relay) as proxy:
+        proxy.node = urllib3.connection_from_url(f"http://{cluster.nodes[0].address}")
+        proxy.peers, proxy.alter = set(), lambda path, answer: answer
+        proxy.writes_to_delay = 0
+        address = f"127.0.0.1:{proxy.server_port}"
+        cluster.nodes = tuple(replace(node, address=address) for node in cluster.nodes)
+        threading.Thread(target=proxy.serve_forever, args=[0.01]).start()
+        with Client(cluster, timeout=3) as proxy.client:
+            yield proxy
+        proxy.shutdown()
+
+
+@pytest.fixture
+def proxied(proxy, committee):
+    return proxy.client.committee(committee.name, trusted=committee.epoch)
+
+
+@pytest.fixture
+def restart(cli):
+    """Stops every node and starts them again, which begins a new generation of each shard."""
+
+    def restart():
+        cli("cluster", "down", "--dir", cli.cluster.parent)
+        cli("cluster", "up", "--dir", cli.cluster.parent)
+
+    return restart
 
 
 @pytest.fixture

@@ -13,7 +13,6 @@ import quorate
 from quorate import (
     Client,
     Cluster,
-    CursorExpired,
     Invalid,
     Member,
     NotFound,
@@ -118,7 +117,7 @@ def test_the_largest_payloads_are_split_over_batches(committee, alice):
 def test_committees_and_chains_span_pages(
     monkeypatch, client, committee, rotate, config, alice, bob, carol
 ):
-    monkeypatch.setattr("quorate.client.PAGE", 2)
+    monkeypatch.setattr("quorate.lists.PAGE", 2)
     monkeypatch.setattr("quorate.committee.PAGE", 2)
     names = [f"{committee.name}-{n}" for n in range(4)]
     client.batch(client.sign_genesis(name, config, [alice, bob, carol]) for name in names)
@@ -149,10 +148,17 @@ def test_a_watch_resumes_on_another_node(cluster, client, committee, rotate, ali
     assert next(event for event in watch if not event.item).epoch_hash == committee.epoch.hash
 
 
-def test_an_expired_cursor_is_reported(client, committee):
-    position = Position((quorate.views.Cursor(7, 0),), committee=committee.name)
-    with pytest.raises(CursorExpired):
-        next(client.watch(position))
+def test_no_new_epoch_holds_a_number_that_json_readers_round(
+    client, committee, config, alice, bob, carol
+):
+    def living(ms):
+        return config.changed(max_life=timedelta(milliseconds=ms))
+
+    client.found(f"{committee.name}-a", living(2**53 - 1), [alice, bob, carol]).open(b"", alice)
+    with pytest.raises(Invalid, match="longest life"):
+        client.found(f"{committee.name}-b", living(2**53), [alice, bob, carol])
+    with pytest.raises(Invalid, match="longest life"):
+        committee.propose(committee.epoch.successor(living(2**53)), alice)
 
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])

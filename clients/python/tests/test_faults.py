@@ -1,75 +1,9 @@
-"""Lost answers and lies, from a proxy that stands between the client and a real node."""
-
-import json
-import threading
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+"""Lost answers and lies."""
 
 import pytest
-import urllib3
-from msgspec.structs import replace
+from proxy import BUSY, LOCKED_OUT, honest, script
 
-from quorate import Client, Cluster, Decision, Invalid, Refused, Unknown
-
-BUSY = {"error": "unknown", "code": "busy", "message": "busy", "details": {}}
-LOCKED_OUT = {"error": "refused", "code": "unauthenticated", "message": "\x1b[2J", "details": {}}
-
-
-class Relay(BaseHTTPRequestHandler):
-    protocol_version = "HTTP/1.1"
-
-    def relay(self):
-        body = self.rfile.read(int(self.headers.get("Content-Length", 0))) or None
-        headers = {"Content-Type": "application/json"}
-        upstream = self.server.node.urlopen(self.command, self.path, body, headers)
-        self.server.peers.add(self.client_address)
-        answer = self.server.alter(self.path, upstream.json())
-        if answer is None:
-            self.close_connection = True
-            return
-        data = json.dumps(answer).encode()
-        self.send_response(400 if "error" in answer else 200)
-        self.send_header("Content-Length", str(len(data)))
-        self.end_headers()
-        self.wfile.write(data)
-
-    do_GET = do_POST = relay
-
-
-@pytest.fixture
-def proxy(cluster):
-    """`alter(path, answer)` gives what the client sees, or `None` to drop the connection."""
-    cluster = Cluster.load(cluster)
-    with ThreadingHTTPServer(("127.0.0.1", 0), Relay) as proxy:
-        proxy.node = urllib3.connection_from_url(f"http://{cluster.nodes[0].address}")
-        proxy.peers, proxy.alter = set(), lambda path, answer: answer
-        address = f"127.0.0.1:{proxy.server_port}"
-        cluster.nodes = tuple(replace(node, address=address) for node in cluster.nodes)
-        threading.Thread(target=proxy.serve_forever, args=[0.01]).start()
-        with Client(cluster, timeout=3) as proxy.client:
-            yield proxy
-        proxy.shutdown()
-
-
-@pytest.fixture
-def proxied(proxy, committee):
-    return proxy.client.committee(committee.name, trusted=committee.epoch)
-
-
-def script(proxy, route, *steps):
-    """Alters the next answers on a route, one step each. The last step repeats."""
-    steps = list(steps)
-
-    def alter(path, answer):
-        if not path.partition("?")[0].endswith(route):
-            return answer
-        step = steps.pop(0) if len(steps) > 1 else steps[0]
-        return step(answer) if callable(step) else step
-
-    proxy.alter = alter
-
-
-def honest(answer):
-    return answer
+from quorate import Decision, Interrupted, Invalid, PastRetention, Refused, Unknown
 
 
 def test_one_connection_serves_many_requests(proxy, proxied):
@@ -173,3 +107,17 @@ def test_a_server_cannot_rewrite_what_precedes_a_trusted_epoch(
     script(proxy, "/chain", rewritten)
     with pytest.raises(Invalid, match=reason):
         resumed.epoch_at(2)
+
+
+@pytest.mark.parametrize(("cause", "error"), [("retention", PastRetention), ("loss", Interrupted)])
+def test_a_history_names_its_gaps_and_fails_if_asked_for_more(cause, error, proxy, proxied, alice):
+    decision = proxied.open(b"kept", alice)
+    gaps = [
+        {"from_ms": 0, "until_ms": 999, "cause": cause},
+        {"from_ms": 2000, "until_ms": 2999, "cause": "restart"},
+    ]
+    script(proxy, "/history", lambda page: page | {"gaps": gaps})
+    assert [gap.cause for gap in proxied.history().gaps] == [cause, "restart"]
+    assert [view.id for view in proxied.history(since_ms=1000)] == [decision.id]
+    with pytest.raises(error, match="complete only from 1000 ms"):
+        proxied.history(since_ms=999)

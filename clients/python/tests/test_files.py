@@ -1,5 +1,6 @@
 """Keys as openssl and ssh-keygen write them, outside signers, and `cluster.toml`."""
 
+import base64
 import subprocess
 from types import SimpleNamespace
 
@@ -30,6 +31,7 @@ def mangle(text):
         ("openssl genpkey -algorithm ed25519 -outform DER -out key" + PUBLIC, None),
         (f"openssl genpkey {P256} -aes256 -pass pass:secret -out key" + PUBLIC, "secret"),
         ("openssl ecparam -name prime256v1 -genkey -out key" + PUBLIC, None),
+        ("openssl ecparam -name prime256v1 -genkey -param_enc explicit -out key" + PUBLIC, None),
         ("ssh-keygen -t ed25519 -N secret -f key", "secret"),
         ("ssh-keygen -t ecdsa -N '' -f key", None),
     ],
@@ -61,6 +63,51 @@ def test_other_keys_are_refused(tmp_path, command):
         PrivateKey.load(make_key(tmp_path, command))
     with pytest.raises(Invalid):
         load_public_key(tmp_path / "key.pub")
+
+
+def pem(label, der):
+    return b"-----BEGIN %b-----\n%b-----END %b-----\n" % (label, base64.encodebytes(der), label)
+
+
+@pytest.mark.parametrize("size", [30, 31, 32, 33])
+def test_a_p256_scalar_loads_with_or_without_its_leading_zeroes(tmp_path, size):
+    def der(kind, *parts):
+        return bytes([kind, sum(map(len, parts))]) + b"".join(parts)
+
+    scalar = int.from_bytes(b"\x7f" * min(size, 31), "big")
+    curve, secret = bytes.fromhex("06082a8648ce3d030107"), der(4, scalar.to_bytes(size, "big"))
+    sec1 = der(0x30, der(2, b"\1"), secret, der(0xA0, curve))
+    algorithm = der(0x30, bytes.fromhex("06072a8648ce3d0201"), curve)
+    pkcs8 = der(0x30, der(2, b"\0"), algorithm, der(4, der(0x30, der(2, b"\1"), secret)))
+    expected = PrivateKey(ec.derive_private_key(scalar, ec.SECP256R1())).public_key
+    for data in (sec1, pkcs8, pem(b"EC PRIVATE KEY", sec1), pem(b"PRIVATE KEY", pkcs8)):
+        (tmp_path / "key").write_bytes(data)
+        assert PrivateKey.load(tmp_path / "key").public_key == expected
+
+
+@pytest.mark.parametrize("algorithm", ["-algorithm ed25519", P256])
+def test_a_public_key_loads_as_the_command_line_loads_it(tmp_path, cli, algorithm):
+    key = PrivateKey.load(make_key(tmp_path, f"openssl genpkey {algorithm} -out key" + PUBLIC))
+    bare = b"".join((tmp_path / "key.pub").read_bytes().splitlines()[1:-1])
+    text = key.public_key.encode()
+    for data in (bare, mangle(bare), b"# alice\n\n" + text):
+        (tmp_path / "key.pub").write_bytes(data)
+        assert load_public_key(tmp_path / "key.pub") == key.public_key
+        assert key.public_key in cli("key", "show", "key.pub")
+
+
+def test_a_key_that_cannot_be_used_is_refused_by_its_true_cause(tmp_path):
+    private = make_key(tmp_path, "ssh-keygen -t ed25519 -N secret -Z 3des-cbc -f key")
+    public = tmp_path / "key.pub"
+    with pytest.raises(Invalid, match=r"3des-cbc.*ssh-keygen -p"):
+        PrivateKey.load(private, "secret")
+    with pytest.raises(Invalid, match="this is a public key"):
+        PrivateKey.load(public)
+    with pytest.raises(Invalid, match="this is a private key"):
+        load_public_key(private)
+    public.write_bytes(public.read_bytes() * 2)
+    with pytest.raises(Invalid, match="more than one key"):
+        load_public_key(public)
 
 
 def test_a_saved_key_is_private_and_never_overwritten(tmp_path, alice, bob):

@@ -126,6 +126,9 @@ def test_audit_exports(story, cli, name):
     assert (audit.outcomes, audit.unverified) == ({"approved": 2}, {"proposal": 2})
     assert {certificate.payload for certificate in seen} == {b"first", b"second"}
 
+    assert audit.coverage.complete_from_ms == 0
+    assert audit.coverage.complete_until_ms >= max(each.opened_ms for each in seen)
+
     lines = path.read_text().splitlines()
     at = next(n for n, line in enumerate(lines) if "receipt" in line and "opened_ms" in line)
     tampered = json.dumps(json.loads(lines[at]) | {"approvals": []})

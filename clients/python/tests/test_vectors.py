@@ -18,6 +18,7 @@ from quorate import (
     Open,
     PrivateKey,
     Proposal,
+    RosterHistory,
     Trust,
     Vote,
 )
@@ -32,7 +33,7 @@ def load(name):
 
 
 MESSAGES, SIGNATURES = load("messages"), load("signatures")
-CHAINS, CERTIFICATES = load("chains"), load("certificates")
+CHAINS, CERTIFICATES, ROSTERS = load("chains"), load("certificates"), load("rosters")
 
 
 def each(cases):
@@ -135,6 +136,14 @@ def test_certificate(case):
         quorate.verify_certificate(certificate, chain, trust)
 
 
+@each(ROSTERS["cases"])
+def test_roster(case):
+    trust = parse(case["trust"], Trust)
+    with verdict(case["valid"]):
+        nodes = trust.extended(parse(case["history"], RosterHistory)).nodes
+    assert not case["valid"] or nodes == set(case["nodes"])
+
+
 def endorsements(message):
     return tuple(Endorsement.by(key_named(name), message) for name in ("alice", "bob", "carol"))
 
@@ -210,8 +219,26 @@ def test_no_value_of_a_certificate_can_be_changed():
             quorate.verify_certificate(parse(copy, Certificate), chain, trust)
 
 
+def test_no_value_of_a_roster_can_be_changed():
+    case = ROSTERS["cases"][1]
+    trust = parse(case["trust"], Trust)
+    for copy in spoiled(case["history"]):
+        with pytest.raises(Invalid):
+            trust.extended(parse(copy, RosterHistory))
+
+
 def test_no_value_of_a_chain_can_be_changed():
     trust = parse(CHAINS["trust"], Trust)
     for copy in spoiled(CHAINS["cases"][0]["chain"]):
         with pytest.raises(Invalid):
             quorate.verify_chain(parse(copy, Chain), trust)
+
+
+def test_an_old_chain_with_a_number_above_2_to_the_53_still_verifies():
+    trust, first = parse(CHAINS["trust"], Trust), parse(CERTIFICATES["captured"], Epoch)
+    epoch = replace(first, config=replace(first.config, max_life_ms=2**63 + 1))
+    keys = (key_named(member.name) for member in epoch.config.members)
+    founders = tuple(Endorsement.by(key, epoch.founding_message) for key in keys)
+    receipt = Endorsement.by(key_named("node"), epoch_receipt_message(epoch.hash))
+    saved = quorate.to_json(Chain((Link(quorate.Genesis(epoch, founders)),), receipt, 1))
+    assert quorate.verify_chain(quorate.from_json(saved, Chain), trust).head == epoch

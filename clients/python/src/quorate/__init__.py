@@ -1,7 +1,7 @@
 """A client and offline verifier for Quorate. Start with `Client`, or with `verify_chain`."""
 
-from .audit import Audit, verify_audit
-from .client import Client, Listing
+from .audit import Audit, Coverage, verify_audit
+from .client import Client
 from .cluster import Cluster
 from .committee import Committee
 from .encoding import from_json, shard_of, to_json
@@ -9,8 +9,10 @@ from .epochs import Config, Epoch, Member
 from .errors import (
     CursorExpired,
     Failure,
+    Interrupted,
     Invalid,
     NotFound,
+    PastRetention,
     QuorateError,
     Refused,
     Stale,
@@ -19,9 +21,8 @@ from .errors import (
 )
 from .items import Decision, Rotation
 from .keys import PrivateKey, Signer, load_public_key
+from .lists import History, Listing
 from .messages import (
-    Certificate,
-    Chain,
     Endorsement,
     Genesis,
     Open,
@@ -32,9 +33,12 @@ from .messages import (
     Terms,
     Vote,
 )
+from .position import Position
+from .proofs import Certificate, Chain
+from .roster import RosterHistory
 from .verify import Trust, VerifiedChain, verify_certificate, verify_chain
-from .views import DecisionView, Event, LiveEpoch, Opened, ProposalView, Reply, Tally
-from .watch import Pending, Position, Watch
+from .views import DecisionView, Event, Gap, LiveEpoch, Opened, ProposalView, Reply, Tally
+from .watch import Pending, Watch
 
 __all__ = [
     "Audit",
@@ -44,6 +48,7 @@ __all__ = [
     "Cluster",
     "Committee",
     "Config",
+    "Coverage",
     "CursorExpired",
     "Decision",
     "DecisionView",
@@ -51,7 +56,10 @@ __all__ = [
     "Epoch",
     "Event",
     "Failure",
+    "Gap",
     "Genesis",
+    "History",
+    "Interrupted",
     "Invalid",
     "Listing",
     "LiveEpoch",
@@ -59,6 +67,7 @@ __all__ = [
     "NotFound",
     "Open",
     "Opened",
+    "PastRetention",
     "Pending",
     "Position",
     "PrivateKey",
@@ -68,6 +77,7 @@ __all__ = [
     "Refused",
     "Reply",
     "Request",
+    "RosterHistory",
     "Rotation",
     "SignedOpen",
     "SignedProposal",

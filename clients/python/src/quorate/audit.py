@@ -12,8 +12,20 @@ from msgspec import Raw, Struct
 
 from .encoding import from_json
 from .errors import Invalid
-from .messages import Certificate, Chain
+from .proofs import Certificate, Chain
+from .roster import RosterHistory
 from .verify import Trust, VerifiedChain, verify_certificate, verify_chain
+from .views import Gap
+
+
+class Coverage(Struct, frozen=True):
+    """The opening times of which an export holds every decision, on the service's word."""
+
+    complete_from_ms: int
+    complete_until_ms: int
+    """Not included."""
+    gaps: tuple[Gap, ...]
+    """The history's gaps within the period that was asked for."""
 
 
 @dataclass
@@ -23,6 +35,8 @@ class Audit:
     """How many verified decisions have each outcome."""
     unverified: Counter[str] = field(default_factory=Counter)
     """How many `proposal` and `unproven` lines there are. They carry no proof."""
+    coverage: Coverage | None = None
+    """`None` for an export by version 0.1.0, which does not say what it lacks."""
 
 
 class _Export(Struct):
@@ -36,6 +50,7 @@ class Header(Struct):
 
 class _Count(Struct):
     lines: int
+    coverage: Coverage | None = None
 
 
 class Trailer(Struct):
@@ -49,7 +64,10 @@ def verify_audit(
     genesis: str | None = None,
     on_certificate: Callable[[Certificate], object] = lambda _: None,
 ) -> Audit:
-    """Checks the chain and every certificate. No check can show that none was left out."""
+    """Checks the chain and every certificate.
+
+    No signature shows that none was left out, so see the result's `coverage`.
+    """
     number = 0
 
     def lines() -> Iterator[bytes]:
@@ -73,25 +91,30 @@ def _verify(
     on_certificate: Callable[[Certificate], object],
 ) -> Audit:
     header = from_json(next(lines, b""), Header)
-    chain = verify_chain(from_json(next(lines, b""), Chain), trust, genesis=genesis)
-    if chain.head.committee != header.export.committee:
-        raise Invalid("the chain is not that of the committee in the header")
-    audit = Audit(chain)
+    audit: Audit | None = None
     seen: set[str] = set()
-    for count, line in enumerate(lines, start=2):
+    for count, line in enumerate(lines, start=1):
         fields = list(from_json(line, dict[str, Raw]))
-        if fields == ["end"]:
-            if from_json(line, Trailer).end.lines != count or next(lines, None):
+        if "charter" in fields:
+            trust = trust.extended(from_json(line, RosterHistory))
+        elif audit is None:
+            audit = Audit(verify_chain(from_json(line, Chain), trust, genesis=genesis))
+            if audit.chain.head.committee != header.export.committee:
+                raise Invalid("the chain is not that of the committee in the header")
+        elif fields == ["end"]:
+            end = from_json(line, Trailer).end
+            if end.lines != count or next(lines, None):
                 raise Invalid("lines were added or removed")
+            audit.coverage = end.coverage
             return audit
-        if fields in (["proposal"], ["unproven"]):
+        elif fields in (["proposal"], ["unproven"]):
             audit.unverified.update(fields)
-            continue
-        certificate = from_json(line, Certificate)
-        verify_certificate(certificate, chain, trust)
-        if certificate.id in seen:
-            raise Invalid("a decision appears twice")
-        seen.add(certificate.id)
-        audit.outcomes[certificate.outcome] += 1
-        on_certificate(certificate)
+        else:
+            certificate = from_json(line, Certificate)
+            verify_certificate(certificate, audit.chain, trust)
+            if certificate.id in seen:
+                raise Invalid("a decision appears twice")
+            seen.add(certificate.id)
+            audit.outcomes[certificate.outcome] += 1
+            on_certificate(certificate)
     raise Invalid("the export is cut short")

@@ -5,33 +5,27 @@ from __future__ import annotations
 import os
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
 from datetime import timedelta
 from functools import cached_property
 
 from . import writes
 from .cluster import Cluster
-from .committee import Committee, chain_page
+from .committee import Committee
 from .encoding import check_key, check_name
 from .epochs import Config, Epoch
 from .errors import Failure, Invalid, Unknown
+from .follower import RosterFollower
 from .keys import Signer
+from .lists import Listing, all_committees, chain_page
 from .messages import Genesis, Request
-from .transport import Transport, attempts
-from .verify import verify_chain
-from .views import CommitteePage, Cursor, ItemPage, Network, Reply
-from .watch import PAGE, Pending, Position, Watch, all_items
+from .position import Item, Memory, Position
+from .streams import Directory, InboxStream
+from .transport import Transport
+from .verify import Trust, verify_chain
+from .views import Cursor, ItemPage, Network, Reply
+from .watch import Pending, Watch
 
 SHARDS_READ_AT_ONCE = 32
-
-
-@dataclass(frozen=True)
-class Listing:
-    """Live epochs in the order of their committees' names, on the server's word."""
-
-    epochs: list[Epoch]
-    unreachable: tuple[int, ...]
-    """Shards whose committees a partial listing may lack."""
 
 
 class Client:
@@ -52,9 +46,9 @@ class Client:
     ) -> None:
         if not isinstance(cluster, Cluster):
             cluster = Cluster.load(cluster)
-        self.trust = cluster.trust
         self.submit_within = submit_within
         self.transport = Transport(cluster, timeout, via)
+        self.roster = RosterFollower(self.transport, cluster.trust)
 
     def __enter__(self) -> Client:
         return self
@@ -64,6 +58,11 @@ class Client:
 
     def close(self) -> None:
         self.transport.close()
+
+    @property
+    def trust(self) -> Trust:
+        """That of `cluster.toml`, and the nodes that the fleet is since known to have admitted."""
+        return self.roster.trust
 
     @cached_property
     def network(self) -> Network:
@@ -89,7 +88,7 @@ class Client:
         """
         if trusted is None:
             first = chain_page(self.transport, check_name(name), 1, 1)
-            trusted = verify_chain(first, self.trust).head
+            trusted = verify_chain(first, self.roster.trust_for(first.receipt)).head
         if (trusted.network, trusted.committee) != (self.trust.network, name):
             raise Invalid(f"the epoch is not one of {name} in this network")
         if genesis not in (None, trusted.genesis_hash):
@@ -100,15 +99,7 @@ class Client:
 
     def committees(self, key: str | None = None, *, partial: bool = False) -> Listing:
         """All committees, or those that hold `key`. Unless `partial`, every shard must answer."""
-        epochs: list[Epoch] = []
-        unreachable: set[int] = set()
-        after = None
-        while True:
-            page = self._committee_page(key and check_key(key), after, partial)
-            epochs += page.epochs
-            unreachable.update(page.unreachable)
-            if not (after := page.next):
-                return Listing(epochs, tuple(sorted(unreachable)))
+        return all_committees(self.transport, None if key is None else check_key(key), partial)
 
     def inbox(self, key: str, *, partial: bool = False) -> Pending:
         """What `key` can still vote on, soonest deadline first.
@@ -117,31 +108,36 @@ class Client:
         """
         check_key(key)
         unreachable: list[int] = []
+        directory = Directory(self)
 
-        def read(shard: int) -> ItemPage:
+        def read(shard: int) -> tuple[ItemPage, Memory]:
+            stream = InboxStream(self, key, shard, directory)
             try:
-                return all_items(self.transport, f"/inbox/{key}/{shard}")
+                start, page = stream.events(), stream.listed()
             except Unknown:
                 if not partial:
                     raise
                 unreachable.append(shard)
-                # A watch from the very start replays the shard or expires, but skips nothing.
-                return ItemPage((), (), Cursor(0, 0))
+                # A watch from the very start tells all that the shard keeps, and skips nothing.
+                return ItemPage((), (), Cursor(0, 0)), Memory()
+            # A full survey asks each of the key's committees, so it is left to a watch.
+            items = {view.id: Item.of(view, "open") for view in page.items}
+            return page, Memory(start.time_ms, items=items)
 
         with ThreadPoolExecutor(SHARDS_READ_AT_ONCE) as pool:
-            parts = list(pool.map(read, range(len(self.network.shards))))
-        decisions = (decision for part in parts for decision in part.decisions)
-        proposals = (proposal for part in parts for proposal in part.proposals)
+            pages, memories = zip(*pool.map(read, range(len(self.network.shards))), strict=True)
+        decisions = (decision for page in pages for decision in page.decisions)
+        proposals = (proposal for page in pages for proposal in page.proposals)
         return Pending(
             sorted(decisions, key=lambda view: view.deadline_ms),
-            sorted(proposals, key=lambda view: view.proposal.body.terms.deadline_ms),
-            Position(tuple(part.cursor for part in parts), key=key),
+            sorted(proposals, key=lambda view: view.deadline_ms),
+            Position(tuple(page.cursor for page in pages), key=key, memories=memories),
             tuple(sorted(unreachable)),
         )
 
     def watch(self, position: Position) -> Watch:
         """Events after the `position` of an inbox, a pending list or an earlier watch."""
-        return Watch(self.transport, position)
+        return Watch(self, position)
 
     def submit(self, request: Request) -> Reply:
         """Sends a signed request. Sending it again is always safe."""
@@ -153,13 +149,3 @@ class Client:
         They run in any order, so send a vote only after its open or proposal was answered.
         """
         return writes.submit_all(self.transport, requests)
-
-    def _committee_page(self, key: str | None, after: str | None, partial: bool) -> CommitteePage:
-        for _ in attempts(self.transport.deadline()):
-            page = self.transport.get(
-                "/committees", CommitteePage, key=key, after=after, limit=PAGE
-            )
-            if partial or not page.unreachable:
-                return page
-            self.transport.move_on()
-        raise Unknown("incomplete", "some shards did not answer", {"shards": page.unreachable})

@@ -11,7 +11,7 @@ import msgspec
 import tomli
 from msgspec import Meta, Struct
 
-from .encoding import Hash, PublicKey
+from .encoding import Address, Hash, PublicKey
 from .errors import Invalid
 from .verify import Trust
 
@@ -19,7 +19,7 @@ from .verify import Trust
 class Node(Struct, frozen=True, forbid_unknown_fields=True):
     id: int
     key: PublicKey
-    address: Annotated[str, Meta(pattern=r"\A(\[[0-9a-fA-F:.]+\]|[\w.-]+):[0-9]{1,5}\Z")]
+    address: Address
 
 
 class Cluster(Struct, forbid_unknown_fields=True):
@@ -31,6 +31,8 @@ class Cluster(Struct, forbid_unknown_fields=True):
     tls: bool = False
     token: str | None = None
     token_file: str | None = None
+    retired_keys: tuple[PublicKey, ...] = ()
+    distrusted_keys: tuple[PublicKey, ...] = ()
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Cluster:
@@ -48,7 +50,8 @@ class Cluster(Struct, forbid_unknown_fields=True):
 
     @property
     def trust(self) -> Trust:
-        return Trust(self.network, frozenset(node.key for node in self.nodes), self.fleet_genesis)
+        keys = frozenset(node.key for node in self.nodes).union(self.retired_keys)
+        return Trust(self.network, keys, self.fleet_genesis, frozenset(self.distrusted_keys))
 
     def headers(self) -> dict[str, str]:
         headers = {"Quorate-Network": self.network}

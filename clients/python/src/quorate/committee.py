@@ -8,19 +8,26 @@ from __future__ import annotations
 import threading
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from datetime import timedelta
 from typing import TYPE_CHECKING, cast
 
+from msgspec.structs import replace
+
 from .encoding import check_id
 from .epochs import MILLISECOND, Epoch
-from .errors import Failure, Invalid, Unknown
+from .errors import CursorExpired, Failure, Invalid, Unknown
 from .items import Decision, Rotation
 from .keys import Signer, check_enrollable, check_signature, signature_by
-from .messages import Certificate, Chain, Open, Proposal, SignedOpen, SignedProposal, Terms
-from .transport import Transport
+from .lists import PAGE, History, chain_page
+from .messages import Open, Proposal, SignedOpen, SignedProposal, Terms, unsent
+from .position import Position
+from .proofs import Certificate, Chain
+from .streams import Stream
+from .transport import attempts
 from .verify import VerifiedChain, verify_certificate, verify_chain
-from .views import DecisionView, EventPage, LiveEpoch, Opened, ProposalView
-from .watch import PAGE, Pending, Position, Watch, all_items, item_pages
+from .views import DecisionView, LiveEpoch, Opened, ProposalView
+from .watch import Pending, Watch
 
 if TYPE_CHECKING:
     from .client import Client
@@ -70,9 +77,10 @@ class Committee:
         pages = list(self._pages(1, self.refresh().number))
         links = tuple(link for page in pages for link in page.links)
         chain = Chain(links, pages[-1].receipt, pages[-1].live)
-        verified = verify_chain(chain, self.client.trust, genesis=self.genesis)
+        roster = self.client.roster
+        verified = verify_chain(chain, roster.trust_for(chain.receipt), genesis=self.genesis)
         self.check_activated(verified.head.number, verified.head.hash)
-        return chain
+        return replace(chain, roster=roster.history_for(chain.receipt))
 
     def open(self, payload: bytes, opener: Signer, *, life: timedelta | None = None) -> Decision:
         """Opens a decision. This is not a vote."""
@@ -100,17 +108,13 @@ class Committee:
 
     def decision(self, id: str) -> Decision:
         """Fetches and verifies a decision, to review and vote on."""
-        certificate = self.certificate(id)
+        certificate = self._certificate(id)
         return Decision(self, certificate.open.body, certificate.epoch.hash)
 
     def certificate(self, id: str) -> Certificate:
-        """The verified proof of where a decision stands."""
-        path = f"{self._path}/decisions/{check_id(id)}/certificate"
-        certificate = self.client.transport.get(path, Certificate)
-        if certificate.id != id:
-            raise Invalid("the certificate is that of another decision")
-        verify_certificate(certificate, self._reach(certificate.epoch.number), self.client.trust)
-        return certificate
+        """The verified proof of where a decision stands, to hand to an offline verifier."""
+        certificate = self._certificate(id)
+        return replace(certificate, roster=self.client.roster.history_for(certificate.receipt))
 
     def propose(self, next: Epoch, proposer: Signer, *, life: timedelta | None = None) -> Rotation:
         """Proposes `committee.epoch.successor(config)`. This is not a vote.
@@ -118,10 +122,11 @@ class Committee:
         It takes an epoch rather than a `Config`, so that a change which was worked out before a
         rival rotation is refused as `Stale` and cannot undo that rotation.
         """
+        next.config.check_new()
         terms = self._terms(self._read_live().generation, life, PROPOSAL_LIFE)
         body = Proposal(next, proposer.public_key, terms)
         rotation = self._rotation(body)
-        self.client.submit(SignedProposal(body, signature_by(proposer, body.message)))
+        self.client.submit(unsent(SignedProposal(body, signature_by(proposer, body.message))))
         return rotation
 
     def rotation(self, id: str) -> Rotation:
@@ -134,27 +139,46 @@ class Committee:
         return self._rotation(signed.body)
 
     def pending(self) -> Pending:
-        items = all_items(self.client.transport, f"{self._path}/pending")
-        position = Position((items.cursor,), committee=self.name)
-        return Pending(list(items.decisions), list(items.proposals), position)
+        stream = Stream(self.client, self.name)
+        for _ in attempts(self.client.transport.deadline()):
+            cursor = stream.events().cursor
+            # The cursor expires if the shard restarts meanwhile.
+            with suppress(CursorExpired):
+                memory, views = stream.survey(cursor)
+                return Pending(
+                    [view for view in views if isinstance(view, DecisionView)],
+                    [view for view in views if isinstance(view, ProposalView)],
+                    Position((cursor,), committee=self.name, memories=(memory,)),
+                )
+        raise Unknown("incomplete", "events passed faster than the list could be read")
 
-    def history(self) -> Iterator[DecisionView | ProposalView]:
-        """Every decision and proposal that is still kept, on the server's word."""
-        for page in item_pages(self.client.transport, f"{self._path}/history"):
-            yield from page.decisions
-            yield from page.proposals
+    def history(self, *, since_ms: int | None = None) -> History:
+        """Every decision and proposal that is still kept. Its `gaps` say what may be missing.
+
+        With `since_ms` it holds at least all that opened from then on, or raises `PastRetention`
+        or `Interrupted`.
+        """
+        return History(self.client.transport, self.name, since_ms)
 
     def watch(self) -> Watch:
         """Events from now on."""
-        cursor = self.client.transport.get(f"{self._path}/events", EventPage).cursor
-        return self.client.watch(Position((cursor,), committee=self.name))
+        return self.client.watch(self.pending().position)
+
+    def _certificate(self, id: str) -> Certificate:
+        path = f"{self._path}/decisions/{check_id(id)}/certificate"
+        certificate = self.client.transport.get(path, Certificate)
+        if certificate.id != id:
+            raise Invalid("the certificate is that of another decision")
+        chain = self._reach(certificate.epoch.number)
+        verify_certificate(certificate, chain, self.client.roster.trust_for(certificate.receipt))
+        return certificate
 
     def _sign_open(
         self, payload: bytes, opener: Signer, generation: int, life: timedelta | None
     ) -> SignedOpen:
         terms = self._terms(generation, life, DECISION_LIFE)
         body = Open(self.name, self.genesis, opener.public_key, terms, payload.hex())
-        return SignedOpen(body, signature_by(opener, body.message))
+        return unsent(SignedOpen(body, signature_by(opener, body.message)))
 
     def _terms(self, generation: int, life: timedelta | None, usual: timedelta) -> Terms:
         if life is None:
@@ -199,7 +223,8 @@ class Committee:
             chain = self._chain
             if number > chain.head.number:
                 for page in self._pages(chain.head.number + 1, number):
-                    newer = verify_chain(page, self.client.trust, trusted=chain.head)
+                    trust = self.client.roster.trust_for(page.receipt)
+                    newer = verify_chain(page, trust, trusted=chain.head)
                     self._chain = chain = VerifiedChain(newer.head, chain.hashes + newer.hashes[1:])
             elif 1 <= number < chain.first:
                 self._chain = self._with_ancestors(chain, number)
@@ -230,12 +255,3 @@ class Committee:
                 yield page
                 page = coming.result()
         yield page
-
-
-def chain_page(transport: Transport, name: str, first: int, limit: int) -> Chain:
-    """Unverified, but numbered as asked."""
-    page = transport.get(f"/committees/{name}/chain", Chain, 0, **{"from": first, "limit": limit})
-    numbers = [link.epoch.number for link in page.links]
-    if not numbers or numbers != list(range(first, first + min(len(numbers), limit))):
-        raise Invalid(f"the answer is not the chain of {name} from epoch {first}")
-    return page

@@ -6,6 +6,7 @@ Hashes, ids, keys and signatures stay in their text form, lower-case, so that th
 
 import hashlib
 import re
+from collections.abc import Sequence
 from typing import Annotated, TypeVar
 
 import msgspec
@@ -22,6 +23,7 @@ _ID = re.compile(r"[0-9a-f]{80}")
 Name = Annotated[str, Meta(pattern=rf"\A{_NAME.pattern}\Z")]
 PublicKey = Annotated[str, Meta(pattern=rf"\A(?:{_KEY.pattern})\Z")]
 Id = Annotated[str, Meta(pattern=rf"\A{_ID.pattern}\Z")]
+Address = Annotated[str, Meta(pattern=r"\A(\[[0-9a-fA-F:.]+\]|[\w.-]+):[0-9]{1,5}\Z")]
 Hash = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 Nonce = Annotated[str, Meta(pattern=r"\A[0-9a-f]{32}\Z")]
 Signature = Annotated[str, Meta(pattern=r"\A[0-9a-f]{128}\Z")]
@@ -76,6 +78,10 @@ def u64(number: int) -> bytes:
 
 def sized(data: bytes) -> bytes:
     return u64(len(data)) + data
+
+
+def listed(items: Sequence[bytes]) -> bytes:
+    return u64(len(items)) + b"".join(items)
 
 
 def fixed(digits: str, size: int = 32) -> bytes:

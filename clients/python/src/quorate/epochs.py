@@ -16,6 +16,7 @@ from .encoding import (
     digest,
     fixed,
     key_bytes,
+    listed,
     sized,
     tag,
     u64,
@@ -24,6 +25,7 @@ from .errors import Invalid
 
 MAX_MEMBERS = 1_000
 MAX_WEIGHT = 65_535
+MAX_EXACT_NUMBER = 2**53 - 1
 MILLISECOND = timedelta(milliseconds=1)
 
 
@@ -141,9 +143,15 @@ class Config(Signable, frozen=True, dict=True):
 
     def encode(self) -> bytes:
         numbers = (self.threshold, self.rotation_threshold, self.max_life_ms, self.frozen)
-        return b"".join(
-            (u64(len(self.members)), *map(Member.encode, self.members), *map(u64, numbers))
-        )
+        return listed([member.encode() for member in self.members]) + b"".join(map(u64, numbers))
+
+    def check_new(self) -> None:
+        """Raises `Invalid` unless a new epoch may hold this. An old one that does stays valid."""
+        if self.max_life_ms > MAX_EXACT_NUMBER:
+            raise Invalid(
+                f"the longest life is above {MAX_EXACT_NUMBER} ms, which JSON readers round; "
+                "choose a shorter `max_life`"
+            )
 
 
 class Epoch(Signable, frozen=True, dict=True):

@@ -40,6 +40,7 @@ class Unknown(Failure):
     """The deadline passed, and the request may or may not have had an effect.
 
     For a write, pass `request` to `Client.submit`. Signing afresh would make a second request.
+    The code `unsettled` means that one copy was refused, but that another may yet take effect.
     """
 
     request: Request | None = None
@@ -52,7 +53,7 @@ class Unknown(Failure):
 
 
 class Refused(Failure):
-    """The request had no effect."""
+    """The request does not take effect, now or later, unless it is sent again."""
 
 
 class NotFound(Refused):
@@ -63,5 +64,20 @@ class Stale(Refused):
     """The committee has moved on from the epoch that the request names."""
 
 
+class Interrupted(Refused):
+    """This was signed before most of its shard restarted, and the shard has no record of it.
+
+    It will never run now, but it may have run in a part of the history that was lost.
+    """
+
+
+class PastRetention(Refused):
+    """This is older than the network's retention. It may well have existed."""
+
+
 class CursorExpired(Refused):
-    """A watch fell too far behind. List again, and watch from the position that the list gives."""
+    """A watch was away for so long that the service no longer holds all that it missed.
+
+    The watch has given what is still known, and goes on. `details` has the `gaps` in the history,
+    and the `ids` of items whose outcome is gone.
+    """

@@ -14,9 +14,10 @@ from typing import TYPE_CHECKING, ClassVar, Generic, TypeVar, cast
 from .epochs import Epoch
 from .errors import Invalid, StillOpen
 from .keys import Signer, signature_by
-from .messages import Certificate, Choice, Open, Proposal, Subject, Vote, vote_message
+from .messages import Choice, Open, Proposal, Subject, Vote, unsent, vote_message
+from .proofs import Certificate
+from .transport import LONG_POLL_S
 from .views import DecisionView, ProposalView, Tally
-from .watch import LONG_POLL_S
 
 if TYPE_CHECKING:
     from .committee import Committee
@@ -41,7 +42,7 @@ class _Item(Generic[Body, Count]):
     def sign_vote(self, choice: Choice, signer: Signer) -> Vote:
         """Signs without sending, for `Client.batch`."""
         message = vote_message(self.subject, self.epoch_hash, self.id, choice)
-        return Vote(
+        vote = Vote(
             committee=self.committee.name,
             subject=self.subject,
             id=self.id,
@@ -50,6 +51,7 @@ class _Item(Generic[Body, Count]):
             voter=signer.public_key,
             signature=signature_by(signer, message),
         )
+        return unsent(vote)
 
     def approve(self, signer: Signer) -> Count:
         """From a key that a rotation adds, this is its consent."""

@@ -1,4 +1,4 @@
-"""Keys, key files, and the strict rule for a valid signature."""
+"""Keys, and the strict rule for a valid signature."""
 
 from __future__ import annotations
 
@@ -6,20 +6,19 @@ import os
 from functools import lru_cache
 from typing import Literal, Protocol
 
-from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, utils
 from nacl.bindings import crypto_core_ed25519_is_valid_point, crypto_sign_open
 from nacl.exceptions import BadSignatureError
 
-from .encoding import BOM, check_key
+from . import keyfiles
+from .encoding import check_key
 from .errors import Invalid
 
-MAX_KEY_FILE_BYTES = 64 * 1024
 MAX_CACHED_KEYS = 16_384
 
 _ECDSA = ec.ECDSA(hashes.SHA256())
-_UNREADABLE = (ValueError, TypeError, UnsupportedAlgorithm)
 
 
 class Signer(Protocol):
@@ -51,17 +50,10 @@ class PrivateKey:
     @classmethod
     def load(cls, path: str | os.PathLike[str], passphrase: str | None = None) -> PrivateKey:
         """Reads a PKCS#8, SEC1 or OpenSSH file."""
-        data = _read_key_file(path)
-        password = passphrase.encode() if passphrase else None
-        key: object
+        data = keyfiles.read(path)
         try:
-            if b"-----BEGIN OPENSSH" in data:
-                key = serialization.load_ssh_private_key(_tidy(data), password)
-            elif b"-----BEGIN" in data:
-                key = serialization.load_pem_private_key(_tidy(data), password)
-            else:
-                key = serialization.load_der_private_key(data, password)
-        except _UNREADABLE as error:
+            key = keyfiles.private_key(data, passphrase.encode() if passphrase else None)
+        except keyfiles.UNREADABLE as error:
             raise Invalid(f"cannot read a private key from {path}: {error}") from None
         if not isinstance(key, ed25519.Ed25519PrivateKey | ec.EllipticCurvePrivateKey):
             raise Invalid(f"{path} is neither an Ed25519 nor a P-256 key")
@@ -89,20 +81,13 @@ class PrivateKey:
 
 
 def load_public_key(path: str | os.PathLike[str]) -> str:
-    """Reads a file in Quorate's text form, an OpenSSH line, or SubjectPublicKeyInfo."""
-    data = _read_key_file(path)
-    text = _tidy(data).strip()
+    """Reads a file in Quorate's text form, an OpenSSH line, or any SubjectPublicKeyInfo."""
+    data = keyfiles.read(path)
     try:
-        if text.startswith((b"ed25519:", b"p256:")):
-            key = text.decode()
-        elif text.startswith((b"ssh-", b"ecdsa-")):
-            key = _text_of(serialization.load_ssh_public_key(text))
-        elif b"-----BEGIN" in text:
-            key = _text_of(serialization.load_pem_public_key(text))
-        else:
-            key = _text_of(serialization.load_der_public_key(data))
+        found = keyfiles.public_key(data)
+        key = found if isinstance(found, str) else _text_of(found)
         check_enrollable(key)
-    except _UNREADABLE as error:
+    except keyfiles.UNREADABLE as error:
         raise Invalid(f"cannot read a public key from {path}: {error}") from None
     return key
 
@@ -169,16 +154,3 @@ def _from_der(signature: bytes) -> bytes:
         return r.to_bytes(32, "big") + s.to_bytes(32, "big")
     except (ValueError, OverflowError):
         raise Invalid("a P-256 signature is 64 bytes, or DER") from None
-
-
-def _read_key_file(path: str | os.PathLike[str]) -> bytes:
-    with open(path, "rb") as file:
-        data = file.read(MAX_KEY_FILE_BYTES + 1)
-    if len(data) > MAX_KEY_FILE_BYTES:
-        raise Invalid(f"{path} is too large to be a key")
-    return data
-
-
-def _tidy(text: bytes) -> bytes:
-    """Undoes what editors and mail add: a byte order mark, CRLF and stray spaces."""
-    return b"".join(line.strip() + b"\n" for line in text.removeprefix(BOM).splitlines())

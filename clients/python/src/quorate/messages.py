@@ -10,7 +10,8 @@ import time
 from collections.abc import Iterable
 from datetime import timedelta
 from functools import cached_property
-from typing import Literal
+from typing import Literal, TypeVar
+from weakref import WeakValueDictionary
 
 from msgspec import field
 
@@ -37,12 +38,13 @@ MAX_PAYLOAD_BYTES = 131_072
 
 Subject = Literal["decision", "proposal"]
 Choice = Literal["approve", "reject", "withdraw"]
-DecisionOutcome = Literal["open", "approved", "rejected", "withdrawn", "expired"]
-ProposalOutcome = Literal["open", "executed", "rejected", "withdrawn", "expired", "stale"]
+DecisionOutcome = Literal["open", "approved", "rejected", "withdrawn", "expired", "interrupted"]
+ProposalOutcome = Literal[
+    "open", "executed", "rejected", "withdrawn", "expired", "stale", "interrupted"
+]
 
 _SUBJECTS = {"decision": b"\1", "proposal": b"\2"}
 _CHOICES = {"approve": b"\1", "reject": b"\2", "withdraw": b"\3"}
-_OUTCOMES = {"open": 0, "approved": 1, "rejected": 2, "withdrawn": 3, "expired": 4}
 
 
 class Terms(Signable, frozen=True):
@@ -104,7 +106,7 @@ class Open(Signable, frozen=True, dict=True):
         return tag("open") + fixed(self.id, 40)
 
 
-class SignedOpen(Signable, frozen=True):
+class SignedOpen(Signable, frozen=True, weakref=True):
     body: Open
     signature: Signature
 
@@ -125,12 +127,12 @@ class Proposal(Signable, frozen=True, dict=True):
         return tag("propose") + fixed(self.id, 40)
 
 
-class SignedProposal(Signable, frozen=True):
+class SignedProposal(Signable, frozen=True, weakref=True):
     body: Proposal
     signature: Signature
 
 
-class Vote(Signable, frozen=True):
+class Vote(Signable, frozen=True, weakref=True):
     committee: Name
     subject: Subject
     id: Id
@@ -155,13 +157,15 @@ class Endorsement(Signable, frozen=True):
         return cls(signer.public_key, signature_by(signer, message))
 
 
-class Genesis(Signable, frozen=True):
+class Genesis(Signable, frozen=True, weakref=True):
     epoch: Epoch
     founders: tuple[Endorsement, ...]
 
     @classmethod
     def signed(cls, epoch: Epoch, founders: Iterable[Signer]) -> Genesis:
-        return cls(epoch, tuple(Endorsement.by(key, epoch.founding_message) for key in founders))
+        epoch.config.check_new()
+        message = epoch.founding_message
+        return unsent(cls(epoch, tuple(Endorsement.by(key, message) for key in founders)))
 
 
 class PassedProposal(Signable, frozen=True):
@@ -187,42 +191,22 @@ class Link(Signable, frozen=True, omit_defaults=True):
         return self.genesis.epoch
 
 
-class Chain(Signable, frozen=True):
-    links: tuple[Link, ...]
-    receipt: Endorsement
-    live: int
-    """Not signed: it only says whether more pages follow."""
-
-
 def epoch_receipt_message(epoch_hash: str) -> bytes:
     return tag("epoch-receipt") + fixed(epoch_hash)
 
 
-class Certificate(Signable, frozen=True):
-    """A decision's request, its signed votes and its outcome, which need not be an approval."""
-
-    open: SignedOpen
-    epoch: Epoch
-    opened_ms: int
-    outcome: DecisionOutcome
-    approvals: tuple[Endorsement, ...]
-    rejections: tuple[Endorsement, ...]
-    receipt: Endorsement
-    withdrawal: Endorsement | None = None
-
-    @property
-    def id(self) -> str:
-        return self.open.body.id
-
-    @property
-    def payload(self) -> bytes:
-        return self.open.body.payload
-
-    @property
-    def receipt_message(self) -> bytes:
-        subject = fixed(self.epoch.hash) + fixed(self.id, 40)
-        result = u64(self.opened_ms) + u64(_OUTCOMES[self.outcome])
-        return tag("decision-receipt") + subject + result
-
-
 Request = Genesis | SignedOpen | SignedProposal | Vote
+_R = TypeVar("_R", bound=Request)
+
+_unsent: WeakValueDictionary[int, Request] = WeakValueDictionary()
+
+
+def unsent(request: _R) -> _R:
+    """Notes that no copy of a request is on its way: it was just signed, or each was answered."""
+    _unsent[id(request)] = request
+    return request
+
+
+def begin_sending(request: Request) -> bool:
+    """Whether this is sure to be the only copy. Of a request read from a file, nobody knows."""
+    return _unsent.pop(id(request), None) is not None

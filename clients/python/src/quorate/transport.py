@@ -2,14 +2,15 @@
 
 Every request is safe to repeat and any node takes any request, so the whole policy is: stay with
 one node while it answers, and on anything but a result or a refusal send the same bytes to the
-next. `Refused` is raised only when it is known to hold for every attempt that was made.
+next. Whether the refusal of a write holds for its earlier copies too is for `writes` to judge.
 """
 
 from __future__ import annotations
 
 import random
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from typing import Any, Literal, TypeVar
 from urllib.parse import urlencode
 
@@ -18,7 +19,19 @@ from msgspec import Struct
 
 from .cluster import Cluster
 from .encoding import from_json
-from .errors import CursorExpired, Failure, Invalid, NotFound, Refused, Stale, Unknown
+from .errors import (
+    CursorExpired,
+    Failure,
+    Interrupted,
+    Invalid,
+    NotFound,
+    PastRetention,
+    Refused,
+    Stale,
+    Unknown,
+)
+from .nodes import Node, Nodes
+from .views import Network
 
 T = TypeVar("T")
 
@@ -26,7 +39,8 @@ PATIENCE_S = 3.0
 """A working node answers within about 2 s, plus any wait that was asked for."""
 FIRST_PAUSE_S = 0.02
 LONGEST_PAUSE_S = 1.0
-IDLE_CONNECTIONS_PER_NODE = 64
+LONG_POLL_S = 10.0
+FOLLOW_NODES_EVERY_S = 20.0
 MAX_ANSWER_BYTES = 256 << 20
 
 _REFUSALS = {
@@ -34,9 +48,11 @@ _REFUSALS = {
     "no_such_item": NotFound,
     "stale": Stale,
     "cursor_expired": CursorExpired,
+    "interrupted": Interrupted,
+    "past_retention": PastRetention,
 }
-# HTTP's own refusals come before the service sees a request, so say nothing of earlier attempts.
-_TURNED_AWAY = {
+# HTTP's own refusals come before the service sees a request, so another node may differ.
+TURNED_AWAY = {
     "unauthenticated",
     "foreign_origin",
     "no_such_route",
@@ -46,6 +62,10 @@ _TURNED_AWAY = {
     "not_json",
     "wrong_network",
 }
+
+
+class Unreached(Unknown):
+    """No connection opened, so nothing was sent."""
 
 
 class ErrorBody(Struct):
@@ -61,6 +81,11 @@ class ErrorBody(Struct):
         elif self.code == "proposal_ended" and self.details.get("outcome") == "stale":
             kind = Stale
         return kind(self.code, self.message, self.details)
+
+
+def most_telling(earlier: Unknown | None, later: Unknown) -> Unknown:
+    """A node's own account of the trouble says more than a later timeout."""
+    return earlier if earlier and later.code == "disconnected" else later
 
 
 def attempts(deadline: float) -> Iterator[float]:
@@ -79,24 +104,13 @@ class Transport:
     def __init__(self, cluster: Cluster, timeout: float, via: int | None) -> None:
         self._timeout = timeout
         self._headers = {**cluster.headers(), "Content-Type": "application/json"}
-        tls = cluster.tls_context()
-        scheme, options = ("https", {"ssl_context": tls}) if tls else ("http", {})
-        self._pools = [
-            urllib3.connection_from_url(
-                f"{scheme}://{node.address}", maxsize=IDLE_CONNECTIONS_PER_NODE, **options
-            )
-            for node in cluster.nodes
-        ]
-        ids = [node.id for node in cluster.nodes]
-        if via is not None and via not in ids:
-            raise Invalid(f"the cluster file has no node {via}")
-        self._current = random.randrange(len(ids)) if via is None else ids.index(via)
+        self._nodes = Nodes(cluster, via)
+        self._follow_at = 0.0
         self._closed = False
 
     def close(self) -> None:
         self._closed = True
-        for pool in self._pools:
-            pool.close()
+        self._nodes.close()
 
     def deadline(self) -> float:
         return time.monotonic() + self._timeout
@@ -108,47 +122,65 @@ class Transport:
         target = f"{path}?{given}" if given else path
         return self._call(target, None, kind, self.deadline() + wait, wait)
 
-    def post(self, path: str, body: bytes, kind: type[T], deadline: float) -> T:
-        return self._call(path, body, kind, deadline, 0)
+    def post(
+        self, path: str, body: bytes, kind: type[T], deadline: float, on_doubt: Callable[[], None]
+    ) -> T:
+        """Calls `on_doubt` for each attempt that may yet take effect."""
+        return self._call(path, body, kind, deadline, 0, on_doubt)
 
     def move_on(self) -> None:
-        self._leave(self._current)
-
-    def _leave(self, node: int) -> None:
-        # Threads that fail on one node together must not each skip another.
-        if self._current == node:
-            self._current = (node + 1) % len(self._pools)
+        self._nodes.leave(self._nodes.current)
 
     def _call(
-        self, path: str, body: bytes | None, kind: type[T], deadline: float, wait: float
+        self,
+        path: str,
+        body: bytes | None,
+        kind: type[T],
+        deadline: float,
+        wait: float,
+        on_doubt: Callable[[], None] = lambda: None,
     ) -> T:
         unknown: Unknown | None = None
-        turned_away: dict[int, Refused] = {}
+        turned_away: dict[Node, Refused] = {}
         for left in attempts(deadline):
-            node = self._current
+            node = self._nodes.current
             try:
-                return self._attempt(node, path, body, kind, wait + min(left, PATIENCE_S))
+                answer = self._attempt(node, path, body, kind, wait + min(left, PATIENCE_S))
             except Unknown as failure:
-                # A node's own account of the trouble says more than a later timeout.
-                if unknown is None or failure.code != "disconnected":
-                    unknown = failure
+                if not isinstance(failure, Unreached):
+                    on_doubt()
+                unknown = most_telling(unknown, failure)
+                if failure.code == "disconnected":
+                    # It may have left the roster, so the next node to answer is asked for that.
+                    self._follow_at = 0
+                else:
+                    self._follow_nodes(node)
             except Refused as failure:
-                if failure.code not in _TURNED_AWAY:
+                if failure.code not in TURNED_AWAY:
                     raise
                 turned_away[node] = failure
-            self._leave(node)
-            if len(turned_away) == len(self._pools):
+            else:
+                self._follow_nodes(node)
+                return answer
+            self._nodes.leave(node)
+            if len(turned_away) >= len(self._nodes):
                 break
         if unknown and (body is not None or not turned_away):
             raise unknown
         raise turned_away.popitem()[1]
 
-    def _attempt(self, node: int, path: str, body: bytes | None, kind: type[T], limit: float) -> T:
+    def _follow_nodes(self, node: Node) -> None:
+        if time.monotonic() >= self._follow_at:
+            self._follow_at = time.monotonic() + FOLLOW_NODES_EVERY_S
+            # The list is a hint, and the caller's own answer must not be lost for it.
+            with suppress(Failure):
+                self._nodes.follow(self._attempt(node, "/network", None, Network, LONGEST_PAUSE_S))
+
+    def _attempt(self, node: Node, path: str, body: bytes | None, kind: type[T], limit: float) -> T:
         if self._closed:
             raise RuntimeError("the client is closed")
-        pool = self._pools[node]
         try:
-            response = pool.urlopen(
+            response = node.urlopen(
                 "GET" if body is None else "POST",
                 "/v1" + path,
                 body,
@@ -165,9 +197,12 @@ class Transport:
             if response.status == 200:
                 return from_json(data, kind)
             failure = from_json(data, ErrorBody).failure()
+        except urllib3.exceptions.ConnectTimeoutError as error:
+            # A refused connection and an unknown host are kinds of this.
+            failure = Unreached("disconnected", f"{node.host}:{node.port}: {error}")
         except urllib3.exceptions.HTTPError as error:
-            failure = Unknown("disconnected", f"{pool.host}:{pool.port}: {error}")
+            failure = Unknown("disconnected", f"{node.host}:{node.port}: {error}")
         except Invalid as error:
             # A proxy's error page, say. The request may have run all the same.
-            failure = Unknown("bad_answer", f"{pool.host}:{pool.port}: {error}")
+            failure = Unknown("bad_answer", f"{node.host}:{node.port}: {error}")
         raise failure

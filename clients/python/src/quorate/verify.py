@@ -9,20 +9,15 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from .encoding import Hash, PublicKey
 from .epochs import Epoch
 from .errors import Invalid
 from .keys import check_enrollable, check_signature
-from .messages import (
-    Certificate,
-    Chain,
-    Choice,
-    Endorsement,
-    Link,
-    epoch_receipt_message,
-    vote_message,
-)
+from .messages import Choice, Endorsement, Link, epoch_receipt_message, vote_message
+from .proofs import Certificate, Chain
+from .roster import RosterHistory, SignedOrder, keys_put_by
 
 
 class Trust(Struct, frozen=True):
@@ -31,6 +26,23 @@ class Trust(Struct, frozen=True):
     network: Hash
     nodes: frozenset[PublicKey]
     fleet_genesis: Hash
+    distrusted: frozenset[PublicKey] = frozenset()
+    """Node keys whose receipts never count, such as stolen ones."""
+
+    def extended(self, history: RosterHistory) -> Trust:
+        """This trust, and every key that `history` shows to have been in the roster.
+
+        A retired fleet quorum can still sign, and a signed order may never have run. So an order
+        adds nothing, and is no error, unless a node that is trusted without it gave a receipt.
+        """
+        _check_history(history, self)
+        keys = (set(self.nodes) | history.founders) - self.distrusted
+        vouched = 0
+        for each in history.receipts:
+            if each.receipt.key in keys:
+                keys |= keys_put_by(history.orders[vouched : each.version]) - self.distrusted
+                vouched = max(vouched, each.version)
+        return replace(self, nodes=frozenset(keys))
 
 
 @dataclass(frozen=True)
@@ -76,7 +88,7 @@ def verify_chain(
     if trusted:
         _require(verified.holds(trusted.number, trusted.hash), "the chain lacks the trusted epoch")
     _require(genesis in (None, verified.head.genesis_hash), "the chain has another genesis")
-    _check_receipt(chain.receipt, epoch_receipt_message(verified.head.hash), trust)
+    _check_receipt(chain, epoch_receipt_message(verified.head.hash), trust)
     return verified
 
 
@@ -104,11 +116,11 @@ def verify_certificate(certificate: Certificate, chain: VerifiedChain, trust: Tr
     elif config.total_weight - rejecting < config.threshold:
         supported = {"rejected"}
     elif request.opener in withdrawing:
-        supported = {"open", "expired", "withdrawn"}
+        supported = {"open", "expired", "interrupted", "withdrawn"}
     else:
-        supported = {"open", "expired"}
+        supported = {"open", "expired", "interrupted"}
     _require(certificate.outcome in supported, "the votes do not support the outcome")
-    _check_receipt(certificate.receipt, certificate.receipt_message, trust)
+    _check_receipt(certificate, certificate.receipt_message, trust)
 
 
 def _check_link(link: Link, parent: Epoch | None, trust: Trust) -> None:
@@ -139,10 +151,46 @@ def _check_link(link: Link, parent: Epoch | None, trust: Trust) -> None:
         raise Invalid("a chain is one genesis or trusted epoch, then rotations")
 
 
-def _check_receipt(receipt: Endorsement, message: bytes, trust: Trust) -> None:
+def _check_history(history: RosterHistory, trust: Trust) -> None:
+    """Checks all but who made the receipts."""
+    epochs = [history.charter.fleet_genesis]
+    _require(epochs[0].hash == trust.fleet_genesis, "the roster is that of another network")
+    _require(epochs[0].network == trust.network, "the roster is that of another network")
+    for link in history.fleet:
+        _check_link(link, epochs[-1], trust)
+        epochs.append(link.epoch)
+    # The fleet committee never goes back, so an order passes over the epochs before its own.
+    remaining = iter(epochs)
+    fleet: Epoch | None = next(remaining)
+    for version, signed in enumerate(history.orders):
+        while fleet and fleet.hash != signed.epoch_hash:
+            fleet = next(remaining, None)
+        try:
+            _check_order(signed, version, fleet)
+        except Invalid as error:
+            raise Invalid(f"version {version + 1} of the roster: {error}") from None
+    messages = history.receipt_messages()
+    for each in history.receipts:
+        _require(0 <= each.version < len(messages), "a receipt is for a roster that is not there")
+        check_signature(each.receipt.key, messages[each.version], each.receipt.signature)
+
+
+def _check_order(signed: SignedOrder, from_version: int, fleet: Epoch | None) -> None:
+    _require(signed.order.body.from_version == from_version, "it does not follow the one before")
+    if fleet is None or fleet.config.frozen:
+        raise Invalid("it names no epoch of the fleet committee that could have given it")
+    weight = fleet.config.weight_of(_signers(signed.approvals, signed.message))
+    _require(weight >= fleet.config.threshold, "the fleet committee's quorum is missing")
+
+
+def _check_receipt(proof: Chain | Certificate, message: bytes, trust: Trust) -> None:
     """A retired quorum can still sign, so only this shows that the service ran the request."""
-    _require(receipt.key in trust.nodes, "the receipt is not from a node in the cluster file")
-    check_signature(receipt.key, message, receipt.signature)
+    key = proof.receipt.key
+    if proof.roster:
+        trust = trust.extended(proof.roster)
+    _require(key not in trust.distrusted, f"the receipt is from {key}, which is distrusted")
+    _require(key in trust.nodes, "the receipt is not from a node that is known to the roster")
+    check_signature(key, message, proof.receipt.signature)
 
 
 def _signers(endorsements: Sequence[Endorsement], message: bytes) -> set[str]:

@@ -6,7 +6,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from .encoding import Hash, Id, Name, PublicKey
+from .encoding import Address, Hash, Id, Name, PublicKey
 from .epochs import Epoch
 from .messages import Choice, DecisionOutcome, ProposalOutcome, SignedProposal, Subject
 
@@ -50,6 +50,10 @@ class DecisionView(Struct, frozen=True):
     deadline_ms: int
     votes: tuple[Cast, ...]
 
+    @property
+    def outcome(self) -> DecisionOutcome:
+        return self.tally.outcome
+
 
 class JointTally(Struct, frozen=True):
     old_weight: int
@@ -70,6 +74,13 @@ class ProposalView(Struct, frozen=True):
     def committee(self) -> str:
         return self.proposal.body.next.committee
 
+    @property
+    def deadline_ms(self) -> int:
+        return self.proposal.body.terms.deadline_ms
+
+
+ItemView = DecisionView | ProposalView
+
 
 class Cursor(Struct, frozen=True):
     generation: int
@@ -82,7 +93,7 @@ class ItemChange(Struct, frozen=True):
     outcome: DecisionOutcome | ProposalOutcome
 
 
-class _Changed(Struct, frozen=True):
+class Changed(Struct, frozen=True):
     item: ItemChange
 
 
@@ -91,17 +102,32 @@ class Event(Struct, frozen=True):
     committee: Name
     epoch: int
     epoch_hash: Hash
-    change: Literal["epoch_activated"] | _Changed
+    change: Literal["epoch_activated"] | Changed
 
     @property
     def item(self) -> ItemChange | None:
         """The decision or proposal that opened or ended; `None` if `epoch` became live."""
-        return self.change.item if isinstance(self.change, _Changed) else None
+        return self.change.item if isinstance(self.change, Changed) else None
 
 
 class EventPage(Struct, frozen=True):
     events: tuple[Event, ...]
     cursor: Cursor
+    time_ms: int
+    """The shard's time. Unless the page is full, whatever opens after `cursor` opens no earlier."""
+
+
+class Gap(Struct, frozen=True):
+    """Items that opened from `from_ms` to `until_ms`, both included, may be missing."""
+
+    from_ms: int
+    until_ms: int
+    cause: Literal["retention", "loss", "restart"]
+
+    @property
+    def is_certain(self) -> bool:
+        """A restart loses nothing unless most of the shard's disks were rolled back."""
+        return self.cause != "restart"
 
 
 class ItemPage(Struct, frozen=True):
@@ -109,6 +135,11 @@ class ItemPage(Struct, frozen=True):
     proposals: tuple[ProposalView, ...]
     cursor: Cursor
     next: Id | None = None
+    gaps: tuple[Gap, ...] = ()
+
+    @property
+    def items(self) -> tuple[ItemView, ...]:
+        return (*self.decisions, *self.proposals)
 
 
 class CommitteePage(Struct, frozen=True):
@@ -125,10 +156,18 @@ class Shard(Struct, frozen=True):
     replicas: tuple[int, ...]
 
 
+class ListedNode(Struct, frozen=True):
+    id: int
+    client_address: Address
+
+
 class Network(Struct, frozen=True):
     network: Hash
     limits: Limits
     shards: tuple[Shard, ...]
+    roster_version: int
+    next_node: int
+    nodes: tuple[ListedNode, ...]
 
 
 Reply = LiveEpoch | Opened | ProposalView | Tally

@@ -1,8 +1,4 @@
-"""Lists of decisions and proposals, and the events that follow them.
-
-A topic, which is a committee or a key's inbox, is made of streams: one for a committee, and one
-for each shard of an inbox. A position holds a cursor for each.
-"""
+"""Events, each once, through any outage or restart."""
 
 from __future__ import annotations
 
@@ -12,30 +8,17 @@ import time
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass
-from typing import Literal
+from typing import TYPE_CHECKING
 
-from msgspec import Struct
+from .errors import CursorExpired, Unknown
+from .position import Memory, Position
+from .recovery import Recovered, Recovery
+from .streams import FULL_PAGE, Directory, InboxStream, Stream
+from .transport import LONG_POLL_S
+from .views import Cursor, DecisionView, Event, EventPage, ProposalView
 
-from .encoding import Name, PublicKey
-from .errors import Invalid, Unknown
-from .transport import Transport
-from .views import Cursor, DecisionView, Event, EventPage, ItemPage, ProposalView
-
-PAGE = 1_000
-LONG_POLL_S = 10.0
-
-
-class Position(Struct, frozen=True, forbid_unknown_fields=True):
-    """Where a watch stands. Save it with `to_json`; it works on any node and in any process."""
-
-    cursors: tuple[Cursor, ...]
-    committee: Name | None = None
-    key: PublicKey | None = None
-    version: Literal[1] = 1
-
-    def __post_init__(self) -> None:
-        if (self.committee is None) == (self.key is None) or not self.cursors:
-            raise Invalid("a position has cursors, and either a committee or a key")
+if TYPE_CHECKING:
+    from .client import Client
 
 
 @dataclass(frozen=True)
@@ -49,44 +32,87 @@ class Pending:
     """Shards that a partial inbox leaves out."""
 
 
-def item_pages(transport: Transport, path: str) -> Iterator[ItemPage]:
-    page = transport.get(path, ItemPage, limit=PAGE)
-    yield page
-    while page.next:
-        page = transport.get(path, ItemPage, limit=PAGE, after=page.next)
-        yield page
+_Answer = Memory | EventPage | Recovered
 
 
-def all_items(transport: Transport, path: str) -> ItemPage:
-    """Joins the pages. The first one's cursor is the one that misses nothing."""
-    pages = list(item_pages(transport, path))
-    return ItemPage(
-        tuple(decision for page in pages for decision in page.decisions),
-        tuple(proposal for page in pages for proposal in page.proposals),
-        pages[0].cursor,
-    )
+@dataclass
+class _Follower:
+    """Where the watch stands in one stream. Only `ask` runs off the watch's own thread."""
+
+    stream: Stream
+    cursor: Cursor
+    memory: Memory
+
+    def ask(self) -> _Answer:
+        try:
+            if not self.memory.surveyed:
+                return self.stream.survey(self.cursor)[0]
+            return self.stream.events(self.cursor, LONG_POLL_S)
+        except CursorExpired:
+            return Recovery(self.stream, self.cursor, self.memory).run()
+
+    def take(self, answer: EventPage | Recovered) -> Iterator[Event]:
+        """Yields what is new. At each yield the place is just after that event."""
+        if isinstance(answer, EventPage):
+            for event in answer.events:
+                self.cursor = event.cursor
+                if self.memory.admit(event, answer.time_ms):
+                    yield event
+            self.cursor = answer.cursor
+            if len(answer.events) < FULL_PAGE:
+                self.memory.advance(answer.time_ms)
+        else:
+            yield from self._take_recovered(answer)
+
+    def _take_recovered(self, found: Recovered) -> Iterator[Event]:
+        # The expired cursor stands until the end, so that a watch resumed midway recovers again.
+        memory = self.memory
+        yield from (event for event in found.events if memory.admit(event, found.time_ms))
+        for id in found.lost:
+            del memory.items[id]
+        memory.epochs.update(found.epochs)
+        memory.gaps, memory.surveyed, self.cursor = found.gaps, True, found.cursor
+        memory.advance(found.since_ms)
+        if found.missed:
+            raise found.missed
 
 
 class Watch:
     """An endless iterator of events, in order within each committee. Use it from one thread.
 
-    Each stream has at most one long poll under way, on a thread that ends with it, and the next
-    starts only when all events in hand were taken. So memory is bounded by a page for each stream,
-    and a dropped watch needs no closing.
+    Each stream has at most one read under way, on a thread that ends with it, and the next starts
+    only when all events in hand were taken. So a dropped watch needs no closing.
     """
 
-    def __init__(self, transport: Transport, position: Position) -> None:
-        self._transport = transport
+    def __init__(self, client: Client, position: Position) -> None:
         self._topic = position
-        self._cursors = list(position.cursors)
-        self._idle = set(range(len(self._cursors)))
-        self._answers: queue.SimpleQueue[tuple[int, EventPage | Exception]] = queue.SimpleQueue()
-        self._in_hand: deque[tuple[int, Cursor, Event]] = deque()
+        directory = Directory(client)
+        memories = position.memories or [Memory()] * len(position.cursors)
+        self._followers = [
+            _Follower(
+                InboxStream(client, position.key, shard, directory)
+                if position.key
+                else Stream(client, str(position.committee)),
+                cursor,
+                memory.copy(),
+            )
+            for shard, (cursor, memory) in enumerate(zip(position.cursors, memories, strict=True))
+        ]
+        self._idle = set(range(len(self._followers)))
+        self._answers: queue.SimpleQueue[tuple[int, _Answer | Exception]] = queue.SimpleQueue()
+        self._in_hand: deque[Iterator[Event]] = deque()
+        # No event is given before each stream has had its survey, so that a saved position has all.
+        self._surveying = {at for at, memory in enumerate(memories) if not memory.surveyed}
 
     @property
     def position(self) -> Position:
         """Just after the last event that was returned. Save it once that event is dealt with."""
-        return Position(tuple(self._cursors), self._topic.committee, self._topic.key)
+        return Position(
+            tuple(follower.cursor for follower in self._followers),
+            self._topic.committee,
+            self._topic.key,
+            memories=tuple(follower.memory.copy() for follower in self._followers),
+        )
 
     def __iter__(self) -> Watch:
         return self
@@ -103,37 +129,30 @@ class Watch:
     def poll(self, timeout: float) -> Event | None:
         """The next event, or `None` after `timeout` seconds. After `Unknown`, just call again."""
         deadline = time.monotonic() + timeout
-        while not self._in_hand:
-            while self._idle:
+        while True:
+            while self._in_hand and not self._surveying:
+                if event := next(self._in_hand[0], None):
+                    return event
+                self._in_hand.popleft()
+            while self._idle and not self._in_hand:
                 threading.Thread(target=self._ask, args=[self._idle.pop()], daemon=True).start()
             try:
-                stream, page = self._answers.get(timeout=max(deadline - time.monotonic(), 0))
+                at, answer = self._answers.get(timeout=max(deadline - time.monotonic(), 0))
             except queue.Empty:
                 return None
-            self._idle.add(stream)
-            if isinstance(page, Exception):
-                raise page
-            if page.events:
-                self._in_hand.extend((stream, event.cursor, event) for event in page.events[:-1])
-                self._in_hand.append((stream, page.cursor, page.events[-1]))
+            self._idle.add(at)
+            self._surveying.discard(at)
+            if isinstance(answer, Exception):
+                raise answer
+            if isinstance(answer, Memory):
+                self._followers[at].memory = answer
             else:
-                self._cursors[stream] = page.cursor
-        stream, cursor, event = self._in_hand.popleft()
-        self._cursors[stream] = cursor
-        return event
+                self._in_hand.append(self._followers[at].take(answer))
 
-    def _ask(self, stream: int) -> None:
-        topic, cursor = self._topic, self._cursors[stream]
-        path = f"/inbox/{topic.key}/{stream}" if topic.key else f"/committees/{topic.committee}"
-        page: EventPage | Exception
+    def _ask(self, at: int) -> None:
+        answer: _Answer | Exception
         try:
-            page = self._transport.get(
-                f"{path}/events",
-                EventPage,
-                LONG_POLL_S,
-                generation=cursor.generation,
-                sequence=cursor.sequence,
-            )
+            answer = self._followers[at].ask()
         except Exception as error:  # Raised again by `poll`, on the caller's thread.
-            page = error
-        self._answers.put((stream, page))
+            answer = error
+        self._answers.put((at, answer))

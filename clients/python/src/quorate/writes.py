@@ -1,29 +1,74 @@
-"""Sends signed requests, alone or in batches."""
+"""Sends signed requests, alone or in batches, and never reports a refusal that may not hold.
+
+An open is delayed in the network, its retry is refused because the committee is frozen, the
+committee thaws, and the first copy arrives. A caller who was told "refused" would pay twice. So
+once a copy has gone unanswered, only a refusal that can never clear is reported as one.
+"""
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Iterator
-from typing import NamedTuple
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
 
 from msgspec import Raw, Struct
 
 from .encoding import from_json, to_json
 from .errors import Failure, Invalid, Refused, Unknown
-from .messages import Genesis, Link, Request, SignedOpen, SignedProposal
-from .transport import ErrorBody, Transport, attempts
+from .messages import (
+    Genesis,
+    Link,
+    Request,
+    SignedOpen,
+    SignedProposal,
+    Vote,
+    begin_sending,
+    unsent,
+)
+from .transport import ErrorBody, Transport, attempts, most_telling
 from .views import LiveEpoch, Opened, ProposalView, Reply, Tally
 
 # Well under the service's limits, so that a batch is answered within the transport's patience.
 BATCH_REQUESTS = 512
 BATCH_BYTES = 1 << 20
 
+# Any other code may clear, HTTP's own and those of a later version included.
+_FINAL = {
+    "already_voted",
+    "bad_signature",
+    "cursor_expired",
+    "decision_ended",
+    "interrupted",
+    "invalid",
+    "name_taken",
+    "not_a_voter",
+    "not_the_author",
+    "proposal_ended",
+    "stale",
+    "too_late",
+    "wrong_epoch",
+}
 
-class _Write(NamedTuple):
+
+def can_clear(code: str, request: Request) -> bool:
+    """Whether `request` could take effect later, though it was refused with this code now."""
+    if code == "past_retention":
+        # A proposal that is yet to come looks like one that has been dropped.
+        is_vote_on_proposal = isinstance(request, Vote) and request.subject == "proposal"
+        return is_vote_on_proposal or isinstance(request, SignedProposal)
+    return code not in _FINAL
+
+
+@dataclass
+class _Write:
     request: Request
     path: str
     batch_field: bytes
     body: bytes
     reply: type[Reply]
+    in_doubt: bool = False
+    """Some copy has had no answer, and may yet take effect."""
+    unknown: Unknown | None = None
+    settled: Reply | Refused | None = None
 
     @classmethod
     def of(cls, request: Request) -> _Write:
@@ -36,25 +81,45 @@ class _Write(NamedTuple):
         reply = Tally if request.subject == "decision" else ProposalView
         return cls(request, "/votes", b"vote", to_json(request), reply)
 
+    def doubt(self) -> None:
+        self.in_doubt = True
+
+    def record(self, answer: Reply | Failure) -> None:
+        if isinstance(answer, Refused) and self.in_doubt and can_clear(answer.code, self.request):
+            reason = "an earlier try has no answer and may yet take effect; the latest was refused"
+            answer = Unknown("unsettled", f"{reason}: {answer.message}", {"reason": answer.message})
+        if isinstance(answer, Unknown):
+            self.in_doubt, self.unknown = True, most_telling(self.unknown, answer)
+            return
+        assert isinstance(answer, Refused) or not isinstance(answer, Failure)
+        self.settled = answer
+        if not self.in_doubt:
+            unsent(self.request)
+
+    def result(self) -> Reply | Failure:
+        if self.settled is not None:
+            return self.settled
+        assert self.unknown
+        return Unknown.about(self.request, self.unknown)
+
 
 class Answer(Struct):
     reply: Raw = Raw()
 
 
+_Send = Callable[[Transport, list[_Write], float], list[Reply | Failure]]
+
+
 def submit(transport: Transport, request: Request) -> Reply:
-    write = _Write.of(request)
-    try:
-        return transport.post(write.path, write.body, write.reply, transport.deadline())
-    except Unknown as unknown:
-        raise Unknown.about(request, unknown) from None
+    [result] = _settle(transport, [_Write.of(request)], _send_alone)
+    if isinstance(result, Failure):
+        raise result
+    return result
 
 
 def submit_all(transport: Transport, requests: Iterable[Request]) -> list[Reply | Failure]:
-    return [
-        Unknown.about(write.request, answer) if isinstance(answer, Unknown) else answer
-        for batch in _batches(map(_Write.of, requests))
-        for write, answer in zip(batch, _settle(transport, batch), strict=True)
-    ]
+    batches = _batches(map(_Write.of, requests))
+    return [result for batch in batches for result in _settle(transport, batch, _send_together)]
 
 
 def _batches(writes: Iterable[_Write]) -> Iterator[list[_Write]]:
@@ -70,29 +135,48 @@ def _batches(writes: Iterable[_Write]) -> Iterator[list[_Write]]:
         yield batch
 
 
-def _settle(transport: Transport, batch: list[_Write]) -> list[Reply | Failure]:
+def _settle(transport: Transport, writes: list[_Write], send: _Send) -> list[Reply | Failure]:
     """Resends whatever is still unknown, until the deadline."""
-    answers: dict[int, Reply | Failure] = {}
-    unsettled = list(range(len(batch)))
-    deadline = transport.deadline()
+    for write in writes:
+        write.in_doubt = not begin_sending(write.request)
+    unsettled, deadline = writes, transport.deadline()
     for _ in attempts(deadline):
-        items = (b'{"%b":%b}' % (batch[i].batch_field, batch[i].body) for i in unsettled)
         try:
-            raws = transport.post("/batch", b"[%b]" % b",".join(items), list[Raw], deadline)
-            if len(raws) != len(unsettled):
-                raise Unknown("bad_answer", "the batch has the wrong number of answers")
+            answers = send(transport, unsettled, deadline)
         except Failure as failure:
-            # Refusing a resent batch says nothing of the first, so those answers stay unknown.
-            if not (answers and isinstance(failure, Refused)):
-                answers.update(dict.fromkeys(unsettled, failure))
-            break
-        for i, raw in zip(unsettled, raws, strict=True):
-            answers[i] = _decode(bytes(raw), batch[i].reply)
-        unsettled = [i for i in unsettled if isinstance(answers[i], Unknown)]
-        if not unsettled:
+            answers = [failure] * len(unsettled)
+        for write, answer in zip(unsettled, answers, strict=True):
+            write.record(answer)
+        if not (unsettled := [write for write in unsettled if write.settled is None]):
             break
         transport.move_on()
-    return [answers[i] for i in range(len(batch))]
+    return [write.result() for write in writes]
+
+
+def _send_alone(
+    transport: Transport, writes: list[_Write], deadline: float
+) -> list[Reply | Failure]:
+    [write] = writes
+    return [transport.post(write.path, write.body, write.reply, deadline, write.doubt)]
+
+
+def _send_together(
+    transport: Transport, writes: list[_Write], deadline: float
+) -> list[Reply | Failure]:
+    def doubt() -> None:
+        for write in writes:
+            write.doubt()
+
+    body = b"[%b]" % b",".join(b'{"%b":%b}' % (write.batch_field, write.body) for write in writes)
+    try:
+        answers = transport.post("/batch", body, list[Raw], deadline, doubt)
+    except Refused as refused:
+        # This is about the batch as a whole, and says nothing of a request that was sent before.
+        unread = Unknown("unsettled", refused.message, {"reason": refused.message})
+        return [unread if write.in_doubt else refused for write in writes]
+    if len(answers) != len(writes):
+        raise Unknown("bad_answer", "the batch has the wrong number of answers")
+    return [_decode(bytes(raw), write.reply) for raw, write in zip(answers, writes, strict=True)]
 
 
 def _decode(answer: bytes, kind: type[Reply]) -> Reply | Failure:

@@ -1,0 +1,58 @@
+"""Follows the fleet committee's orders, so that a running client trusts the nodes that join."""
+
+from __future__ import annotations
+
+import threading
+
+from msgspec import UNSET, UnsetType
+
+from .errors import Invalid
+from .messages import Endorsement
+from .roster import RosterHistory, keys_put_by
+from .transport import Transport, attempts
+from .verify import Trust
+
+
+class RosterFollower:
+    def __init__(self, transport: Transport, trust: Trust) -> None:
+        self.trust = trust
+        self._transport = transport
+        self._histories: dict[str, RosterHistory | UnsetType] = {}
+        """For each key that is known to have been in the roster, what shows it to others."""
+        self._learning = threading.Lock()
+
+    def trust_for(self, receipt: Endorsement) -> Trust:
+        """Knows the receipt's key, if the roster's history can show that it is a node's."""
+        if receipt.key not in self.trust.nodes:
+            self._learn(receipt.key)
+        return self.trust
+
+    def history_for(self, receipt: Endorsement) -> RosterHistory | UnsetType:
+        """What a saved proof must carry for a reader who knows only the founding nodes."""
+        if receipt.key not in self._histories:
+            self._learn(receipt.key)
+        return self._histories.get(receipt.key, UNSET)
+
+    def _learn(self, key: str) -> None:
+        """Asks each node in turn, since one may lag, or have no trusted receipt for an order."""
+        if key in self.trust.distrusted:
+            return
+        with self._learning:
+            problem = None
+            for _ in attempts(self._transport.deadline()):
+                if key in self._histories:
+                    return
+                try:
+                    self._take(self._transport.get("/roster", RosterHistory))
+                except Invalid as invalid:
+                    problem = invalid
+                if key not in self._histories:
+                    self._transport.move_on()
+            if problem and key not in self._histories:
+                raise problem
+
+    def _take(self, history: RosterHistory) -> None:
+        self.trust = self.trust.extended(history)
+        for key in keys_put_by(history.orders) & self.trust.nodes:
+            self._histories.setdefault(key, history)
+        self._histories.update(dict.fromkeys(history.founders, UNSET))

@@ -1,0 +1,119 @@
+"""Lists that come in pages. None is given as whole unless it is."""
+
+from __future__ import annotations
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from .encoding import ZERO_HASH, u64
+from .epochs import Epoch
+from .errors import Interrupted, Invalid, PastRetention, Unknown
+from .messages import Link
+from .proofs import Chain
+from .transport import Transport, attempts
+from .views import CommitteePage, Gap, ItemPage, ItemView
+
+PAGE = 1_000
+
+
+@dataclass(frozen=True)
+class Listing:
+    """Live epochs in the order of their committees' names, on the server's word."""
+
+    epochs: list[Epoch]
+    unreachable: tuple[int, ...]
+    """Shards whose committees a partial listing may lack."""
+
+
+def all_committees(transport: Transport, key: str | None, partial: bool) -> Listing:
+    def page_after(after: str | None) -> CommitteePage:
+        for _ in attempts(transport.deadline()):
+            page = transport.get("/committees", CommitteePage, key=key, after=after, limit=PAGE)
+            if partial or not page.unreachable:
+                return page
+            transport.move_on()
+        raise Unknown("incomplete", "some shards did not answer", {"shards": page.unreachable})
+
+    pages = [page_after(None)]
+    while pages[-1].next:
+        pages.append(page_after(pages[-1].next))
+    unreachable = {shard for page in pages for shard in page.unreachable}
+    return Listing([epoch for page in pages for epoch in page.epochs], tuple(sorted(unreachable)))
+
+
+def chain_page(transport: Transport, name: str, first: int, limit: int) -> Chain:
+    """Unverified, but numbered as asked."""
+    page = transport.get(f"/committees/{name}/chain", Chain, 0, **{"from": first, "limit": limit})
+    numbers = [link.epoch.number for link in page.links]
+    if not numbers or numbers != list(range(first, first + min(len(numbers), limit))):
+        raise Invalid(f"the answer is not the chain of {name} from epoch {first}")
+    return page
+
+
+class Links:
+    """One committee's chain, on the server's word, read as it is needed."""
+
+    def __init__(self, transport: Transport, committee: str) -> None:
+        self.committee = committee
+        self._transport = transport
+        self._held: dict[int, Link] = {}
+
+    def link(self, number: int, ahead: int = 0) -> Link:
+        if number not in self._held:
+            page = chain_page(self._transport, self.committee, number, min(ahead + 1, PAGE))
+            self._held.update((link.epoch.number, link) for link in page.links)
+        return self._held[number]
+
+    def epoch(self, number: int) -> Epoch:
+        return self.link(number).epoch
+
+
+def item_pages(transport: Transport, path: str, since_ms: int = 0) -> Iterator[ItemPage]:
+    """Starts with what could be submitted at `since_ms`, and so holds all that opened since."""
+    after = ZERO_HASH + u64((since_ms << 16) - 1).hex() if since_ms > 0 else None
+    while True:
+        page = transport.get(path, ItemPage, limit=PAGE, after=after)
+        yield page
+        if not (after := page.next):
+            return
+
+
+def all_items(transport: Transport, path: str) -> ItemPage:
+    """Joins the pages. The first one's cursor is the one that misses nothing."""
+    pages = list(item_pages(transport, path))
+    return ItemPage(
+        tuple(decision for page in pages for decision in page.decisions),
+        tuple(proposal for page in pages for proposal in page.proposals),
+        pages[0].cursor,
+    )
+
+
+class History(Iterator[ItemView]):
+    """A committee's decisions and proposals, on the server's word."""
+
+    def __init__(self, transport: Transport, committee: str, since_ms: int | None) -> None:
+        self._since_ms = since_ms
+        self._pages = item_pages(transport, f"/committees/{committee}/history", since_ms or 0)
+        self._gaps: tuple[Gap, ...] = ()
+        self._items = self._take(next(self._pages))
+
+    @property
+    def gaps(self) -> tuple[Gap, ...]:
+        """When items may have opened that this history lacks. Reading on may add to them."""
+        return self._gaps
+
+    def __next__(self) -> ItemView:
+        while (item := next(self._items, None)) is None:
+            self._items = self._take(next(self._pages))
+        return item
+
+    def _take(self, page: ItemPage) -> Iterator[ItemView]:
+        self._gaps = page.gaps
+        for gap in reversed(page.gaps):
+            if self._since_ms is not None and gap.is_certain and gap.until_ms >= self._since_ms:
+                message = f"the history is complete only from {gap.until_ms + 1} ms"
+                details = {"complete_from_ms": gap.until_ms + 1}
+                if gap.cause == "retention":
+                    raise PastRetention("past_retention", message, details)
+                raise Interrupted("interrupted", message, details)
+        return iter(page.items)

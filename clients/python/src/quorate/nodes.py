@@ -1,0 +1,73 @@
+"""Where the nodes are: those of `cluster.toml` at first, and then those of the roster."""
+
+from __future__ import annotations
+
+import random
+import threading
+
+import urllib3
+
+from .cluster import Cluster
+from .errors import Invalid
+from .views import Network
+
+IDLE_CONNECTIONS_PER_NODE = 64
+
+Node = urllib3.HTTPConnectionPool
+
+
+class Nodes:
+    """The nodes in the order in which they are tried. Threads may share it."""
+
+    def __init__(self, cluster: Cluster, via: int | None) -> None:
+        self._tls = cluster.tls_context()
+        self._changing = threading.Lock()
+        self._by_id = {node.id: self._connect(node.address) for node in cluster.nodes}
+        self._listed_at: dict[int, str] = {}
+        self._roster_version = -1
+        if via is not None and via not in self._by_id:
+            raise Invalid(f"the cluster file has no node {via}")
+        self.current = self._by_id[random.choice(list(self._by_id)) if via is None else via]
+
+    def __len__(self) -> int:
+        return len(self._by_id)
+
+    def close(self) -> None:
+        for node in self._by_id.values():
+            node.close()
+
+    def leave(self, node: Node) -> None:
+        with self._changing:
+            # Threads that fail on one node together must not each skip another.
+            if self.current is node:
+                order = list(self._by_id.values())
+                self.current = order[(order.index(node) + 1) % len(order)]
+
+    def follow(self, network: Network) -> None:
+        """Takes up the nodes that joined or moved, and drops those that were removed.
+
+        The file's address for a node stands until that node moves, since it may be a gateway's.
+        """
+        listed = {node.id: node.client_address for node in network.nodes}
+        with self._changing:
+            if network.roster_version <= self._roster_version or not listed:
+                return
+            # The file may name nodes that are newer than this view.
+            by_id = {
+                id: node
+                for id, node in self._by_id.items()
+                if id in listed or id >= network.next_node
+            }
+            for id, address in listed.items():
+                if id not in by_id or self._listed_at.get(id, address) != address:
+                    by_id[id] = self._connect(address)
+            self._by_id, self._listed_at = by_id, listed
+            self._roster_version = network.roster_version
+            if self.current not in by_id.values():
+                self.current = random.choice(list(by_id.values()))
+
+    def _connect(self, address: str) -> Node:
+        scheme, options = ("https", {"ssl_context": self._tls}) if self._tls else ("http", {})
+        return urllib3.connection_from_url(
+            f"{scheme}://{address}", maxsize=IDLE_CONNECTIONS_PER_NODE, **options
+        )

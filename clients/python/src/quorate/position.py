@@ -1,0 +1,112 @@
+"""Where a watch stands, and what it must remember to find what it missed.
+
+A topic, which is a committee or a key's inbox, is made of streams: one for a committee, and one for
+each shard of an inbox. A shard holds only its latest events, and none from before most of it
+restarted, so a cursor alone is not enough.
+"""
+
+from __future__ import annotations
+
+from typing import Literal
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from .encoding import Hash, Id, Name, PublicKey
+from .errors import Invalid
+from .messages import DecisionOutcome, ProposalOutcome, Subject
+from .views import Changed, Cursor, DecisionView, Event, Gap, ItemChange, ItemView
+
+Stage = Literal["due", "open", "ended"]
+"""How much of an item the watcher has heard. Of one that is `due`, not even that it opened."""
+
+
+class Item(Struct, frozen=True, array_like=True):
+    committee: Name
+    subject: Subject
+    epoch: int
+    epoch_hash: Hash
+    stage: Stage
+    keep_until_ms: int = 0
+    """Until then, an item that has ended could be taken for a new one."""
+
+    @classmethod
+    def of(cls, view: ItemView, stage: Stage) -> Item:
+        if isinstance(view, DecisionView):
+            return cls(view.committee, "decision", view.tally.epoch, view.epoch_hash, stage)
+        next = view.proposal.body.next
+        return cls(view.committee, "proposal", next.number - 1, next.parent, stage)
+
+    @classmethod
+    def told_by(cls, event: Event, subject: Subject, stage: Stage) -> Item:
+        return cls(event.committee, subject, event.epoch, event.epoch_hash, stage)
+
+    def event(self, id: str, outcome: DecisionOutcome | ProposalOutcome, cursor: Cursor) -> Event:
+        change = Changed(ItemChange(self.subject, id, outcome))
+        return Event(cursor, self.committee, self.epoch, self.epoch_hash, change)
+
+
+class Memory(Struct, forbid_unknown_fields=True):
+    """What a watcher has heard of one stream."""
+
+    since_ms: int = 0
+    """By the shard's time, whatever opened earlier has been heard of, or came before the watch."""
+    surveyed: bool = False
+    """Whether `epochs` is known, and `items` holds everything that is open."""
+    epochs: dict[Name, int] = {}
+    items: dict[Id, Item] = {}
+    gaps: tuple[Gap, ...] = ()
+    """Gaps in the history that are no news."""
+
+    def copy(self) -> Memory:
+        return replace(self, epochs=dict(self.epochs), items=dict(self.items))
+
+    def admit(self, event: Event, time_ms: int) -> bool:
+        """Remembers an event, and says whether it is new. It happened no later than `time_ms`."""
+        if not (change := event.item):
+            is_new = event.epoch > self.epochs.get(event.committee, 0)
+            if is_new:
+                self.epochs[event.committee] = event.epoch
+            return is_new
+        stage: Stage = "open" if change.outcome == "open" else "ended"
+        if (known := self.items.get(change.id)) and known.stage in (stage, "ended"):
+            return False
+        if change.subject == "proposal":
+            # It shows no opening time, so only its time to submit tells that it is old.
+            time_ms = max(time_ms, submit_by_ms(change.id))
+        item = Item.told_by(event, change.subject, stage)
+        self.items[change.id] = replace(item, keep_until_ms=time_ms)
+        return True
+
+    def advance(self, since_ms: int) -> None:
+        self.since_ms = since_ms
+        self.items = {
+            id: item
+            for id, item in self.items.items()
+            if item.stage != "ended" or item.keep_until_ms >= since_ms
+        }
+
+
+class Position(Struct, frozen=True, forbid_unknown_fields=True):
+    """Where a watch stands. Save it with `to_json`; it works on any node and in any process."""
+
+    cursors: tuple[Cursor, ...]
+    committee: Name | None = None
+    key: PublicKey | None = None
+    version: Literal[1, 2] = 2
+    memories: tuple[Memory, ...] = ()
+    """One for each cursor. Version 1 has none."""
+
+    def __post_init__(self) -> None:
+        if (self.committee is None) == (self.key is None) or not self.cursors:
+            raise Invalid("a position has cursors, and either a committee or a key")
+        if len(self.memories) not in (0, len(self.cursors)):
+            raise Invalid("a position has one memory for each cursor")
+
+
+def submit_by_ms(id: str) -> int:
+    return int(id[64:76], 16)
+
+
+def generation_of(id: str) -> int:
+    return int(id[76:], 16)

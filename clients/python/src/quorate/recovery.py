@@ -1,0 +1,170 @@
+"""Finds what a watch missed, from the history and the chain, once its cursor has expired."""
+
+from __future__ import annotations
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from msgspec import to_builtins
+
+from .errors import CursorExpired, Interrupted, NotFound, PastRetention, Unknown
+from .lists import Links, item_pages
+from .messages import DecisionOutcome, Link, ProposalOutcome
+from .position import Item, Memory, Stage, generation_of
+from .streams import Stream
+from .views import Cursor, DecisionView, Event, Gap, ItemView, ProposalView
+
+
+@dataclass
+class Recovered:
+    events: list[Event]
+    """Openings, then epochs, then endings. The watcher may have heard some of them."""
+    cursor: Cursor
+    since_ms: int
+    """The shard's time at `cursor`."""
+    time_ms: int
+    """The shard's time once all was read."""
+    epochs: dict[str, int]
+    gaps: tuple[Gap, ...]
+    lost: list[str]
+    """Items whose outcome the service no longer has."""
+    missed: CursorExpired | None
+
+
+class Recovery:
+    def __init__(self, stream: Stream, expired: Cursor, memory: Memory) -> None:
+        self._stream, self._expired, self._memory = stream, expired, memory
+        self._transport = stream.client.transport
+        self._openings: list[Event] = []
+        self._activations: list[Event] = []
+        self._endings: list[Event] = []
+        self._lost: list[str] = []
+
+    def run(self) -> Recovered:
+        stream, memory = self._stream, self._memory
+        # The new cursor comes first, so that whatever the lists are too early for follows it.
+        start = stream.events()
+        self._cursor = start.cursor
+        live, concerned = stream.live_epochs()
+        self._new_gaps = self._news_among(stream.gaps(live))
+        views: dict[str, list[ItemView]] = defaultdict(list)
+        for view in stream.open_items(concerned):
+            views[view.committee].append(view)
+        remembered: dict[str, dict[str, Item]] = defaultdict(dict)
+        for id, item in memory.items.items():
+            if item.stage != "ended":
+                remembered[item.committee][id] = item
+        for name in sorted(live.keys() | views.keys() | remembered.keys()):
+            links = Links(self._transport, name)
+            was_concerned = self._find_epochs(links, live.get(name, 0))
+            if was_concerned or name in concerned or name in views or name in remembered:
+                self._find_items(links, views[name], remembered[name])
+        # What was dropped while the history was being read is missing from it too.
+        gaps = stream.gaps(live)
+        events = [*self._openings, *self._activations, *self._endings]
+        end = stream.events()
+        if end.cursor.generation != start.cursor.generation:
+            raise Unknown("incomplete", "the shard restarted again while its history was read")
+        times = (start.time_ms, end.time_ms)
+        return Recovered(events, start.cursor, *times, live, gaps, self._lost, self._missed(gaps))
+
+    def _find_epochs(self, links: Links, live: int) -> bool:
+        """Says whether any new epoch, or the one before it, concerned the stream."""
+        found = False
+        for number in range(self._memory.epochs.get(links.committee, 0) + 1, live + 1):
+            link = links.link(number, ahead=live - number)
+            if self._stream.concerns(links.epoch(n) for n in (number, number - 1) if n > 0):
+                found = True
+                if self._memory.surveyed or not self._is_old(link):
+                    name, epoch_hash = links.committee, link.epoch.hash
+                    self._activations.append(
+                        Event(self._cursor, name, number, epoch_hash, "epoch_activated")
+                    )
+        return found
+
+    def _is_old(self, link: Link) -> bool:
+        """A link shows no time, but it was made before its proposal's deadline."""
+        rotation = link.rotation
+        return bool(rotation and rotation.proposal.body.terms.deadline_ms < self._memory.since_ms)
+
+    def _find_items(self, links: Links, pending: list[ItemView], unended: dict[str, Item]) -> None:
+        for view in self._views(links.committee, pending):
+            unended.pop(view.id, None)
+            if view.id in self._memory.items or self._is_new(view):
+                stage: Stage = "due"
+            elif self._was_unlisted(view, links):
+                stage = "open"
+            else:
+                continue
+            if self._stream.has(view, links):
+                self._tell(view.id, Item.of(view, stage), view.outcome)
+        for id, item in unended.items():
+            self._look_up(id, item)
+
+    def _views(self, committee: str, pending: list[ItemView]) -> Iterator[ItemView]:
+        """What is open, then the history as far back as anything new can lie."""
+        yield from pending
+        since_ms = self._memory.since_ms
+        if not self._memory.surveyed:
+            since_ms -= self._stream.client.network.limits.max_life_ms
+        # After its time was set back, the shard opens items earlier than it has before.
+        restarts = (gap.from_ms for gap in self._new_gaps if gap.cause != "retention")
+        start_ms = min([since_ms, *restarts])
+        for page in item_pages(self._transport, f"/committees/{committee}/history", start_ms):
+            yield from page.items
+
+    def _is_new(self, view: ItemView) -> bool:
+        """Whether an item that the watcher does not remember may be news to it."""
+        memory = self._memory
+        if view.outcome == "open" or self._is_of_new_generation(view.id):
+            return True
+        if isinstance(view, DecisionView):
+            return view.opened_ms >= memory.since_ms
+        # A proposal shows no opening time.
+        proposal, told = view.proposal.body, memory.epochs.get(view.committee, 0)
+        return proposal.terms.submit_by_ms >= memory.since_ms and proposal.next.number > told
+
+    def _was_unlisted(self, view: ItemView, links: Links) -> bool:
+        """Whether an old item may have been open at the start, where only a survey would show."""
+        memory = self._memory
+        return (
+            not memory.surveyed
+            and view.deadline_ms >= memory.since_ms
+            and not self._stream.would_list(view, links.epoch(Item.of(view, "due").epoch))
+        )
+
+    def _is_of_new_generation(self, id: str) -> bool:
+        return generation_of(id) == self._cursor.generation != self._expired.generation
+
+    def _look_up(self, id: str, item: Item) -> None:
+        path = f"/committees/{item.committee}/{item.subject}s/{id}"
+        try:
+            view: ItemView = (
+                self._transport.get(path, DecisionView)
+                if item.subject == "decision"
+                else self._transport.get(path, ProposalView)
+            )
+            self._tell(id, item, view.outcome)
+        except Interrupted:
+            self._tell(id, item, "interrupted")
+        except (PastRetention, NotFound):
+            self._lost.append(id)
+
+    def _tell(self, id: str, item: Item, outcome: DecisionOutcome | ProposalOutcome) -> None:
+        if item.stage == "due":
+            self._openings.append(item.event(id, "open", self._cursor))
+        if outcome != "open":
+            self._endings.append(item.event(id, outcome, self._cursor))
+
+    def _news_among(self, gaps: tuple[Gap, ...]) -> list[Gap]:
+        memory = self._memory
+        return [gap for gap in gaps if gap.until_ms >= memory.since_ms and gap not in memory.gaps]
+
+    def _missed(self, gaps: tuple[Gap, ...]) -> CursorExpired | None:
+        holes = [gap for gap in self._news_among(gaps) if gap.is_certain]
+        if not (holes or self._lost):
+            return None
+        message = "some of what happened since this position is lost, or past the retention"
+        details = {"gaps": to_builtins(holes), "ids": self._lost}
+        return CursorExpired("cursor_expired", message, details)

@@ -1,0 +1,161 @@
+"""One shard's part of a topic: its events, and the lists that stand in for them."""
+
+from __future__ import annotations
+
+import threading
+import time
+from collections.abc import Iterable, Iterator
+from typing import TYPE_CHECKING
+
+from .encoding import shard_of
+from .epochs import Epoch
+from .errors import Unknown
+from .lists import Links, Listing, all_committees, all_items
+from .position import Item, Memory
+from .transport import attempts
+from .views import Cursor, EventPage, Gap, ItemPage, ItemView, LiveEpoch, ProposalView
+
+if TYPE_CHECKING:
+    from .client import Client
+
+FULL_PAGE = 1_000
+"""A page of so many events may stop short of the present."""
+
+
+class Stream:
+    """A committee's stream."""
+
+    def __init__(self, client: Client, committee: str) -> None:
+        self.client = client
+        self.path = f"/committees/{committee}"
+
+    def events(self, after: Cursor | None = None, wait: float = 0) -> EventPage:
+        """With no cursor: no events, and the present cursor and time."""
+        return self.client.transport.get(
+            f"{self.path}/events",
+            EventPage,
+            wait,
+            generation=after.generation if after else None,
+            sequence=after.sequence if after else None,
+        )
+
+    def live_epochs(self) -> tuple[dict[str, int], set[str]]:
+        """Each committee that could come to concern this stream, and those that do now."""
+        live = self.client.transport.get(self.path, LiveEpoch)
+        return {live.committee: live.epoch}, {live.committee}
+
+    def concerns(self, epochs: Iterable[Epoch]) -> bool:
+        """Whether events that any of `epochs` has a say in belong here."""
+        return True
+
+    def has(self, view: ItemView, links: Links) -> bool:
+        """Whether an item's events belong here."""
+
+        def sides() -> Iterator[Epoch]:
+            if isinstance(view, ProposalView):
+                yield view.proposal.body.next
+            yield links.epoch(Item.of(view, "due").epoch)
+
+        return self.concerns(sides())
+
+    def listed(self) -> ItemPage:
+        """What the topic's own list holds."""
+        return all_items(self.client.transport, f"{self.path}/pending")
+
+    def would_list(self, view: ItemView, judge: Epoch) -> bool:
+        """Whether `listed` held an item for as long as it was open."""
+        return True
+
+    def open_items(self, committees: Iterable[str]) -> list[ItemView]:
+        """Everything open that this stream will tell the end of."""
+        return list(self.listed().items)
+
+    def gaps(self, committees: Iterable[str]) -> tuple[Gap, ...]:
+        """Gaps are the shard's, so any of its committees tells them."""
+        for name in committees:
+            return self.client.transport.get(f"/committees/{name}/history", ItemPage, limit=1).gaps
+        return ()
+
+    def survey(self, cursor: Cursor) -> tuple[Memory, list[ItemView]]:
+        """What a watcher at `cursor` must remember, and the open items. The cursor must be good."""
+        epochs, concerned = self.live_epochs()
+        views = self.open_items(concerned)
+        items = {view.id: Item.of(view, "open") for view in views}
+        gaps = self.gaps(epochs)
+        # The lists are newer than the cursor, so undo what the watcher has yet to hear.
+        while True:
+            page = self.events(cursor)
+            for event in page.events:
+                if not (change := event.item):
+                    told = event.epoch - 1
+                    epochs[event.committee] = min(told, epochs.get(event.committee, told))
+                elif change.outcome == "open":
+                    items[change.id] = Item.told_by(event, change.subject, "due")
+                else:
+                    items.setdefault(change.id, Item.told_by(event, change.subject, "open"))
+            if len(page.events) < FULL_PAGE:
+                return Memory(page.time_ms, True, epochs, items, gaps), views
+            cursor = page.cursor
+
+
+class Directory:
+    """The list of all committees, which the streams of an inbox all need at the same moments."""
+
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self._reading = threading.Lock()
+        self._began = float("-inf")
+        self._listing = Listing([], ())
+
+    def epochs_of(self, shard: int) -> list[Epoch]:
+        """From a read that began after this call did."""
+        for _ in attempts(self._client.transport.deadline()):
+            listing = self._read()
+            if shard not in listing.unreachable:
+                break
+            self._client.transport.move_on()
+        else:
+            raise Unknown("incomplete", f"shard {shard} did not answer", {"shards": [shard]})
+        shards = len(self._client.network.shards)
+        return [epoch for epoch in listing.epochs if shard_of(epoch.committee, shards) == shard]
+
+    def _read(self) -> Listing:
+        asked = time.monotonic()
+        with self._reading:
+            if self._began <= asked:
+                began = time.monotonic()
+                self._listing = all_committees(self._client.transport, None, partial=True)
+                self._began = began
+            return self._listing
+
+
+class InboxStream(Stream):
+    def __init__(self, client: Client, key: str, shard: int, directory: Directory) -> None:
+        self.client = client
+        self.path = f"/inbox/{key}/{shard}"
+        self._key, self._shard, self._directory = key, shard, directory
+
+    def live_epochs(self) -> tuple[dict[str, int], set[str]]:
+        epochs = self._directory.epochs_of(self._shard)
+        seats = {epoch.committee for epoch in epochs if self.concerns([epoch])}
+        return {epoch.committee: epoch.number for epoch in epochs}, seats
+
+    def concerns(self, epochs: Iterable[Epoch]) -> bool:
+        return any(self._key in epoch.config.by_key for epoch in epochs)
+
+    def listed(self) -> ItemPage:
+        return all_items(self.client.transport, self.path)
+
+    def would_list(self, view: ItemView, judge: Epoch) -> bool:
+        has_voted = any(vote.key == self._key for vote in view.votes)
+        return judge.config.weight_of([self._key]) > 0 and not has_voted
+
+    def open_items(self, committees: Iterable[str]) -> list[ItemView]:
+        """An inbox leaves out what its key has voted on, so each committee is asked too."""
+        views = {view.id: view for view in self.listed().items}
+        for name in committees:
+            links = Links(self.client.transport, name)
+            for view in Stream(self.client, name).listed().items:
+                if view.id not in views and self.has(view, links):
+                    views[view.id] = view
+        return list(views.values())

@@ -1,0 +1,148 @@
+"""What a restart of every node does to watches, open items and signed requests."""
+
+import json
+import math
+from collections import Counter
+
+import pytest
+
+import quorate
+from quorate import CursorExpired, Interrupted, Member, Position, PrivateKey, Unknown
+
+EXPIRED = {"error": "refused", "code": "cursor_expired", "message": "", "details": {}}
+
+
+def told(event):
+    return (event.item.id, event.item.outcome) if event.item else ("epoch", event.epoch)
+
+
+def hear(client, saved, until):
+    """All that a watcher is told up to the event `until`, if it is restarted after each one."""
+    heard = []
+    while until not in heard:
+        watch = client.watch(quorate.from_json(saved, Position))
+        event = watch.poll(30)
+        assert event, heard
+        heard.append(told(event))
+        saved = quorate.to_json(watch.position)
+    return heard, saved
+
+
+def approve(decision, *keys):
+    for key in keys:
+        decision.approve(key)
+    return decision
+
+
+def test_no_watch_misses_or_repeats_what_happened_before_a_restart(
+    client, committee, rotate, restart, alice, bob, carol
+):
+    approve(committee.open(b"long ago", alice), alice, carol)
+    voted_on = approve(committee.open(b"not in bob's inbox", alice), bob)
+    untouched = committee.open(b"in bob's inbox", alice)
+    inbox = client.watch(client.inbox(bob.public_key).position)
+    first = committee.open(b"heard", alice)
+    assert told(inbox.poll(30)) == (first.id, "open")
+    positions = {
+        "watch": committee.watch().position,
+        "pending": committee.pending().position,
+        "inbox": client.inbox(bob.public_key).position,
+        "inbox watch": inbox.position,
+    }
+
+    approve(voted_on, alice)
+    approve(untouched, alice, carol)
+    approve(first, alice, carol)
+    brief = approve(committee.open(b"opened and ended unseen", alice), alice, bob)
+    rotation = rotate()
+    restart()
+    last = committee.open(b"after", alice)
+    last.withdraw(alice)
+
+    expected = [
+        *((each.id, "approved") for each in (voted_on, untouched, first, brief)),
+        *((each.id, "open") for each in (brief, rotation, last)),
+        ("epoch", 2),
+        (rotation.id, "executed"),
+        (last.id, "withdrawn"),
+    ]
+    end = (committee.open(b"the end", alice).id, "open")
+    for way, position in positions.items():
+        watch = client.watch(quorate.from_json(quorate.to_json(position), Position))
+        # A position that was never watched from knows no epoch, and a founding shows no time.
+        wanted = [*expected, end, *[("epoch", 1)] * (way == "inbox")]
+        assert Counter(told(watch.poll(30)) for _ in wanted) == Counter(wanted), way
+        assert watch.poll(0.2) is None, way
+
+    # A position that is saved in the middle of a recovery is as good as any.
+    heard, _ = hear(client, quorate.to_json(positions["watch"]), (last.id, "withdrawn"))
+    assert len(heard) == len(set(heard)) and (brief.id, "approved") in heard
+
+
+def test_an_inbox_hears_of_a_seat_that_came_and_went_unseen(
+    client, committee, rotate, restart, alice
+):
+    dana = PrivateKey.generate()
+    watch = client.watch(client.inbox(dana.public_key).position)
+    before = committee.open(b"not dana's", alice)
+    rotate(dana, add=[Member.opener("dana", dana.public_key)])
+    during = committee.open(b"dana's", dana)
+    during.withdraw(dana)
+    rotate(remove=["dana"])
+    before.withdraw(alice)
+    restart()
+    heard = [told(watch.poll(30)) for _ in range(8)]
+    assert {("epoch", 2), ("epoch", 3), (during.id, "withdrawn")} <= set(heard)
+    assert before.id not in dict(heard) and watch.poll(0.2) is None
+
+
+def test_a_position_of_version_1_repeats_rather_than_misses(client, committee, alice, bob):
+    decision = approve(committee.open(b"pay", alice), alice, bob)
+    cursors = [{"generation": 0, "sequence": 2**40}]
+    saved = json.dumps({"cursors": cursors, "committee": committee.name, "key": None, "version": 1})
+    heard, _ = hear(client, saved, (decision.id, "approved"))
+    assert heard == [(decision.id, "open"), ("epoch", 1), (decision.id, "approved")]
+
+
+def test_what_cannot_be_recovered_is_reported_once(proxy, proxied, committee, alice):
+    gone = committee.open(b"dropped since", alice)
+    watch = proxied.watch()
+    gone.withdraw(alice)
+    gap = {"from_ms": 0, "until_ms": 2**47, "cause": "retention"}
+
+    def forget(path, answer):
+        if "sequence=" in path:
+            return EXPIRED
+        if gone.id in path:
+            return EXPIRED | {"code": "past_retention"}
+        return answer | {"decisions": [], "gaps": [gap]} if "/history" in path else answer
+
+    proxy.alter = forget
+    with pytest.raises(CursorExpired) as missed:
+        watch.poll(30)
+    assert missed.value.details == {"gaps": [gap], "ids": [gone.id]}
+    proxy.alter = lambda path, answer: answer
+    later = committee.open(b"later", alice)
+    assert told(watch.poll(30)) == (later.id, "open")
+
+
+def test_a_restart_interrupts_and_nothing_is_signed_anew(
+    proxy, proxied, client, committee, restart, cli, alice, bob
+):
+    kept, doubted = (approve(committee.open(b"pay", alice), alice) for _ in range(2))
+    proxy.writes_to_delay = math.inf
+    with pytest.raises(Unknown) as unknown:
+        proxied.open(b"never arrives", alice)
+    restart()
+
+    with pytest.raises(Interrupted):
+        client.submit(unknown.value.request)
+    assert kept.approve(bob).outcome == "approved"
+    assert doubted.withdraw(alice).outcome == "interrupted"
+    certificate = doubted.wait(30)
+    assert certificate.outcome == "interrupted"
+    for name, proof in (("chain.json", committee.chain()), ("proof.json", certificate)):
+        (cli.directory / name).write_bytes(quorate.to_json(proof))
+    cli("verify", "chain.json", "proof.json")
+    fresh = committee.open(b"signed for the new generation", alice)
+    assert {view.id for view in committee.history()} == {kept.id, doubted.id, fresh.id}
