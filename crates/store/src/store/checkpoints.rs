@@ -134,8 +134,12 @@ impl Store {
         let unneeded = |index| index < cut.oldest_needed_index && index <= cut.index;
         let base = match group.checkpoints.iter().rfind(|file| unneeded(file.index)) {
             Some(base) if base.index == group.last_index => Some((base.index, u64::MAX)),
-            Some(base) => unless_damaged(self.log.find(id, group, base.index + 1))?
-                .map(|(segment, _)| (base.index, segment)),
+            Some(base) => match unless_damaged(self.log.find(id, group, base.index + 1))? {
+                Some((segment, _)) => Some((base.index, segment)),
+                None if self.is_inspecting() => None,
+                // Its rewrite may want entries that peers have trimmed. The next trim frees the segments.
+                None => Some((base.index, 0)),
+            },
             None => None,
         };
         let runs_through = cut.index;

@@ -308,3 +308,21 @@ fn a_peer_that_has_trimmed_further_does_not_lend_its_shorter_archive() {
     while borrow(&mut store, &[&whole]).unwrap() {}
     assert_eq!(store.get(1, &stamped(1)).unwrap(), Some(entry(1)));
 }
+
+#[test]
+fn a_lost_segment_does_not_wait_for_entries_that_a_trim_lets_go() {
+    let disk = SimDisk::new(1);
+    let mut store = open(&disk);
+    fill(&mut store, 1, 40);
+    store.checkpoint(1, 12, 0, 13, entry(12), Run::new());
+    store.flush().unwrap();
+    let mut peer = open(&copy_of(&disk));
+    peer.trim(1, 1).unwrap();
+    remove_durably(&disk, &files_ending(&disk, ".log")[1]);
+    let mut store = open(&disk);
+    assert!(!borrow(&mut store, &[&peer]).unwrap());
+
+    store.trim(1, 1).unwrap();
+    while borrow(&mut store, &[&peer]).unwrap() {}
+    assert_sound(&disk, &peer, "a trim within the lost segment");
+}
