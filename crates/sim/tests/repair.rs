@@ -5,7 +5,7 @@ mod script;
 
 use quorate_replica::Stop;
 use quorate_rules::fleet::Order;
-use quorate_rules::{Id, NodeId, Reply, Request};
+use quorate_rules::{Id, NodeId, Refusal, Reply, Request};
 use quorate_sim::Scenario;
 use quorate_store::{Disk, Options, Scrub, SimDisk, Store};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
@@ -107,7 +107,9 @@ impl Aged {
     fn assert_all_reads(&mut self) {
         for id in self.approved.clone() {
             let reply = self.script.insist(0, self.certificate(id));
-            assert!(matches!(reply, Ok(Reply::Certificate(_))), "{id}: {reply:?}");
+            let has_aged = reply == Err(Refusal::PastRetention)
+                && self.script.world.scenario.retention_ms.is_some();
+            assert!(has_aged || matches!(reply, Ok(Reply::Certificate(_))), "{id}: {reply:?}");
         }
         let chain = Request::Chain { committee: self.script.name, from: 1, limit: 100 };
         let Ok(Reply::Chain(chain)) = self.script.insist(0, chain) else { panic!("no chain") };
@@ -341,7 +343,9 @@ fn random_damage_under_load_loses_nothing() {
         println!("seed {seed}");
         let mut rng = SmallRng::seed_from_u64(seed);
         let shards = rng.random_range(1..=3);
-        let scenario = Scenario { loss: 0.01, latency_ms: 4, ..Scenario::calm(5, 5, shards) };
+        let retention_ms = [None, Some(60_000)][seed as usize % 2];
+        let scenario =
+            Scenario { retention_ms, loss: 0.01, latency_ms: 4, ..Scenario::calm(5, 5, shards) };
         let mut aged = Aged::of(scenario, seed);
         for _ in 0..3 {
             let victims = Vec::from_iter(ALL.choose_multiple(&mut rng, 2).copied());

@@ -26,13 +26,10 @@ impl Repairs {
         let is_gone = verdict == Verdict::Gone;
         let group = match place {
             Place::Log(group) => group,
-            Place::Ledger(shard) => {
-                if is_gone && host.witness.stalled_at(shard).is_some_and(|at| want.covers_entry(at))
-                {
-                    host.witness.cut_short(shard)?;
-                }
-                return Ok(());
+            Place::Ledger(shard) if is_gone => {
+                return Ok(host.witness.give_up(shard, want.entries())?);
             }
+            Place::Ledger(_) => return Ok(()),
         };
         let base = host.disk.store.base(group.id()).map(|base| base.index);
         let is_base = matches!(want, Want::Checkpoint { index, .. } if Some(index) == base);
@@ -73,7 +70,7 @@ impl Repairs {
         if unless_damaged(store.recover(id).map_err(Stop::from))?.is_some() {
             let is_damaged = |index: &u64| store.entry(id, *index).is_err();
             let first = (checkpointed + 1..=store.last_index(id)).find(is_damaged);
-            if let Some(index) = first.filter(|index| want.covers_entry(*index)) {
+            if let Some(index) = first.filter(|index| want.entries().contains(index)) {
                 tracing::error!(
                     shard,
                     index,
@@ -85,7 +82,7 @@ impl Repairs {
             return Ok(());
         }
         let cannot_replay = match self.replays.get(&group) {
-            Some((_, replay)) => want.covers_entry(replay.next_index()),
+            Some((_, replay)) => want.entries().contains(&replay.next_index()),
             None => is_base && store.checkpoint_up_to(id, checkpointed - 1).is_err(),
         };
         if cannot_replay {

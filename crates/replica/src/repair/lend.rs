@@ -25,28 +25,35 @@ pub(crate) struct Reply {
 impl Repairs {
     pub(super) fn answer_asks(&mut self, host: &mut Host, shards: &Shards) -> Result<(), Stop> {
         for (to, place, want, prefix) in std::mem::take(&mut self.asks) {
-            let (store, id, is_current, has_prefix) = match place {
+            let (store, id, is_current) = match place {
                 Place::Log(group) => {
                     let local = shards.get(&group.shard).filter(|it| it.core.group == group);
                     let leads = local.is_some_and(|it| it.core.raft.role() == Role::Leader);
-                    let has_prefix =
-                        matches!(prefix, Some(Prefix::Log(end)) if group.holds(host, shards, end)?);
-                    (&host.disk.store, group.id(), leads, has_prefix)
+                    (&host.disk.store, group.id(), leads)
                 }
                 Place::Ledger(shard) if shard < host.settings.charter.shards => {
-                    let has_prefix = matches!(prefix, Some(Prefix::Ledger(end)) if host.witness.stores(shard, end)?);
-                    (host.witness.store(), shard.into(), host.witness.is_sure(shard), has_prefix)
+                    (host.witness.store(), shard.into(), host.witness.is_sure(shard))
                 }
                 Place::Ledger(_) => continue,
             };
-            let may_lend = has_prefix || want.needs_same_log_through().is_none();
-            let loan = may_lend.then(|| store.lend(id, &want)).transpose()?;
+            let shared = match (place, prefix) {
+                (Place::Log(it), Some(Prefix::Log(end))) if it.holds(host, shards, end)? => {
+                    end.index
+                }
+                (Place::Ledger(it), Some(Prefix::Ledger(end)))
+                    if host.witness.stores(it, end)? =>
+                {
+                    end.length
+                }
+                _ => 0,
+            };
+            let loan = want.within(shared).map(|part| store.lend(id, &part)).transpose()?;
             // To say that it lacks something, it must know that it cannot mend it alone.
             if store.is_inspecting() || self.loans_out >= MAX_LOANS {
                 continue;
             }
             // Damage here may be all that hides the prefix.
-            let is_current = is_current && (may_lend || store.health().damaged == 0);
+            let is_current = is_current && (loan.is_some() || store.health().damaged == 0);
             let reply = Reply { place, want, is_current };
             match loan {
                 Some(loan) => {

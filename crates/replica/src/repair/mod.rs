@@ -177,9 +177,8 @@ impl Repairs {
             }
             match errand.next_holder(now) {
                 Some(holder) => {
-                    let through = want.needs_same_log_through();
-                    let prefix = through.map(|it| prefix(host, shards, *place, it)).transpose()?;
-                    let (place, want, prefix) = (*place, want.clone(), prefix.flatten());
+                    let prefix = prefix(host, shards, *place, want)?;
+                    let (place, want) = (*place, want.clone());
                     let ask = RepairMessage::Ask { place, want, prefix };
                     host.outbox.send(holder, Message::Repair(Box::new(ask)));
                     asked += 1;
@@ -220,10 +219,11 @@ fn holders(host: &mut Host, shards: &Shards, place: Place, first: Option<NodeId>
     nodes
 }
 
-/// A prefix of this node's copy that reaches at least to `index`, if one can still be named.
-fn prefix(host: &Host, shards: &Shards, place: Place, index: u64) -> Result<Option<Prefix>, Stop> {
+/// A prefix of this node's copy that a lender must share, if one is needed and can still be named.
+fn prefix(host: &Host, shards: &Shards, place: Place, want: &Want) -> Result<Option<Prefix>, Stop> {
+    let Some(index) = want.needs_same_log_through() else { return Ok(None) };
     Ok(match place {
         Place::Log(group) => group.position_reaching(host, shards, index)?.map(Prefix::Log),
-        Place::Ledger(shard) => host.witness.head_reaching(shard, index)?.map(Prefix::Ledger),
+        Place::Ledger(shard) => host.witness.head_over(shard, want.entries())?.map(Prefix::Ledger),
     })
 }

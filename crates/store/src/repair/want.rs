@@ -7,6 +7,7 @@ use crate::files::Dir;
 use crate::{Error, Key, Run, checkpoint};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
 const PAGE_RECORDS: usize = 8192;
@@ -76,12 +77,22 @@ impl Want {
         }
     }
 
-    /// Whether it stands in the way of reading this entry.
-    pub fn covers_entry(&self, entry: u64) -> bool {
+    /// The entries that cannot be read without it.
+    pub fn entries(&self) -> Range<u64> {
         match *self {
-            Self::Entry { index, .. } => index == entry,
-            Self::Entries { from, until } => (from..until).contains(&entry),
-            Self::Checkpoint { .. } | Self::Records(_) => false,
+            Self::Entry { index, .. } => index..index.saturating_add(1),
+            Self::Entries { from, until } => from..until,
+            Self::Checkpoint { .. } | Self::Records(_) => 0..0,
+        }
+    }
+
+    /// As much of it as a store may lend whose log is known to be the same through `index`.
+    pub fn within(&self, index: u64) -> Option<Self> {
+        match *self {
+            Self::Entries { from, until } if from <= index => {
+                Some(Self::Entries { from, until: until.min(index.saturating_add(1)) })
+            }
+            _ => (self.needs_same_log_through() <= Some(index)).then(|| self.clone()),
         }
     }
 }

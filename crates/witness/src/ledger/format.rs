@@ -13,7 +13,7 @@ use crate::{Error, STORE_DIR};
 const FORMAT: u8 = 1;
 
 /// The state of a shard's group.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct State {
     pub promised: Ballot,
     pub accepted: Stamp,

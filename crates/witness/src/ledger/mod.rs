@@ -155,13 +155,8 @@ impl Ledgers {
                 [] => State::default(),
                 bytes => decode(bytes)?,
             };
-            let mut ledger = Ledger::new(state.promised);
-            // Without its checkpoint, a ledger is read from its first record.
-            if let Some(saved) = recovered.groups.remove(&shard.into()).and_then(|it| it.checkpoint)
-            {
-                (ledger.end, ledger.directory) = decode(&saved.bytes)?;
-            }
-            this.ledgers.push(ledger);
+            let found = recovered.groups.remove(&shard.into());
+            this.ledgers.push(Ledger::at(found.and_then(|it| it.checkpoint))?);
             this.load(shard, state)?;
         }
         Ok(this)

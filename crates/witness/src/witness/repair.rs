@@ -1,5 +1,7 @@
 //! What a witness does about damage to its store. The host carries its wants to other nodes.
 
+use std::ops::Range;
+
 use quorate_rules::ShardId;
 use quorate_rules::ledger::Head;
 use quorate_store::{GroupId, Store, Supply, Want, unless_damaged};
@@ -43,9 +45,9 @@ impl Witness {
         self.cx.ledgers.store.supply(shard.into(), want, supply)
     }
 
-    /// A head that vouches for the first `length` stored records. See [`Witness::stores`].
-    pub fn head_reaching(&self, shard: ShardId, length: u64) -> Result<Option<Head>, Error> {
-        self.cx.ledgers.head_reaching(shard, length)
+    /// A head that vouches for some of these records, from the first on. See [`Witness::stores`].
+    pub fn head_over(&self, shard: ShardId, records: Range<u64>) -> Result<Option<Head>, Error> {
+        self.cx.ledgers.head_over(shard, records)
     }
 
     /// Whether the stored records of a shard are known to begin with this prefix.
@@ -58,10 +60,11 @@ impl Witness {
         self.cx.ledgers.stalled_at(shard)
     }
 
-    /// Gives up that record and those after it. Other nodes must have said that they do not have it.
-    pub fn cut_short(&mut self, shard: ShardId) -> Result<(), Error> {
+    /// Takes the news that other nodes do not have these damaged records. They are dropped, with all
+    /// after them, if the copy cannot be loaded otherwise or if they are not known to be witnessed.
+    pub fn give_up(&mut self, shard: ShardId, records: Range<u64>) -> Result<(), Error> {
         self.has_input = true;
-        self.cx.ledgers.cut_short(shard)
+        self.cx.ledgers.give_up(shard, records)
     }
 }
 
