@@ -3,7 +3,9 @@
 use crate::chain::Chain;
 use crate::item::{Item, check_withdrawal};
 use crate::moment::Moment;
-use crate::record::{Answer, Ask, Cast, Choice, Epoch, Micros, Outcome, Refusal, Tally, Vote};
+use crate::record::{
+    Answer, Ask, Cast, Choice, Epoch, Micros, Outcome, Refusal, Tally, Upset, Vote,
+};
 use crate::violation::{Checked, breach, require};
 use std::sync::Arc;
 
@@ -16,6 +18,10 @@ pub(crate) struct Decision {
     final_tally: Option<Tally>,
     /// What the votes sent by then could have made of it, when it was first seen interrupted.
     possible_when_interrupted: Option<[bool; 2]>,
+    /// It expired, though enough votes had been sent. They may be in the log of a cut-off leader.
+    expired_with_stray_votes: bool,
+    /// A rollback of the fleet has brought back another opening of it, so nothing known of it holds.
+    pub has_reopened: bool,
 }
 
 impl Decision {
@@ -27,12 +33,25 @@ impl Decision {
             early: Vec::new(),
             final_tally: None,
             possible_when_interrupted: None,
+            expired_with_stray_votes: false,
+            has_reopened: false,
         }
     }
 
     pub fn shake(&mut self, moment: &Moment) {
         self.item.shake(moment);
         self.final_tally = None;
+        if moment.upset_since(Upset::FleetLoss, moment.sent) {
+            // An interruption is witnessed, so only the fleet can lose it.
+            self.possible_when_interrupted = None;
+            self.item.outcome.take_if(|_| std::mem::take(&mut self.expired_with_stray_votes));
+        }
+    }
+
+    /// An answer speaks of another epoch than the one that it captured.
+    fn note_other_epoch(&mut self, moment: &Moment) {
+        self.has_reopened |=
+            self.item.had_stray_send && moment.upset_since(Upset::FleetLoss, moment.sent);
     }
 
     pub fn handle_voting(&mut self, vote: Vote, at: Micros) {
@@ -49,6 +68,9 @@ impl Decision {
     /// An answer names `epoch` as the one captured.
     pub fn capture(&mut self, epoch: Arc<Epoch>, chain: &Chain, moment: &Moment) -> Checked {
         let number = epoch.number;
+        if self.captured.as_ref().is_some_and(|first| first.hash != epoch.hash) {
+            self.note_other_epoch(moment);
+        }
         if let Some(first) = &self.captured {
             require!(first.hash == epoch.hash, F, "it captured epoch {} before", first.number);
             return Ok(());
@@ -76,6 +98,16 @@ impl Decision {
         moment: &Moment,
         chain: &Chain,
     ) -> Checked {
+        if let Answer::Voted(Tally { epoch, .. })
+        | Answer::Refused(
+            Refusal::DecisionEnded(Tally { epoch, .. })
+            | Refusal::NotAVoter { epoch }
+            | Refusal::WrongEpoch { epoch },
+        ) = *answer
+            && self.captured.as_ref().is_some_and(|first| first.number != epoch)
+        {
+            self.note_other_epoch(moment);
+        }
         match (ask, answer) {
             (Ask::Vote(_, vote), &Answer::Voted(tally)) => {
                 let is_for_it = self.item.is_signed_for_it(vote);
@@ -227,6 +259,9 @@ impl Decision {
                 let is_new =
                     is_first && self.possible_when_interrupted.is_some_and(|could| !could[side]);
                 require!(!is_new, F, "it was interrupted, and has been judged since");
+            }
+            Outcome::Expired if is_first => {
+                self.expired_with_stray_votes = self.may_be_decided().contains(&true);
             }
             Outcome::Interrupted if is_news => {
                 self.item.check_interruption(false, moment)?;

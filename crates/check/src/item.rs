@@ -15,6 +15,9 @@ pub(crate) struct Item {
     sends: Sends,
     /// It was refused for a reason that cannot pass.
     barred: bool,
+    /// When it was refused for good or first shown, another send of it had no answer. That one may
+    /// be in the log of a cut-off leader, which a rollback of the fleet can bring back.
+    pub had_stray_send: bool,
     /// When an answer first showed that it exists.
     pub accepted_at: Option<Micros>,
     /// The one way in which it ended. An interruption only says that this is not known.
@@ -43,6 +46,7 @@ impl Item {
             first_sent,
             sends: Sends::default(),
             barred: false,
+            had_stray_send: false,
             accepted_at: None,
             outcome: None,
             held: Held::default(),
@@ -75,6 +79,10 @@ impl Item {
     pub fn shake(&mut self, moment: &Moment) {
         if moment.upset_since(Upset::FleetLoss, moment.sent) {
             self.held.end = None;
+            if self.had_stray_send && !self.may_exist() {
+                self.barred = false;
+                self.sends.add();
+            }
             self.outcome = self.outcome.filter(|outcome| match outcome {
                 Outcome::Expired => !moment.upset_since(Upset::Clocks, self.first_sent),
                 outcome => matches!(outcome, Outcome::Approved | Outcome::Rejected),
@@ -92,6 +100,7 @@ impl Item {
     pub fn show(&mut self, outcome: Outcome, moment: &Moment) -> Checked {
         require!(self.may_exist(), R, "it was refused, yet it exists");
         require!(!self.held.is_gone, F, "it was interrupted, yet it exists");
+        self.had_stray_send |= self.accepted_at.is_none() && self.sends.several_stand();
         self.accepted_at.get_or_insert(moment.at);
         // A winner that was lost can still be read for a while, from its link.
         if outcome != Outcome::Executed || !self.may_be_lost(moment) {
@@ -157,7 +166,8 @@ impl Item {
     /// An answer shows that it was accepted in an epoch that allows `max_life`.
     pub fn check_life(&self, max_life: Micros, moment: &Moment) -> Checked {
         let first_chance = moment.first_chance(&self.terms, max_life);
-        let in_time = moment.may_have_reached(first_chance, self.first_sent);
+        let in_time = moment.may_have_reached(first_chance, self.first_sent)
+            || moment.may_misjudge_time(self.first_sent);
         require!(in_time, Justification, "it was accepted with a deadline too far ahead");
         Ok(())
     }
@@ -167,6 +177,7 @@ impl Item {
         require!(!self.accepted_by(sent), Retry, "it was accepted, yet a retry is refused");
         self.sends.refuse(sent);
         self.barred |= for_good;
+        self.had_stray_send |= for_good && self.sends.any_stands();
         require!(self.accepted_at.is_none() || self.may_exist(), R, "it is refused, yet it exists");
         Ok(())
     }

@@ -12,7 +12,7 @@ const SUBMIT_WINDOW: Micros = 24 * 60 * 60 * 1_000_000;
 
 /// Until when each kind of upset last held a shard. One that is not over lasts for ever.
 #[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct Upsets([Option<Micros>; 4]);
+pub(crate) struct Upsets([Option<Micros>; 5]);
 
 impl Upsets {
     pub fn record(&mut self, kind: Upset, at: Micros, is_over: bool) {
@@ -71,9 +71,11 @@ impl Moment<'_> {
         holds(kind) || kind == Upset::Loss && holds(Upset::FleetLoss)
     }
 
-    /// Only an upset changes a shard's generation.
+    /// Only these upsets change a shard's generation.
     pub fn any_upset_since(&self, time: Micros) -> bool {
-        self.upsets.0.iter().any(|&until| until >= Some(time))
+        [Upset::Restart, Upset::Loss, Upset::Clocks]
+            .into_iter()
+            .any(|kind| self.upset_since(kind, time))
     }
 
     /// Whether this answer may come from a part of the log that has since been lost.
@@ -111,7 +113,12 @@ impl Moment<'_> {
 
     /// Whether the shard may have taken `time` to lie ahead while it answered.
     pub fn may_precede(&self, time: Micros) -> bool {
-        self.earliest_reading(self.sent) < time || self.upset_since(Upset::Clocks, self.sent)
+        self.earliest_reading(self.sent) < time || self.may_misjudge_time(self.sent)
+    }
+
+    /// Whether the shard may have been without a majority of right clocks since `time`.
+    pub fn may_misjudge_time(&self, time: Micros) -> bool {
+        self.upset_since(Upset::Clocks, time) || self.upset_since(Upset::SplitClocks, time)
     }
 
     /// The least that a shard with right clocks can take the time to be at `time`.

@@ -53,6 +53,9 @@ pub enum Upset {
     /// A loss of most of the whole fleet's disks, so of its witnesses too. From then on a chain may
     /// be cut back or fork, and only what is promised of decisions is judged.
     FleetLoss,
+    /// They are silent or have a wrong clock, and the rest cannot tell which clocks are right. The
+    /// shard's time may stand still, and it may misjudge how far ahead a deadline is. Nothing ends early.
+    SplitClocks,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -100,14 +100,14 @@ impl Run {
         let deadline = self.world.now() + PATIENCE_MS;
         while !gone.is_empty() {
             let network = self.await_fleet("report", |fleet| fleet.order_epoch.is_some()).network;
-            // A node that has lost its disk may show an old roster, which lacks nodes that are gone.
-            if network.roster_version < self.load.orders.roster.version() {
+            // A node may show an old roster, which lacks nodes that are gone.
+            let is_current = network.roster_version >= self.load.orders.roster.version();
+            let known: Vec<_> = gone.iter().copied().filter(|id| *id < network.next_node).collect();
+            let orders = if known.iter().any(|id| !network.written_off.contains(id)) {
+                vec![Order::WriteOff { nodes: known }]
+            } else if !is_current {
                 assert!(self.world.now() < deadline, "a node never learned the roster");
                 continue;
-            }
-            let known: Vec<_> = gone.iter().copied().filter(|id| *id < network.next_node).collect();
-            let orders = if network.written_off != known {
-                vec![Order::WriteOff { nodes: known }]
             } else if let Some((shard, lost)) = (0..).zip(&network.shards).find(|(_, it)| it.lost) {
                 let standing = network.nodes.iter().map(|it| it.id).filter(|id| !gone.contains(id));
                 let (size, rng) = (self.world.scenario.replicas as usize, &mut self.world.rng);

@@ -95,6 +95,11 @@ impl Scenario {
         use Losses::*;
         let losses =
             pick(rng, &[OfAShard, OfAShard, OfAShard, OfTheFleet, OfTheFleet, OfEverything]);
+        let losses = match std::env::var("L").as_deref() {
+            Ok("E") => OfEverything,
+            Ok("F") => OfTheFleet,
+            _ => losses,
+        }; // TEMP
         let sizes: &[_] = match losses {
             OfAShard => &[(3, 3), (4, 3), (5, 5), (5, 5), (6, 3), (7, 5), (10, 5)],
             OfTheFleet => &[(5, 3), (7, 3), (7, 3), (9, 3), (11, 5)],

@@ -99,6 +99,14 @@ impl World {
         self.machines[id as usize].process.is_some()
     }
 
+    /// Whether every node runs, and hears every other without loss or delay.
+    pub fn is_whole(&self) -> bool {
+        self.cuts.is_empty()
+            && self.scenario.loss == 0.0
+            && self.stalls.values().all(|until| *until <= self.now)
+            && self.machines.iter().all(|it| it.process.is_some() && it.paused_until <= self.now)
+    }
+
     pub fn metrics(&self, id: NodeId) -> Option<Metrics> {
         Some(self.machines[id as usize].process.as_ref()?.replica.metrics())
     }

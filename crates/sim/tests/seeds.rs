@@ -8,7 +8,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("refusals", "AlreadyVoted BadSignature CursorExpired DecisionEnded Frozen Interrupted"),
     ("refusals", "LimitReached NoSuchItem NotAVoter NotAnOpener NotTheAuthor PastRetention"),
     ("refusals", "ProposalEnded Stale TooFarAhead TooLate WrongEpoch"),
-    ("runs", "rotten_bits"),
+    ("runs", "rotten_bits rewinds"),
     ("unknowns", "Unsettled"),
     ("orders", "ChangeRoster SetRetention WriteOff Rebuild"),
     ("upsets", "Restart Loss FleetLoss Clocks"),

@@ -145,7 +145,8 @@ impl Committee {
         self.shake_item(item, moment);
         let checked = judge(self);
         self.shake_item(item, moment);
-        checked
+        let has_reopened = self.decisions.get(&item).is_some_and(|it| it.has_reopened);
+        if has_reopened { Ok(()) } else { checked }
     }
 
     fn shake_item(&mut self, item: ItemId, moment: &Moment) {

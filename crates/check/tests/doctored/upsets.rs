@@ -187,6 +187,11 @@ fn a_loss_of_the_fleet_may_cut_chains_and_undo_a_withdrawal_but_no_other_end() {
         .ask("", Ask::Committee, live(one()))
         .passes();
     withdrawn().upset(FleetLoss).vote("", ITEM, approve(2), voted(&one(), Approved, 2)).passes();
+    let cut_short = || {
+        pending().upset(Restart).vote("", ITEM, withdraw(1), voted(&one(), Interrupted, 1)).clone()
+    };
+    cut_short().upset(FleetLoss).vote("", ITEM, approve(2), voted(&one(), Approved, 2)).passes();
+    cut_short().upset(Loss).vote("", ITEM, approve(2), voted(&one(), Approved, 2)).breaks(F);
     approved().upset(FleetLoss).wait(999).read(ITEM, shown(Expired, &[1])).breaks(F);
     approved().upset(FleetLoss).read(ITEM, Refused(Refusal::NoSuchItem)).breaks(Durability);
 }

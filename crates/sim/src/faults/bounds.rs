@@ -5,6 +5,9 @@ use quorate_observer::Upset;
 use quorate_rules::{NodeId, ShardId};
 use std::collections::BTreeSet;
 
+/// How long a node goes by a clock that it no longer hears, and a little more.
+const CLOCK_MEMORY_MS: u64 = 1500;
+
 #[derive(Default)]
 pub(super) struct Bounds {
     /// Nodes that have yet to catch up after their first start.
@@ -14,6 +17,8 @@ pub(super) struct Bounds {
     /// Nodes whose disk has lost something that they have not yet got back.
     lost: BTreeSet<NodeId>,
     machines_seen: NodeId,
+    /// Until when a node may not have heard from another lately.
+    split_until: u64,
     /// Upsets that nothing outside a shard can see the end of.
     lasting: Vec<Upset>,
 }
@@ -66,6 +71,9 @@ impl Bounds {
     pub fn update(&mut self, world: &World, is_ailing: impl Fn(NodeId) -> bool) {
         self.newborn.extend(self.machines_seen..world.ids().end);
         self.machines_seen = world.ids().end;
+        if !world.is_whole() {
+            self.split_until = world.now() + CLOCK_MEMORY_MS;
+        }
         let is_well =
             |id| !is_ailing(id) && world.metrics(id).is_some_and(|it| it.ready && it.witness_sure);
         for weak in [&mut self.newborn, &mut self.restarted, &mut self.lost] {
@@ -84,7 +92,15 @@ impl Bounds {
             let restart =
                 (among(&self.restarted) > 0 && is_most(&unsure)).then_some(Upset::Restart);
             let loss = is_most(&self.lost).then_some(Upset::Loss);
-            let upsets = restart.into_iter().chain(loss).chain(self.lasting.iter().copied());
+            let has_wrong_clock = world
+                .ids()
+                .any(|id| is_host(&&id) && world.machines[id as usize].clock_error_ms != 0);
+            let is_split = has_wrong_clock && (!world.is_whole() || world.now() < self.split_until);
+            let upsets = restart
+                .into_iter()
+                .chain(loss)
+                .chain(is_split.then_some(Upset::SplitClocks))
+                .chain(self.lasting.iter().copied());
             causes.extend(upsets.map(|upset| (shard, upset)));
         }
         causes

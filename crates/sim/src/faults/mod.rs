@@ -1,17 +1,17 @@
 //! What goes wrong, within the bounds that the scenario sets.
 
 mod bounds;
+mod disks;
 mod rot;
 
-use crate::world::Machine;
-use crate::{Losses, Summary, World, pick};
+use crate::{Losses, Snapshot, Summary, World, pick};
 use bounds::Bounds;
+use disks::{Fate, Image};
 use quorate_observer::Upset;
 use quorate_replica::Stop;
 use quorate_rules::{NodeId, ShardId};
-use quorate_store::SimImage;
 use rand::Rng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IteratorRandom;
 use rot::Rot;
 use std::collections::{BTreeMap, BTreeSet};
 use strum::VariantArray;
@@ -48,6 +48,8 @@ enum Fault {
     /// A backup of a shard's nodes while they are down.
     ColdBackup,
     Rollback,
+    /// After a quiet spell in which its peers hear from it, a node goes back, with its memory.
+    Rewind,
     Wipe,
     /// Anywhere, so the disk counts as lost from then on.
     FlippedBit,
@@ -65,21 +67,6 @@ enum Fault {
 }
 use Fault::*;
 
-/// What becomes of each disk in a disaster.
-#[derive(Clone)]
-enum Fate {
-    Destroyed,
-    /// A node with no image here is wiped.
-    Restored(BTreeMap<NodeId, Image>),
-}
-
-#[derive(Clone)]
-struct Image {
-    disk: SimImage,
-    /// It was taken after every founding, from a node that had caught up.
-    is_whole: bool,
-}
-
 /// What is to happen later.
 enum Sequel {
     Stop(NodeId),
@@ -87,6 +74,7 @@ enum Sequel {
     /// The same disks are restored from the same backups a second time.
     Repeat(Vec<NodeId>, Fate),
     RepeatOnFleet(Fate),
+    Rewind(NodeId, Box<Snapshot>),
     CorrectClocks(Vec<NodeId>, i64),
 }
 
@@ -107,6 +95,8 @@ pub(crate) struct Faults {
     flipped: BTreeSet<NodeId>,
     /// Nodes whose disk was told to fail, so that stopping is right.
     doomed: BTreeSet<NodeId>,
+    /// Nodes that run on from a snapshot, and have yet to find out.
+    rewound: BTreeSet<NodeId>,
     pub destroyed: BTreeSet<NodeId>,
     wrong_clock: NodeId,
     sequels: Vec<(u64, Sequel)>,
@@ -121,7 +111,11 @@ pub(crate) struct Faults {
 impl Faults {
     pub fn new(world: &mut World) -> Self {
         let loses_all = world.scenario.losses == Losses::OfEverything;
+        let rewinds = !world.scenario.rots && world.rng.random_bool(0.1);
         let is_drawn = |fault: &Fault| match fault {
+            Rewind => rewinds,
+            // A snapshot is a tape, which holds no fault of the disk.
+            CrashInAWrite | FailedSync | FullDisk | FlippedBit if rewinds => false,
             Heal | Backup => true,
             FleetRollback => loses_all,
             FleetWipe => loses_all && world.rng.random_bool(0.3),
@@ -146,6 +140,7 @@ impl Faults {
             rot: Rot::default(),
             flipped: BTreeSet::new(),
             doomed: BTreeSet::new(),
+            rewound: BTreeSet::new(),
             destroyed: BTreeSet::new(),
             wrong_clock: world.rng.random_range(world.ids()),
             sequels: Vec::new(),
@@ -157,6 +152,9 @@ impl Faults {
     }
 
     pub fn inject(&mut self, world: &mut World) {
+        if self.sequels.iter().any(|(_, it)| matches!(it, Sequel::Rewind(..))) {
+            return;
+        }
         let fault = pick(&mut world.rng, &self.kinds);
         let standing: Vec<_> = world.ids().filter(|id| !self.destroyed.contains(id)).collect();
         let leads = |id: &NodeId| world.metrics(*id).is_some_and(|metrics| metrics.leading > 0);
@@ -249,13 +247,7 @@ impl Faults {
             }
             FullDisk => disk.set_capacity(disk.used_bytes() + world.rng.random_range(0..40_000)),
             SlowDisk => world.machine(id).slow_disk_ms = pick(&mut world.rng, &[100, 700, 2000]),
-            Backup => {
-                let image = |(id, machine): (NodeId, &Machine)| {
-                    let is_whole = self.is_founded && self.bounds.is_whole(id);
-                    (id, Image { disk: machine.disk.snapshot(), is_whole })
-                };
-                self.backups.push((0..).zip(&world.machines).map(image).collect());
-            }
+            Backup => self.back_up(world),
             ColdBackup => {
                 hosts(world, shard).into_iter().for_each(|id| self.strike(world, Kill, id));
                 self.strike(world, Backup, id);
@@ -264,7 +256,19 @@ impl Faults {
                 let fate = self.draw_rollback(world);
                 self.lose(world, &[id], &fate);
             }
-            Wipe => self.lose(world, &[id], &Fate::Restored(BTreeMap::new())),
+            Rewind if self.sequels.is_empty() && self.rewound.is_empty() && world.is_up(id) => {
+                mend(world);
+                world.stalls.clear();
+                for other in world.ids().filter(|other| !self.destroyed.contains(other)) {
+                    world.start(other);
+                    world.machine(other).paused_until = 0;
+                }
+                let snapshot = Box::new(world.snapshot(id));
+                self.sequels
+                    .push((now + world.rng.random_range(2500..4000), Sequel::Rewind(id, snapshot)));
+            }
+            Rewind => {}
+            Wipe => self.lose(world, &[id], &Fate::WIPED),
             Destroy => self.lose(world, &[id], &Fate::Destroyed),
             FlippedBit => {
                 self.flipped.insert(id);
@@ -291,98 +295,8 @@ impl Faults {
                 self.roll_back_fleet(world, &fate);
                 self.perhaps(world, Sequel::RepeatOnFleet(fate));
             }
-            FleetWipe => {
-                self.lose_all(world, &Fate::Restored(BTreeMap::new()));
-                self.bounds.refound();
-                self.backups.clear();
-                self.sequels.retain(|(_, it)| !it.restores());
-                (self.is_founded, self.is_wiped) = (false, true);
-            }
+            FleetWipe => self.wipe_fleet(world),
         }
-    }
-
-    /// Back to one moment, or each disk to a moment of its own, with some wiped.
-    fn draw_rollback(&self, world: &mut World) -> Fate {
-        let images = match world.rng.random_range(0..4) {
-            0 => self.backups.last().cloned(),
-            1 => self.backups.choose(&mut world.rng).cloned(),
-            kind => {
-                let wiped = if kind == 2 { 0.0 } else { 0.25 };
-                let image = |id| {
-                    let image = self.backups.choose(&mut world.rng)?.get(&id)?;
-                    (!world.rng.random_bool(wiped)).then(|| (id, image.clone()))
-                };
-                Some((0..world.machines.len() as NodeId).filter_map(image).collect())
-            }
-        };
-        Fate::Restored(images.unwrap_or_default())
-    }
-
-    fn devastate(&mut self, world: &mut World, shard: ShardId) {
-        let mut victims = hosts(world, shard);
-        if world.rng.random() {
-            victims.extend(Vec::from_iter(world.ids().filter(|id| !victims.contains(id))));
-        }
-        match world.rng.random_range(0..5) {
-            0 if world.scenario.losses != Losses::OfEverything => {
-                self.lose(world, &victims, &Fate::Destroyed)
-            }
-            1 => self.lose(world, &victims, &Fate::Restored(BTreeMap::new())),
-            _ => {
-                let fate = self.draw_rollback(world);
-                self.lose(world, &victims, &fate);
-                self.perhaps(world, Sequel::Repeat(victims, fate));
-            }
-        }
-    }
-
-    fn perhaps(&mut self, world: &mut World, sequel: Sequel) {
-        if world.rng.random_bool(0.4) {
-            self.sequels.push((world.now() + world.rng.random_range(2000..6000), sequel));
-        }
-    }
-
-    /// A founding is on a majority of the disks, and a sweep reads three quarters of them. With more
-    /// blank disks than the difference, the fleet could found itself anew, or not.
-    fn roll_back_fleet(&mut self, world: &mut World, fate: &Fate) {
-        let Fate::Restored(images) = fate else { return };
-        let blank = world.machines.len() - images.values().filter(|it| it.is_whole).count();
-        if 4 * blank <= world.machines.len() + 1 {
-            self.bounds.allow_from_now_on(Upset::FleetLoss);
-            self.lose_all(world, fate);
-        }
-    }
-
-    fn lose_all(&mut self, world: &mut World, fate: &Fate) {
-        // No connection outlives the restart of both its ends.
-        world.drop_frames();
-        for id in world.ids() {
-            self.bounds.count(id, true);
-            self.take_disk(world, id, fate);
-        }
-    }
-
-    /// Takes the disks of as many of `victims` as the bounds allow.
-    fn lose(&mut self, world: &mut World, victims: &[NodeId], fate: &Fate) {
-        for &id in victims {
-            if !self.destroyed.contains(&id) && self.bounds.admit(world, id, true) {
-                self.take_disk(world, id, fate);
-            }
-        }
-    }
-
-    fn take_disk(&mut self, world: &mut World, id: NodeId, fate: &Fate) {
-        world.kill(id);
-        if self.doomed.remove(&id) {
-            world.machine(id).stopped = None;
-        }
-        let Fate::Restored(images) = fate else {
-            self.destroyed.insert(id);
-            return;
-        };
-        tracing::debug!(now = world.now(), id, wiped = !images.contains_key(&id), "restored");
-        let disk = &world.machine(id).disk;
-        images.get(&id).map_or_else(|| disk.wipe(), |image| disk.restore(&image.disk));
     }
 
     /// Plays the sequels that are due, restarts what has stopped, and notes who has caught up.
@@ -394,6 +308,7 @@ impl Faults {
                     let disk = world.machine(id).disk.clone();
                     if world.rng.random() { disk.power_loss() } else { disk.clear_faults() }
                 }
+                Some(Stop::Rewound { .. }) if self.rewound.remove(&id) => {}
                 Some(stop) => panic!("node {id} stopped without cause: {stop}"),
                 None => {}
             }
@@ -406,6 +321,7 @@ impl Faults {
             let draw_start = || now + world.rng.random_range(0..world.scenario.down_ms);
             if is_down && now >= *self.start_at.entry(id).or_insert_with(draw_start) {
                 self.start_at.remove(&id);
+                self.rewound.remove(&id);
                 world.start(id);
             }
         }
@@ -413,6 +329,7 @@ impl Faults {
             let is_stopping =
                 |(_, it): &(u64, Sequel)| matches!(it, Sequel::Stop(node) if *node == id);
             self.flipped.contains(&id)
+                || self.rewound.contains(&id)
                 || self.doomed.contains(&id)
                 || self.sequels.iter().any(is_stopping)
         });
@@ -426,6 +343,13 @@ impl Faults {
                 world.cuts.clear();
             }
             Sequel::Repeat(victims, fate) => self.lose(world, &victims, &fate),
+            Sequel::Rewind(id, snapshot) => {
+                if self.bounds.admit(world, id, true) {
+                    self.summary.add("runs", "rewinds", 1);
+                    self.rewound.insert(id);
+                    world.restore(id, &snapshot);
+                }
+            }
             Sequel::RepeatOnFleet(fate) => self.roll_back_fleet(world, &fate),
             Sequel::CorrectClocks(nodes, error_ms) => {
                 tracing::debug!(now = world.now(), "clocks corrected");

@@ -1,0 +1,132 @@
+//! Backups, and the ways in which disks are lost.
+
+use super::{Faults, Sequel, hosts};
+use crate::world::Machine;
+use crate::{Losses, World};
+use quorate_observer::Upset;
+use quorate_rules::{NodeId, ShardId};
+use quorate_store::SimImage;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use std::collections::BTreeMap;
+
+/// What becomes of each disk in a disaster.
+#[derive(Clone)]
+pub(super) enum Fate {
+    Destroyed,
+    /// A node with no image here is wiped.
+    Restored(BTreeMap<NodeId, Image>),
+}
+
+#[derive(Clone)]
+pub(super) struct Image {
+    disk: SimImage,
+    /// It was taken after every founding, from a node that had caught up.
+    is_whole: bool,
+}
+
+impl Fate {
+    pub const WIPED: Self = Self::Restored(BTreeMap::new());
+}
+
+impl Faults {
+    pub(super) fn back_up(&mut self, world: &World) {
+        let image = |(id, machine): (NodeId, &Machine)| {
+            let is_whole = self.is_founded && self.bounds.is_whole(id);
+            (id, Image { disk: machine.disk.snapshot(), is_whole })
+        };
+        self.backups.push((0..).zip(&world.machines).map(image).collect());
+    }
+
+    /// Back to one moment, or each disk to a moment of its own, with some wiped.
+    pub(super) fn draw_rollback(&self, world: &mut World) -> Fate {
+        let images = match world.rng.random_range(0..4) {
+            0 => self.backups.last().cloned(),
+            1 => self.backups.choose(&mut world.rng).cloned(),
+            kind => {
+                let wiped = if kind == 2 { 0.0 } else { 0.25 };
+                let image = |id| {
+                    let image = self.backups.choose(&mut world.rng)?.get(&id)?;
+                    (!world.rng.random_bool(wiped)).then(|| (id, image.clone()))
+                };
+                Some((0..world.machines.len() as NodeId).filter_map(image).collect())
+            }
+        };
+        Fate::Restored(images.unwrap_or_default())
+    }
+
+    pub(super) fn devastate(&mut self, world: &mut World, shard: ShardId) {
+        let mut victims = hosts(world, shard);
+        if world.rng.random() {
+            victims.extend(Vec::from_iter(world.ids().filter(|id| !victims.contains(id))));
+        }
+        match world.rng.random_range(0..5) {
+            0 if world.scenario.losses != Losses::OfEverything => {
+                self.lose(world, &victims, &Fate::Destroyed)
+            }
+            1 => self.lose(world, &victims, &Fate::WIPED),
+            _ => {
+                let fate = self.draw_rollback(world);
+                self.lose(world, &victims, &fate);
+                self.perhaps(world, Sequel::Repeat(victims, fate));
+            }
+        }
+    }
+
+    pub(super) fn perhaps(&mut self, world: &mut World, sequel: Sequel) {
+        if world.rng.random_bool(0.4) {
+            self.sequels.push((world.now() + world.rng.random_range(2000..6000), sequel));
+        }
+    }
+
+    /// A founding is on a majority of the disks, and a sweep reads three quarters of them. With more
+    /// blank disks than the difference, the fleet could found itself anew, or not.
+    pub(super) fn roll_back_fleet(&mut self, world: &mut World, fate: &Fate) {
+        let Fate::Restored(images) = fate else { return };
+        let blank = world.machines.len() - images.values().filter(|it| it.is_whole).count();
+        if 4 * blank <= world.machines.len() + 1 {
+            self.bounds.allow_from_now_on(Upset::FleetLoss);
+            self.lose_all(world, fate);
+        }
+    }
+
+    fn lose_all(&mut self, world: &mut World, fate: &Fate) {
+        // No connection outlives the restart of both its ends.
+        world.drop_frames();
+        for id in world.ids() {
+            self.bounds.count(id, true);
+            self.take_disk(world, id, fate);
+        }
+    }
+
+    /// Takes the disks of as many of `victims` as the bounds allow.
+    pub(super) fn lose(&mut self, world: &mut World, victims: &[NodeId], fate: &Fate) {
+        for &id in victims {
+            if !self.destroyed.contains(&id) && self.bounds.admit(world, id, true) {
+                self.take_disk(world, id, fate);
+            }
+        }
+    }
+
+    fn take_disk(&mut self, world: &mut World, id: NodeId, fate: &Fate) {
+        world.kill(id);
+        if self.doomed.remove(&id) {
+            world.machine(id).stopped = None;
+        }
+        let Fate::Restored(images) = fate else {
+            self.destroyed.insert(id);
+            return;
+        };
+        tracing::debug!(now = world.now(), id, wiped = !images.contains_key(&id), "restored");
+        let disk = &world.machine(id).disk;
+        images.get(&id).map_or_else(|| disk.wipe(), |image| disk.restore(&image.disk));
+    }
+
+    pub(super) fn wipe_fleet(&mut self, world: &mut World) {
+        self.lose_all(world, &Fate::WIPED);
+        self.bounds.refound();
+        self.backups.clear();
+        self.sequels.retain(|(_, it)| !it.restores());
+        (self.is_founded, self.is_wiped) = (false, true);
+    }
+}
