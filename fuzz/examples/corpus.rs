@@ -4,8 +4,8 @@ use prost::Message;
 use quorate_api::{Wire, json::BatchRequest, pb};
 use quorate_crypto::Hash;
 use quorate_fuzz::{NODES, NOW, STORY, Shard, VERIFIER, node_key};
-use quorate_replica::{Now, Replica, Settings, Tuning};
-use quorate_rules::{Reply, Request, admit};
+use quorate_core::{Now, Core, Settings, Tuning};
+use quorate_protocol::{Reply, Request, admit};
 use quorate_store::SimDisk;
 use serde::Serialize;
 use std::{fs, sync::Arc};
@@ -62,7 +62,7 @@ fn save_frames() {
             (node_key(id).clone(), STORY.charter.clone(), Tuning::default());
         let settings = Settings { id, key, charter, contacts: Vec::new(), seed: id.into(), tuning };
         let now = Now { monotonic_ms: 0, wall_ms: NOW };
-        Replica::open(settings, Arc::new(SimDisk::new(0)), VERIFIER.clone(), now).unwrap()
+        Core::open(settings, Arc::new(SimDisk::new(0)), VERIFIER.clone(), now).unwrap()
     };
     let mut replicas: Vec<_> = (0..NODES).map(start).collect();
     let mut requests = admit([&STORY.past[..], &STORY.next].concat(), &VERIFIER).flatten();

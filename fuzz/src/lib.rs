@@ -2,10 +2,10 @@
 //! mutated ones do something.
 
 use quorate_crypto::{BulkVerifier, PublicKey, SecretKey};
-use quorate_rules::book::{Batch, Book, Clocks, FORMAT, LogIndex, Past, Settled, Slot};
-use quorate_rules::fleet::{Charter, Node, Order, SignedOrder};
-use quorate_rules::proof::Receipt;
-use quorate_rules::*;
+use quorate_shard::state::{Batch, ShardState, Clocks, FORMAT, LogIndex, ArchiveReader, Settled, Slot};
+use quorate_protocol::fleet::{Charter, Node, Order, SignedOrder};
+use quorate_protocol::proof::Receipt;
+use quorate_protocol::*;
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::{Arc, LazyLock};
 
@@ -140,7 +140,7 @@ impl Story {
 
 /// A book with its log.
 pub struct Shard {
-    pub book: Book,
+    pub book: ShardState,
     pub log: Vec<Batch>,
 }
 
@@ -159,7 +159,7 @@ impl Shard {
 
     pub fn empty() -> Self {
         let charter = &STORY.charter;
-        Self { book: Book::new(charter, &charter.roster(), 0, VERIFIER.clone()), log: Vec::new() }
+        Self { book: ShardState::new(charter, &charter.roster(), 0, VERIFIER.clone()), log: Vec::new() }
     }
 
     pub fn serve(&mut self, request: &Request) -> Option<Answer> {
@@ -193,7 +193,7 @@ impl Shard {
     }
 }
 
-impl Past for Shard {
+impl ArchiveReader for Shard {
     fn archived(&self, _: Slot, _: &Id) -> Result<Option<Vec<u8>>, Failure> {
         Ok(None)
     }

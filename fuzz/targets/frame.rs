@@ -4,5 +4,5 @@
 #![no_main]
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    quorate_fuzz::decode::<quorate_replica::Frame>(input);
+    quorate_fuzz::decode::<quorate_core::Frame>(input);
 });

@@ -3,8 +3,8 @@
 #![no_main]
 
 use quorate_fuzz::{STORY, Shard, VERIFIER, decode};
-use quorate_rules::proof::{Certificate, Chain, Trust};
-use quorate_rules::{Epoch, Reply};
+use quorate_protocol::proof::{Certificate, Chain, Trust};
+use quorate_protocol::{Epoch, Reply};
 use std::sync::{Arc, LazyLock};
 
 struct Truth {

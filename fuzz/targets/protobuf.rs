@@ -5,7 +5,7 @@
 use bytes::{Bytes, BytesMut};
 use prost::Message;
 use quorate_api::{Wire, decode_request, encode_request, pb};
-use quorate_rules::Reply;
+use quorate_protocol::Reply;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Ok(request) = decode_request(Bytes::copy_from_slice(input)) {

@@ -4,8 +4,8 @@
 
 use quorate_consensus::{Entry, Summary};
 use quorate_fuzz::{Shard, decode, is_admitted};
-use quorate_rules::Request;
-use quorate_rules::book::{Batch, Command, FORMAT};
+use quorate_protocol::Request;
+use quorate_shard::state::{Batch, Command, FORMAT};
 
 /// Leaves out forged foundings, which are checked only where they enter, and counters at their limit.
 fn could_be_logged(command: &Command) -> bool {

@@ -1,6 +1,6 @@
 //! The one mapping from a failure to its code, HTTP status, gRPC status and exit code.
 
-use quorate_rules::{Failure, Refusal, Unknown};
+use quorate_protocol::{Failure, Refusal, Unknown};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
@@ -37,7 +37,7 @@ fn classify(failure: &Failure) -> (&'static str, Class) {
             NoSuchCommittee => ("no_such_committee", NOT_FOUND),
             NoSuchItem => ("no_such_item", NOT_FOUND),
             Stale { .. } => ("stale", STALE),
-            ProposalEnded { outcome: quorate_rules::reply::Outcome::Stale } => {
+            ProposalEnded { outcome: quorate_protocol::reply::Outcome::Stale } => {
                 ("proposal_ended", STALE)
             }
             ProposalEnded { .. } => ("proposal_ended", CONFLICT),

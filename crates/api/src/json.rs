@@ -2,10 +2,10 @@
 
 use crate::ErrorBody;
 use quorate_crypto::Hash;
-use quorate_rules::fleet::{RosterHistory, SignedOrder};
-use quorate_rules::proof::{Certificate, Chain};
-use quorate_rules::reply::*;
-use quorate_rules::*;
+use quorate_protocol::fleet::{RosterHistory, SignedOrder};
+use quorate_protocol::proof::{Certificate, Chain};
+use quorate_protocol::reply::*;
+use quorate_protocol::*;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;

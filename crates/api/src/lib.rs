@@ -1,6 +1,6 @@
 //! How requests and replies travel between a client and a node.
 //!
-//! The types of `quorate-rules` are the API. This crate gives them a protobuf form ([`pb`], reached
+//! The types of `quorate-protocol` are the API. This crate gives them a protobuf form ([`pb`], reached
 //! through [`Wire`]), adds the few JSON shapes that they lack ([`json`]), and says once how each
 //! failure shows on every surface ([`code`], [`http_status`], [`grpc_code`], [`exit_code`]).
 

@@ -1,7 +1,7 @@
 //! Tells every lane's history when most of a shard is upset, and when that is over.
 
 use quorate_observer::Upset;
-use quorate_rules::ShardId;
+use quorate_protocol::ShardId;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 

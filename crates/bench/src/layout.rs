@@ -6,7 +6,7 @@ use crate::keys::OperatorKey;
 use anyhow::{Context, Result};
 use quorate_crypto::{Algorithm, Hash};
 use quorate_observer::digest;
-use quorate_rules::{Config, Endorsement, Epoch, Link, Member, Name};
+use quorate_protocol::{Config, Endorsement, Epoch, Link, Member, Name};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{sync::Arc, thread};
 

@@ -2,7 +2,7 @@
 
 use crate::{MILLISECOND, Micros, SECOND, Workload, micros};
 use hdrhistogram::Histogram;
-use quorate_rules::reply::Outcome;
+use quorate_protocol::reply::Outcome;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;

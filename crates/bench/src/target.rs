@@ -3,8 +3,8 @@
 use anyhow::{Context, Result};
 use quorate_client::{Client, ClusterFile, Options};
 use quorate_cluster::{LocalCluster, LocalOptions};
-use quorate_rules::NodeId;
-use quorate_rules::reply::{FleetView, NetworkView};
+use quorate_protocol::NodeId;
+use quorate_protocol::reply::{FleetView, NetworkView};
 use std::path::{Path, PathBuf};
 use std::{env, fs, time::Duration};
 use tempfile::TempDir;
@@ -66,7 +66,7 @@ impl Target {
     fn ask<T>(
         &self,
         deadline: Duration,
-        question: impl AsyncFnOnce(Client) -> Result<T, quorate_rules::Failure>,
+        question: impl AsyncFnOnce(Client) -> Result<T, quorate_protocol::Failure>,
     ) -> Result<T> {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             Ok(question(Client::new(&self.file, Options { deadline, ..Options::default() })?)

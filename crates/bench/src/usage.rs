@@ -1,7 +1,7 @@
 //! CPU time and memory of the nodes on this machine, and of the generator.
 
 use quorate_cluster::LocalCluster;
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};

@@ -3,7 +3,7 @@
 use crate::draw::{Bands, Rule};
 use crate::{MILLISECOND, Micros};
 use anyhow::{Context, Result, ensure};
-use quorate_rules::{DEFAULT_MAX_LIFE_MS, MAX_MEMBERS, MAX_PAYLOAD_BYTES};
+use quorate_protocol::{DEFAULT_MAX_LIFE_MS, MAX_MEMBERS, MAX_PAYLOAD_BYTES};
 use serde::Deserialize;
 use std::{fs, path::Path};
 

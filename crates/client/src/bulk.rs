@@ -2,7 +2,7 @@
 
 use crate::Client;
 use crate::dispatch::Sink;
-use quorate_rules::{Answer, NodeId, Request};
+use quorate_protocol::{Answer, NodeId, Request};
 use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::{sync::Notify, time::Instant};

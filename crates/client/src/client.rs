@@ -3,10 +3,10 @@
 use crate::dispatch::{self, Job, Sink};
 use crate::roster::Knowledge;
 use crate::{ClusterFile, ConfigError, Options};
-use quorate_rules::fleet::{RosterHistory, SignedOrder};
-use quorate_rules::proof::{Certificate, Chain, Trust};
-use quorate_rules::reply::*;
-use quorate_rules::*;
+use quorate_protocol::fleet::{RosterHistory, SignedOrder};
+use quorate_protocol::proof::{Certificate, Chain, Trust};
+use quorate_protocol::reply::*;
+use quorate_protocol::*;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
@@ -45,7 +45,7 @@ macro_rules! of_kind {
     ($reply:expr, $kind:pat => $value:expr) => {
         match $reply {
             $kind => Ok($value),
-            _ => Err(Failure::from(quorate_rules::Unknown::Disconnected {
+            _ => Err(Failure::from(quorate_protocol::Unknown::Disconnected {
                 reason: "the reply is of the wrong kind".into(),
             })),
         }

@@ -1,8 +1,8 @@
 //! `cluster.toml`: what a client knows and trusts before it asks anything.
 
 use quorate_crypto::{Hash, PublicKey};
-use quorate_rules::fleet::{Charter, Node};
-use quorate_rules::{NodeId, proof::Trust};
+use quorate_protocol::fleet::{Charter, Node};
+use quorate_protocol::{NodeId, proof::Trust};
 use rustls::RootCertStore;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use serde::{Deserialize, Serialize};

@@ -4,9 +4,9 @@ use crate::client::{ask, of_kind};
 use crate::{Client, Position};
 use futures_util::{StreamExt, stream};
 use quorate_crypto::PublicKey;
-use quorate_rules::proof::{Chain, ProofError};
-use quorate_rules::reply::{Committees, DecisionView, Items, ProposalView};
-use quorate_rules::{Epoch, Failure, MAX_PAGE, Name, Reply, Request, Response, ShardId, Topic};
+use quorate_protocol::proof::{Chain, ProofError};
+use quorate_protocol::reply::{Committees, DecisionView, Items, ProposalView};
+use quorate_protocol::{Epoch, Failure, MAX_PAGE, Name, Reply, Request, Response, ShardId, Topic};
 use rand::seq::IteratorRandom;
 use std::sync::Arc;
 
@@ -52,7 +52,7 @@ impl Client {
             let page = fetching.await.expect("fetching does not panic")?;
             let first = page.links.first().ok_or(ProofError::Empty)?.epoch();
             if (first.committee(), first.number()) != (committee, from) {
-                return Err(ProofError::Link(from, quorate_rules::LinkError::NotNext).into());
+                return Err(ProofError::Link(from, quorate_protocol::LinkError::NotNext).into());
             }
             from = from.saturating_add(page.links.len() as u64);
             // The next page travels while this one is checked.

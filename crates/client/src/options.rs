@@ -1,6 +1,6 @@
 //! What a caller may tune.
 
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 use std::time::Duration;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -3,9 +3,9 @@
 use crate::client::ask;
 use crate::{ChainError, Client};
 use quorate_crypto::PublicKey;
-use quorate_rules::fleet::RosterHistory;
-use quorate_rules::proof::{ProofError, Receipt, Trust};
-use quorate_rules::{Failure, Reply, Request};
+use quorate_protocol::fleet::RosterHistory;
+use quorate_protocol::proof::{ProofError, Receipt, Trust};
+use quorate_protocol::{Failure, Reply, Request};
 use rand::seq::SliceRandom;
 use std::sync::{Arc, Mutex, MutexGuard};
 

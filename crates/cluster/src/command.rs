@@ -4,7 +4,7 @@ use crate::files::{CERTIFICATE, CERTIFICATE_KEY, CLUSTER_FILE, JOINING, MACHINES
 use crate::founding::found_local;
 use crate::{LocalCluster, LocalOptions, Retention, layout, machines};
 use anyhow::{Context, Result, ensure};
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 use std::io::Write;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};

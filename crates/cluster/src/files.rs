@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use quorate_client::ClusterFile;
 use quorate_node::private;
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 use serde::Serialize;
 use std::fs::{self, DirBuilder};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use quorate_client::ClusterFile;
 use quorate_crypto::{Algorithm, PublicKey, SecretKey};
 use quorate_node::config::Config;
-use quorate_rules::fleet::{Charter, MAX_NODES, Node};
-use quorate_rules::{Limits, Member, NodeId, Nonce};
+use quorate_protocol::fleet::{Charter, MAX_NODES, Node};
+use quorate_protocol::{Limits, Member, NodeId, Nonce};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -105,14 +105,14 @@ impl Founding {
         shards: Option<u32>,
         limits: Limits,
         retention: Option<Duration>,
-        committee: Option<quorate_rules::Config>,
+        committee: Option<quorate_protocol::Config>,
     ) -> Result<Self> {
         let (fleet, operator) = match committee {
             Some(committee) => (committee, None),
             None => {
                 let key = SecretKey::generate(Algorithm::Ed25519);
                 let members = vec![Member::voter("operator".parse()?, key.public_key())];
-                (quorate_rules::Config::new(members, 1), Some(key))
+                (quorate_protocol::Config::new(members, 1), Some(key))
             }
         };
         let shards = shards.unwrap_or(Charter::default_shards(nodes.len() as u32, replicas));

@@ -1,8 +1,8 @@
 //! From every node's report to what an operator must know. `quorate fleet status` shows this, and
 //! `quorate cluster` waits on it.
 
-use quorate_rules::reply::{FleetView, NodeReport, ReplicaReport, ShardView};
-use quorate_rules::{Millis, NodeId, ShardId};
+use quorate_protocol::reply::{FleetView, NodeReport, ReplicaReport, ShardView};
+use quorate_protocol::{Millis, NodeId, ShardId};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 

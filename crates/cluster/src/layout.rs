@@ -2,7 +2,7 @@
 
 use crate::Retention;
 use anyhow::{Result, bail, ensure};
-use quorate_rules::fleet::{Charter, Node};
+use quorate_protocol::fleet::{Charter, Node};
 use std::collections::{BTreeMap, BTreeSet};
 
 type Domain = fn(&Node) -> &str;

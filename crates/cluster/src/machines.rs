@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use quorate_client::ClusterFile;
 use quorate_node::config::{Config, Tls, read_charter, read_toml};
 use quorate_node::private;
-use quorate_rules::fleet::{Charter, Node};
+use quorate_protocol::fleet::{Charter, Node};
 use std::collections::BTreeSet;
 use std::path::Path;
 

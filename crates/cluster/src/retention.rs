@@ -1,6 +1,6 @@
 //! A retention as people write it. A slip here deletes history, so nothing is guessed.
 
-use quorate_rules::{MAX_EXACT_NUMBER, MIN_RETENTION_MS, Millis};
+use quorate_protocol::{MAX_EXACT_NUMBER, MIN_RETENTION_MS, Millis};
 use serde::{Deserialize, Deserializer};
 use std::fmt;
 use std::str::FromStr;

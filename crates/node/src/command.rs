@@ -2,7 +2,7 @@
 
 use crate::backend::Node;
 use crate::config::{Config, LogFormat, LogLevel, read_charter, read_json};
-use crate::core_loop::{Clock, Core};
+use crate::core_loop::{Clock, EventLoop};
 use crate::inbox::Input;
 use crate::known_peers::{self, KnownPeers};
 use crate::listen::listen;
@@ -10,10 +10,10 @@ use crate::reload::{Reloader, guard_secrets, read_security};
 use crate::transport::{self, Transport};
 use crate::{data_dir, make_durable};
 use anyhow::{Context, Result, ensure};
+use quorate_core::{Settings, Tuning};
 use quorate_crypto::{BulkVerifier, PublicKey};
 use quorate_keys::{no_passphrase, read_secret_key};
-use quorate_replica::{Settings, Tuning};
-use quorate_rules::fleet::{self, Charter};
+use quorate_protocol::fleet::{self, Charter};
 use quorate_server::Server;
 use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
@@ -110,7 +110,7 @@ fn runtime(config: &Config) -> std::io::Result<Runtime> {
         .build()
 }
 
-async fn start(config: &Config, args: &Args) -> Result<Core> {
+async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
     let stop = [signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?];
     let hangups = signal(SignalKind::hangup())?;
     let id = config.id;
@@ -160,7 +160,7 @@ async fn start(config: &Config, args: &Args) -> Result<Core> {
     let (version, verifier) = (env!("CARGO_PKG_VERSION"), node.verifier.engine());
     info!(node = id, %network, peer_address, client_address, version, %verifier, "listening");
 
-    Ok(Core { node, settings, disk, transport, clock: Clock::start() })
+    Ok(EventLoop { node, settings, disk, transport, clock: Clock::start() })
 }
 
 async fn tell_of_removal(mut known: watch::Receiver<KnownPeers>) {

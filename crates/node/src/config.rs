@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result};
 use quorate_keys::read_text;
-use quorate_rules::NodeId;
-use quorate_rules::fleet::Charter;
+use quorate_protocol::NodeId;
+use quorate_protocol::fleet::Charter;
 use quorate_server::ServerLimits;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

@@ -7,7 +7,7 @@ use crate::lanes::Lanes;
 use crate::readiness::{Moment, Sample};
 use crate::transport::Transport;
 use anyhow::Result;
-use quorate_replica::{Metrics, Now, Output, Replica, Settings, Stop};
+use quorate_core::{Core, Metrics, Now, Output, Settings, Stop};
 use quorate_store::Disk;
 use rand::{RngCore, TryRngCore, rngs::OsRng};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use tracing::{info, warn};
 /// `/readyz` and `/metrics` are refreshed on this beat.
 const REPORT_EVERY_MS: u64 = 100;
 
-pub struct Core {
+pub struct EventLoop {
     pub node: Arc<Node>,
     pub settings: Settings,
     pub disk: Arc<dyn Disk>,
@@ -42,7 +42,7 @@ impl Clock {
     }
 }
 
-impl Core {
+impl EventLoop {
     /// Returns after [`Input::Exit`], or with the reason why the node cannot go on.
     pub fn run(&self) -> Result<()> {
         loop {
@@ -62,7 +62,7 @@ impl Core {
         let seed = OsRng.unwrap_err().next_u64();
         let (settings, began) = (Settings { seed, ..self.settings.clone() }, Instant::now());
         let mut replica =
-            Replica::open(settings, self.disk.clone(), node.verifier.clone(), clock.now())?;
+            Core::open(settings, self.disk.clone(), node.verifier.clone(), clock.now())?;
         info!(took = ?began.elapsed(), "opened the data directory");
         let (mut inputs, mut next_report_ms) = (Vec::new(), 0);
         loop {
@@ -104,7 +104,7 @@ impl Core {
         }
     }
 
-    fn hand_out(&self, output: Output, replica: &Replica, lanes: &Lanes) {
+    fn hand_out(&self, output: Output, replica: &Core, lanes: &Lanes) {
         let Output { responses, frames, jobs, peers } = output;
         jobs.into_iter().for_each(|job| lanes.run(job));
         if let Some(peers) = peers {

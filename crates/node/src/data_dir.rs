@@ -3,7 +3,7 @@
 use crate::private;
 use anyhow::{Context, Result, ensure};
 use quorate_crypto::Hash;
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 use quorate_store::RealDisk;
 use std::fs;
 use std::io::ErrorKind;

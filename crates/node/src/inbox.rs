@@ -3,8 +3,8 @@
 //! It has no bound of its own, because each sender has one: the server limits unanswered requests,
 //! frames hold a share of a fixed budget of bytes, and the replica limits its disk jobs.
 
-use quorate_replica::{Done, Frame, Ticket};
-use quorate_rules::{NodeId, Verified};
+use quorate_core::{Done, Frame, Ticket};
+use quorate_protocol::{NodeId, Verified};
 use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::sync::OwnedSemaphorePermit;

@@ -1,7 +1,7 @@
 //! The threads that wait for the disk, so that the core thread does not.
 
 use crate::inbox::{Inbox, Input};
-use quorate_replica::{Job, Lane};
+use quorate_core::{Job, Lane};
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::thread::{Builder, JoinHandle};

@@ -1,4 +1,4 @@
-//! The Quorate node: threads, sockets and a disk around a [`quorate_replica::Replica`].
+//! The Quorate node: threads, sockets and a disk around a [`quorate_core::Core`].
 //!
 //! | Threads | Work |
 //! |---|---|

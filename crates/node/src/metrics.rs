@@ -2,8 +2,8 @@
 
 use crate::backend::Report;
 use crate::transport::Counters;
+use quorate_core::Metrics;
 use quorate_crypto::BulkVerifier;
-use quorate_replica::Metrics;
 use quorate_server::Metric;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 

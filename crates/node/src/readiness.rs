@@ -1,7 +1,7 @@
 //! Whether the node may call itself ready. The replica judges what it holds; this judges whether
 //! that word is still worth anything.
 
-use quorate_replica::Metrics;
+use quorate_core::Metrics;
 use std::time::{Duration, Instant, SystemTime};
 
 /// The replica reports ten times a second. After this long without, the node has stood still.

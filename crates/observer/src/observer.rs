@@ -4,10 +4,10 @@ use crate::translate::{self, Origin, digest};
 use foldhash::HashMap;
 use quorate_check::record::{self, Ask, Fact, Header, List, Micros, Page, Record, Upset};
 use quorate_crypto::BulkVerifier;
-use quorate_rules::fleet::Order;
-use quorate_rules::proof::Trust;
-use quorate_rules::reply::{Committees, Items};
-use quorate_rules::{
+use quorate_protocol::fleet::Order;
+use quorate_protocol::proof::Trust;
+use quorate_protocol::reply::{Committees, Items};
+use quorate_protocol::{
     Answer, Epoch, Failure, Id, Limits, Millis, Name, Reply, Request, ShardId, Subject, Topic,
 };
 use std::sync::Arc;

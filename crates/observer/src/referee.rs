@@ -4,9 +4,9 @@ use crate::{Network, Observer, Sent};
 use quorate_check::record::{Header, Micros, Upset};
 use quorate_check::{Checker, Violation};
 use quorate_crypto::BulkVerifier;
-use quorate_rules::fleet::Charter;
-use quorate_rules::proof::Trust;
-use quorate_rules::{Answer, Millis, Request, ShardId};
+use quorate_protocol::fleet::Charter;
+use quorate_protocol::proof::Trust;
+use quorate_protocol::{Answer, Millis, Request, ShardId};
 use std::sync::Arc;
 
 /// The caller's clock counts whole milliseconds, and the history's may run a little ahead of it.

@@ -2,11 +2,11 @@
 
 use quorate_check::record::{self, Answer, Cause, Digest, ItemId, Key, Limit, Micros, Place};
 use quorate_crypto::{Hash, PublicKey};
-use quorate_rules::proof::Certificate;
-use quorate_rules::reply::{
+use quorate_protocol::proof::Certificate;
+use quorate_protocol::reply::{
     Cast, Change, DecisionView, Event, Gap, GapCause, Outcome, ProposalView, Tally,
 };
-use quorate_rules::{
+use quorate_protocol::{
     Choice, Cursor, Endorsement, Epoch, Id, JointTally, Limits, Millis, Refusal, Subject, Terms,
     Vote,
 };

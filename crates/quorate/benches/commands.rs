@@ -12,8 +12,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use quorate_client::{Client, ClusterFile, Options};
 use quorate_cluster::{LocalCluster, LocalOptions};
 use quorate_crypto::SecretKey;
-use quorate_rules::reply::CommitteeView;
-use quorate_rules::{
+use quorate_protocol::reply::CommitteeView;
+use quorate_protocol::{
     Choice, Config, Epoch, Id, Limits, Link, Member, Open, Payload, Proposal, Subject, Vote,
 };
 use std::time::{Duration, Instant};
@@ -58,7 +58,7 @@ impl Fixture {
     async fn pass(&self, subject: Subject, epoch: &Epoch, id: Id) -> Result<()> {
         let vote = async |key| {
             let vote = Vote::sign(subject, epoch, id, Choice::Approve, key);
-            self.client.call(quorate_rules::Request::Vote(vote)).await.answer
+            self.client.call(quorate_protocol::Request::Vote(vote)).await.answer
         };
         futures_util::future::try_join_all(self.keys[..QUORUM].iter().map(vote)).await?;
         Ok(())

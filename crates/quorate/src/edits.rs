@@ -4,7 +4,7 @@ use crate::exit::usage;
 use crate::files::{self, Version};
 use anyhow::{Context, Result};
 use quorate_crypto::PublicKey;
-use quorate_rules::{Config, Member, Millis, Name, NameError, Weight};
+use quorate_protocol::{Config, Member, Millis, Name, NameError, Weight};
 use serde::Deserialize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;

@@ -3,7 +3,7 @@
 use crate::signing::Votes;
 use crate::terminal;
 use quorate_api::ErrorBody;
-use quorate_rules::{Failure, Refusal};
+use quorate_protocol::{Failure, Refusal};
 use serde_json::{Value, json};
 use std::{io, process::ExitCode};
 

@@ -8,8 +8,8 @@ use crate::exit::unverified;
 use crate::files::{self, Draft, Version};
 use anyhow::{Context, Result};
 use quorate_crypto::Hash;
-use quorate_rules::fleet::RosterHistory;
-use quorate_rules::{Epoch, Name};
+use quorate_protocol::fleet::RosterHistory;
+use quorate_protocol::{Epoch, Name};
 use serde::{Deserialize, Serialize};
 use std::{path::PathBuf, sync::Arc};
 

@@ -2,7 +2,7 @@
 
 use crate::files::{self, Version};
 use anyhow::{Result, anyhow};
-use quorate_rules::Name;
+use quorate_protocol::Name;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

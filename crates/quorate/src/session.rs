@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use quorate_client::{Client, ClusterFile};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_keys::{Problem, Signer};
-use quorate_rules::{Epoch, Millis, Name, NodeId};
+use quorate_protocol::{Epoch, Millis, Name, NodeId};
 use serde::Serialize;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

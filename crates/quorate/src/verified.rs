@@ -10,9 +10,9 @@ use crate::terminal;
 use anyhow::{Context, Result};
 use quorate_client::ChainError;
 use quorate_crypto::BulkVerifier;
-use quorate_rules::proof::{Certificate, Chain};
-use quorate_rules::reply::{CommitteeView, GapCause, Items, ProposalView};
-use quorate_rules::{Epoch, EpochNumber, Id, MAX_PAGE, Name, Refusal, Subject, Topic};
+use quorate_protocol::proof::{Certificate, Chain};
+use quorate_protocol::reply::{CommitteeView, GapCause, Items, ProposalView};
+use quorate_protocol::{Epoch, EpochNumber, Id, MAX_PAGE, Name, Refusal, Subject, Topic};
 use std::{str::FromStr, sync::Arc};
 
 /// Verifying more links than this takes long enough to show a spinner.
@@ -247,9 +247,9 @@ pub fn chain_error(why: ChainError) -> anyhow::Error {
     }
 }
 
-pub fn proof_error(why: quorate_rules::proof::ProofError) -> anyhow::Error {
+pub fn proof_error(why: quorate_protocol::proof::ProofError) -> anyhow::Error {
     let hint = match why {
-        quorate_rules::proof::ProofError::Receipt => {
+        quorate_protocol::proof::ProofError::Receipt => {
             "; unless its key is distrusted, run `quorate fleet trust` or give `verify` a node's /v1/roster first"
         }
         _ => "",

@@ -13,12 +13,12 @@ mod upgrade;
 
 use desk::{BINARY, Desk};
 use quorate_client::ClusterFile;
+use quorate_core::{Core, Now, Settings, Tuning};
 use quorate_crypto::{BulkVerifier, SecretKey};
 use quorate_node::config::{read_charter, read_json};
-use quorate_replica::{Now, Replica, Settings, Tuning};
-use quorate_rules::proof::{Certificate, Chain};
-use quorate_rules::reply::{Outcome, ProposalView};
-use quorate_rules::{Choice, Millis, Name, Reply, Request, Subject, Vote, admit};
+use quorate_protocol::proof::{Certificate, Chain};
+use quorate_protocol::reply::{Outcome, ProposalView};
+use quorate_protocol::{Choice, Millis, Name, Reply, Request, Subject, Vote, admit};
 use quorate_store::RealDisk;
 use serde_json::{Value, from_value};
 use std::io::{BufRead, BufReader};
@@ -45,7 +45,7 @@ fn name(text: &str) -> Name {
 
 /// The fixture's only node, on a clock of its own.
 struct Node {
-    replica: Replica,
+    replica: Core,
     disk: Arc<RealDisk>,
     elapsed_ms: u64,
 }
@@ -72,7 +72,7 @@ impl Node {
         };
         let now = Now { monotonic_ms: 0, wall_ms: STARTED_MS };
         let replica =
-            Replica::open(settings, disk.clone(), Arc::new(BulkVerifier::default()), now).unwrap();
+            Core::open(settings, disk.clone(), Arc::new(BulkVerifier::default()), now).unwrap();
         let mut node = Self { replica, disk, elapsed_ms: 0 };
         while node.elapsed_ms < 5000 {
             node.step();

@@ -7,8 +7,8 @@ use desk::Desk;
 use futures_util::future::try_join_all;
 use quorate_client::{Client, ClusterFile, Options};
 use quorate_crypto::SecretKey;
-use quorate_rules::reply::{CommitteeView, Outcome};
-use quorate_rules::{
+use quorate_protocol::reply::{CommitteeView, Outcome};
+use quorate_protocol::{
     Choice, Config, Epoch, Failure, Id, Link, Member, Name, NodeId, Open, Payload, Proposal,
     Refusal, Subject, Vote,
 };

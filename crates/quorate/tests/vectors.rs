@@ -6,10 +6,10 @@
 use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
 use curve25519_dalek::{Scalar, scalar::clamp_integer};
 use quorate_crypto::{Algorithm, BulkVerifier, Hash, PublicKey, SecretKey, Signature};
-use quorate_rules::fleet::{Charter, Node, Order, RosterHistory, RosterReceipt, SignedOrder};
-use quorate_rules::proof::{Certificate, Chain, Trust};
-use quorate_rules::reply::Outcome;
-use quorate_rules::{
+use quorate_protocol::fleet::{Charter, Node, Order, RosterHistory, RosterReceipt, SignedOrder};
+use quorate_protocol::proof::{Certificate, Chain, Trust};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{
     Choice, Config, Endorsement, Epoch, Limits, Link, Member, Name, Nonce, Open, Payload, Proposal,
     Signed, Subject, Terms, Vote,
 };
@@ -417,7 +417,8 @@ fn certificates() {
     let of = |outcome, votes| certificate(first, open("bot"), outcome, votes);
     let approved = |epoch, open| certificate(epoch, open, Approved, [quorum, &[], &[]]);
     let elsewhere = |committee, genesis| {
-        let body = quorate_rules::Open { committee: name(committee), genesis, ..open("bot").body };
+        let body =
+            quorate_protocol::Open { committee: name(committee), genesis, ..open("bot").body };
         approved(first, body.sign(&key("bot")))
     };
     let altered = |change: &dyn Fn(&mut Certificate)| {

@@ -4,9 +4,9 @@
 
 use quorate_client::{Client, ClusterFile, Submission};
 use quorate_crypto::{BulkVerifier, SecretKey};
-use quorate_rules::fleet::{Charter, Node};
-use quorate_rules::reply::{Outcome, Tally};
-use quorate_rules::*;
+use quorate_protocol::fleet::{Charter, Node};
+use quorate_protocol::reply::{Outcome, Tally};
+use quorate_protocol::*;
 use quorate_server::{Backend, Metric, Options, Responder, Server, Ticket};
 use rustix::time::{ClockId, clock_gettime};
 use std::{error::Error, sync::Arc, thread};

@@ -1,6 +1,6 @@
 //! What the server needs from the node behind it.
 
-use quorate_rules::Verified;
+use quorate_protocol::Verified;
 
 /// Says where a response belongs. The backend hands it back unchanged.
 pub type Ticket = u64;

@@ -12,7 +12,7 @@ use quorate_api::pb::quorate_server::{Quorate, QuorateServer, SERVICE_NAME};
 use quorate_api::{
     MAX_BATCH_REQUESTS, MAX_MESSAGE_BYTES, Wire, code, decode_request, grpc_code, pb,
 };
-use quorate_rules::{Request, Response};
+use quorate_protocol::{Request, Response};
 use std::task::{Context, Poll};
 use std::{pin::Pin, sync::Arc, time::Duration, vec};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};

@@ -9,7 +9,7 @@ use crate::pace::Pace;
 use crate::responder::Session;
 use crate::{Backend, Options, Responder, ServerLimits, Ticket};
 use quorate_crypto::BulkVerifier;
-use quorate_rules::{Failure, NodeId, Refusal, Request, Response, Unknown, admit};
+use quorate_protocol::{Failure, NodeId, Refusal, Request, Response, Unknown, admit};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};

@@ -1,8 +1,8 @@
 //! What a server holds at most, and whom it turns away first.
 
 use quorate_crypto::{Algorithm, PublicKey};
-use quorate_rules::reply::{DecisionView, ProposalView};
-use quorate_rules::{Answer, Epoch, Link, Reply, Request};
+use quorate_protocol::reply::{DecisionView, ProposalView};
+use quorate_protocol::{Answer, Epoch, Link, Reply, Request};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 

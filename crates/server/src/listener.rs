@@ -12,7 +12,7 @@ use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use quorate_crypto::{BulkVerifier, Hash};
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 use rustix::process::{Resource, getrlimit};
 use rustls::pki_types::pem;
 use std::sync::Arc;

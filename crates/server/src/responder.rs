@@ -8,9 +8,9 @@
 
 use crate::Ticket;
 use crate::limits::{Load, footprint};
-use crate::ticket::{SESSION_IDS, Stub};
+use crate::ticket::{SESSION_IDS, TicketFields};
 use foldhash::HashMap;
-use quorate_rules::Response;
+use quorate_protocol::Response;
 use std::collections::{VecDeque, hash_map::Entry};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
@@ -111,7 +111,7 @@ impl Mailboxes {
 }
 
 impl Owed {
-    fn of(&mut self, stub: Stub) -> &mut u32 {
+    fn of(&mut self, stub: TicketFields) -> &mut u32 {
         if stub.waits { &mut self.waiting } else { &mut self.in_flight }
     }
 }
@@ -126,7 +126,7 @@ impl Responder {
         let mut guard = self.lock();
         let all = &mut *guard;
         for (ticket, response) in responses {
-            let stub = Stub::from(ticket);
+            let stub = TicketFields::from(ticket);
             let Entry::Occupied(mut entry) = all.by_session.entry(stub.session) else { continue };
             let mailbox = entry.get_mut();
             // After `abandon`, a request that was still on its way to the backend is owed nothing.
@@ -217,7 +217,7 @@ pub(crate) enum Ended {
 }
 
 /// A session's view of the books while it enters a batch.
-pub(crate) struct Desk<'a> {
+pub(crate) struct LockedSession<'a> {
     session: u32,
     mailbox: &'a mut Mailbox,
     node: &'a mut Owed,
@@ -226,12 +226,12 @@ pub(crate) struct Desk<'a> {
 
 impl Session {
     /// Runs `enter` under the lock, unless the session is ending. The caller polls afterwards.
-    pub fn with_desk(&self, enter: impl FnOnce(&mut Desk<'_>)) {
+    pub fn with_desk(&self, enter: impl FnOnce(&mut LockedSession<'_>)) {
         let all = &mut *self.responder.lock();
         let mailbox = all.by_session.get_mut(&self.id).expect("a session keeps its mailbox");
         if mailbox.state == State::Open && !all.stopping {
             let (node, unread) = (&mut all.owed, &mut all.unread);
-            enter(&mut Desk { session: self.id, mailbox, node, unread });
+            enter(&mut LockedSession { session: self.id, mailbox, node, unread });
         }
     }
 
@@ -293,7 +293,7 @@ impl Drop for Session {
     }
 }
 
-impl Desk<'_> {
+impl LockedSession<'_> {
     pub fn load(&self, delay: Duration) -> Load {
         let Owed { in_flight, waiting } = *self.node;
         Load { in_flight, waiting, in_session: self.mailbox.owed.in_flight, delay }
@@ -301,7 +301,7 @@ impl Desk<'_> {
 
     /// Counts a request as owed until its ticket comes back.
     pub fn issue(&mut self, tag: u32, weight: u32, waits: bool) -> Ticket {
-        let stub = Stub { session: self.session, tag, weight, waits };
+        let stub = TicketFields { session: self.session, tag, weight, waits };
         *self.mailbox.owed.of(stub) += weight;
         *self.node.of(stub) += weight;
         stub.into()

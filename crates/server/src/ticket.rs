@@ -10,7 +10,7 @@ pub(crate) const SESSION_IDS: u32 = 1 << SESSION_BITS;
 pub(crate) const MAX_WEIGHT: u32 = (1 << WEIGHT_BITS) - 1;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Stub {
+pub(crate) struct TicketFields {
     pub session: u32,
     /// The client's name for the request.
     pub tag: u32,
@@ -19,14 +19,14 @@ pub(crate) struct Stub {
     pub waits: bool,
 }
 
-impl From<Stub> for Ticket {
-    fn from(Stub { session, tag, weight, waits }: Stub) -> Self {
+impl From<TicketFields> for Ticket {
+    fn from(TicketFields { session, tag, weight, waits }: TicketFields) -> Self {
         let high = (session << WEIGHT_BITS | weight) << 1 | u32::from(waits);
         u64::from(high) << 32 | u64::from(tag)
     }
 }
 
-impl From<Ticket> for Stub {
+impl From<Ticket> for TicketFields {
     fn from(ticket: Ticket) -> Self {
         let high = (ticket >> 32) as u32;
         Self {

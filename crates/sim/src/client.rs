@@ -4,11 +4,11 @@
 use crate::keys::VERIFIER;
 use crate::upsets::Upsets;
 use crate::{Summary, World, node_key};
+use quorate_core::Ticket;
 use quorate_crypto::Signature;
 use quorate_observer::{Referee, Sent};
-use quorate_replica::Ticket;
-use quorate_rules::proof::Trust;
-use quorate_rules::{Answer, Failure, Id, NodeId, Refusal, Request, Unknown, Vote};
+use quorate_protocol::proof::Trust;
+use quorate_protocol::{Answer, Failure, Id, NodeId, Refusal, Request, Unknown, Vote};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::collections::{BTreeMap, BTreeSet};

@@ -2,7 +2,7 @@
 
 use crate::keys::P256_OPERATORS;
 use crate::{World, operator, pick};
-use quorate_rules::{Config, Member};
+use quorate_protocol::{Config, Member};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 

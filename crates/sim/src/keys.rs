@@ -1,7 +1,7 @@
 //! Everyone's keys. Deriving them and their tables would be most of a run, so all runs share them.
 
 use quorate_crypto::{Algorithm, BulkVerifier, PublicKey, SecretKey};
-use quorate_rules::{Member, NodeId};
+use quorate_protocol::{Member, NodeId};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock, OnceLock};

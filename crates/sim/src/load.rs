@@ -5,8 +5,8 @@ use crate::keys::secret;
 use crate::orders::Orders;
 use crate::{World, configs, pick};
 use quorate_crypto::{Hash, PublicKey};
-use quorate_rules::reply::{Items, Outcome};
-use quorate_rules::{
+use quorate_protocol::reply::{Items, Outcome};
+use quorate_protocol::{
     Answer, Choice, Cursor, Epoch, Failure, Generation, Id, Link, Member, Millis, Name, Nonce,
     Open, Payload, Proposal, Refusal, Reply, Request, Subject, Terms, Topic, Vote,
 };

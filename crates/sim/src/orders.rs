@@ -3,8 +3,8 @@
 use crate::client::Client;
 use crate::scenario::{RETENTIONS_MS, node};
 use crate::{World, operator, pick};
-use quorate_rules::fleet::{Order, Roster, SignedOrder};
-use quorate_rules::{Answer, Endorsement, Failure, MAX_EXACT_NUMBER, NodeId, Reply, Request};
+use quorate_protocol::fleet::{Order, Roster, SignedOrder};
+use quorate_protocol::{Answer, Endorsement, Failure, MAX_EXACT_NUMBER, NodeId, Reply, Request};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use std::sync::Arc;

@@ -5,14 +5,14 @@
 
 use crate::keys::VERIFIER;
 use bytes::Bytes;
-use quorate_replica::{Frame, Job, Now, Output, Replica, Settings, Stop, Ticket};
-use quorate_rules::{NodeId, Verified};
+use quorate_core::{Core, Frame, Job, Now, Output, Settings, Stop, Ticket};
+use quorate_protocol::{NodeId, Verified};
 use quorate_store::{SimDisk, SimImage};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub(crate) struct Process {
-    pub replica: Replica,
+    pub replica: Core,
     /// The nodes that it will exchange frames with.
     pub peers: BTreeSet<NodeId>,
     /// Disk jobs that have not run yet, numbered in the order that they were handed out.
@@ -54,7 +54,7 @@ impl Process {
         let peers = settings.contacts.iter().copied().collect();
         let tape = Tape { settings, disk: disk.snapshot(), started: now, entries: Vec::new() };
         let replica =
-            Replica::open(tape.settings.clone(), Arc::new(disk.clone()), VERIFIER.clone(), now)?;
+            Core::open(tape.settings.clone(), Arc::new(disk.clone()), VERIFIER.clone(), now)?;
         Ok(Self { replica, peers, jobs: BTreeMap::new(), jobs_handed_out: 0, tape })
     }
 

@@ -1,9 +1,9 @@
 //! What a seed chooses before the run begins.
 
 use crate::{node_key, operator, pick};
-use quorate_replica::Tuning;
-use quorate_rules::fleet::{Charter, Node};
-use quorate_rules::{Config, Limits, NodeId, Nonce};
+use quorate_core::Tuning;
+use quorate_protocol::fleet::{Charter, Node};
+use quorate_protocol::{Config, Limits, NodeId, Nonce};
 use rand::Rng;
 
 pub(crate) const RETENTIONS_MS: &[Option<u64>] = &[None, Some(2000), Some(8000)];

@@ -2,7 +2,7 @@
 
 use crate::World;
 use quorate_observer::{Referee, Upset};
-use quorate_rules::{Request, Route, ShardId};
+use quorate_protocol::{Request, Route, ShardId};
 
 #[derive(Default)]
 pub(crate) struct Upsets(Vec<Window>);

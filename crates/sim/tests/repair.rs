@@ -3,9 +3,9 @@
 #[path = "scripts/script.rs"]
 mod script;
 
-use quorate_replica::Stop;
-use quorate_rules::fleet::Order;
-use quorate_rules::{Id, NodeId, Refusal, Reply, Request};
+use quorate_core::Stop;
+use quorate_protocol::fleet::Order;
+use quorate_protocol::{Id, NodeId, Refusal, Reply, Request};
 use quorate_sim::Scenario;
 use quorate_store::{Disk, Options, Scrub, SimDisk, Store};
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
@@ -287,7 +287,7 @@ fn an_entry_with_no_good_copy_costs_only_its_own_certificate() {
 
     aged.assert_all_reads();
     let answer = aged.script.world.call(0, aged.certificate(lost));
-    assert!(matches!(answer, Err(quorate_rules::Failure::Unknown(_))), "{answer:?}");
+    assert!(matches!(answer, Err(quorate_protocol::Failure::Unknown(_))), "{answer:?}");
     assert_eq!((aged.damaged(), aged.copies_aside()), ([1; 5], vec![]));
 }
 

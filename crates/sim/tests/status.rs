@@ -3,8 +3,8 @@
 #[path = "scripts/script.rs"]
 mod script;
 
-use quorate_rules::fleet::Order;
-use quorate_rules::{Reply, Request};
+use quorate_protocol::fleet::Order;
+use quorate_protocol::{Reply, Request};
 use quorate_sim::Scenario;
 use script::Script;
 

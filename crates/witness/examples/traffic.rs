@@ -8,7 +8,7 @@
 #[path = "../tests/fleet/world/mod.rs"]
 mod world;
 
-use quorate_rules::fleet::Charter;
+use quorate_protocol::fleet::Charter;
 use quorate_witness::Event;
 use world::World;
 

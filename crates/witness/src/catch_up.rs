@@ -11,7 +11,7 @@
 
 use std::collections::BTreeSet;
 
-use quorate_rules::{NodeId, ShardId};
+use quorate_protocol::{NodeId, ShardId};
 
 use crate::fleet::Fleet;
 use crate::ledger::Ledgers;

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use quorate_rules::fleet::SignedOrder;
-use quorate_rules::{NodeId, ShardId};
+use quorate_protocol::fleet::SignedOrder;
+use quorate_protocol::{NodeId, ShardId};
 use rand::rngs::SmallRng;
 
 use crate::fetch::Fetches;

@@ -1,8 +1,8 @@
 //! What a witness asks of its host, and tells it.
 
 use bytes::Bytes;
-use quorate_rules::ledger::{Ballot, Head, Placement};
-use quorate_rules::{NodeId, ShardId};
+use quorate_protocol::ledger::{Ballot, Head, Placement};
+use quorate_protocol::{NodeId, ShardId};
 use quorate_store::Job;
 
 use crate::Message;

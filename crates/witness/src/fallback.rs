@@ -11,8 +11,8 @@
 
 use std::collections::BTreeMap;
 
-use quorate_rules::ShardId;
-use quorate_rules::ledger::Head;
+use quorate_protocol::ShardId;
+use quorate_protocol::ledger::Head;
 
 use crate::context::Context;
 use crate::gate::{Gate, Passage};

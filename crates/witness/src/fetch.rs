@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use quorate_rules::{NodeId, ShardId};
+use quorate_protocol::{NodeId, ShardId};
 use rand::Rng;
 
 use crate::Error;

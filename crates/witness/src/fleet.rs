@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use quorate_rules::fleet::{Order, Roster, SignedOrder};
-use quorate_rules::ledger::Placement;
-use quorate_rules::stored::V1;
-use quorate_rules::{NodeId, ShardId};
+use quorate_protocol::fleet::{Order, Roster, SignedOrder};
+use quorate_protocol::ledger::Placement;
+use quorate_protocol::stored::V1;
+use quorate_protocol::{NodeId, ShardId};
 use quorate_store::{GroupId, Store};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;

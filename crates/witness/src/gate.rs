@@ -2,8 +2,8 @@
 //!
 //! A shard's leader uses it for new records, and a fallback read for its write-back.
 
-use quorate_rules::ShardId;
-use quorate_rules::ledger::Ballot;
+use quorate_protocol::ShardId;
+use quorate_protocol::ledger::Ballot;
 
 use crate::Error;
 use crate::context::Context;

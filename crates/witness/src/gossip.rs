@@ -4,7 +4,7 @@
 //! Once a second a node sends one neighbour a fingerprint of what it knows. That is all the traffic
 //! of an idle fleet. Gossip never makes a witness sure, since its neighbours may be as stale as it is.
 
-use quorate_rules::{NodeId, ShardId};
+use quorate_protocol::{NodeId, ShardId};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use xxhash_rust::xxh3::xxh3_64;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use quorate_rules::ShardId;
-use quorate_rules::ledger::{Ballot, Head, Placement, Record};
+use quorate_protocol::ShardId;
+use quorate_protocol::ledger::{Ballot, Head, Placement, Record};
 
 use crate::context::Context;
 use crate::gate::{Gate, Passage};

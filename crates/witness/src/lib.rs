@@ -1,7 +1,7 @@
 //! The fleet layer of Quorate: every node keeps every shard's ledger, so that a reported epoch
 //! outlives any minority of the fleet, even one that includes all of its shard.
 //!
-//! A ledger is one hash-chained sequence of [`Record`](quorate_rules::ledger::Record)s. Its shard
+//! A ledger is one hash-chained sequence of [`Record`](quorate_protocol::ledger::Record)s. Its shard
 //! decides what goes in; this crate replicates it to the whole roster, much as Zab would.
 //!
 //! | Step | When | What it does |

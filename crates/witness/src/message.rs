@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use quorate_rules::ShardId;
-use quorate_rules::fleet::SignedOrder;
-use quorate_rules::ledger::{Ballot, Head, Placement, Record};
+use quorate_protocol::ShardId;
+use quorate_protocol::fleet::SignedOrder;
+use quorate_protocol::ledger::{Ballot, Head, Placement, Record};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{Rank, Stamp};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use quorate_rules::ShardId;
+use quorate_protocol::ShardId;
 
 use crate::Error;
 use crate::context::Context;

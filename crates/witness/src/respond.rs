@@ -1,8 +1,8 @@
 //! How a witness answers a wave. Every vote that a quorum counts is cast here.
 
 use bytes::Bytes;
-use quorate_rules::ledger::{Ballot, Placement};
-use quorate_rules::{NodeId, ShardId};
+use quorate_protocol::ledger::{Ballot, Placement};
+use quorate_protocol::{NodeId, ShardId};
 
 use crate::fleet::Fleet;
 use crate::ledger::{Ledgers, Stamp};

@@ -5,8 +5,8 @@
 //! shard would serve its parent. So witnesses first *promise* to refuse lower ballots, and only
 //! then say what they hold. Whatever the sweep misses can no longer gather a majority.
 
-use quorate_rules::ShardId;
-use quorate_rules::ledger::{Ballot, Placement};
+use quorate_protocol::ShardId;
+use quorate_protocol::ledger::{Ballot, Placement};
 use rand::Rng;
 
 use crate::context::Context;

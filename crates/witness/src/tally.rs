@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use quorate_rules::ledger::Ballot;
-use quorate_rules::{NodeId, ShardId};
+use quorate_protocol::ledger::Ballot;
+use quorate_protocol::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::Stamp;

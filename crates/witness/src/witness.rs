@@ -7,9 +7,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_rules::fleet::{Roster, SignedOrder};
-use quorate_rules::ledger::{Ballot, Head, Placement, Record};
-use quorate_rules::{Name, NodeId, ShardId};
+use quorate_protocol::fleet::{Roster, SignedOrder};
+use quorate_protocol::ledger::{Ballot, Head, Placement, Record};
+use quorate_protocol::{Name, NodeId, ShardId};
 use quorate_store::Disk;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;

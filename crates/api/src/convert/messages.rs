@@ -3,10 +3,10 @@
 use super::{Malformed, Wire};
 use crate::pb;
 use quorate_crypto::Hash;
-use quorate_rules::fleet::{Charter, Node, Order, RosterHistory, RosterReceipt, SignedOrder};
-use quorate_rules::proof::{Certificate, Chain};
-use quorate_rules::reply::*;
-use quorate_rules::*;
+use quorate_protocol::fleet::{Charter, Node, Order, RosterHistory, RosterReceipt, SignedOrder};
+use quorate_protocol::proof::{Certificate, Chain};
+use quorate_protocol::reply::*;
+use quorate_protocol::*;
 
 /// Converts one field, naming it if it is malformed.
 macro_rules! field {

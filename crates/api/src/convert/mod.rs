@@ -10,7 +10,7 @@ mod vote;
 use crate::{MAX_REQUEST_BYTES, pb};
 use bytes::{Bytes, BytesMut};
 use prost::Message;
-use quorate_rules::{Refusal, Request};
+use quorate_protocol::{Refusal, Request};
 use std::fmt;
 
 /// A value whose protobuf form is `P`.

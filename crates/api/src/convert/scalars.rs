@@ -3,7 +3,7 @@
 use super::{Malformed, Wire};
 use bytes::Bytes;
 use quorate_crypto::{Hash, PublicKey, Signature};
-use quorate_rules::{Id, Name, Nonce, Payload};
+use quorate_protocol::{Id, Name, Nonce, Payload};
 use std::sync::Arc;
 
 macro_rules! unchanged {

@@ -7,7 +7,7 @@
 use super::Wire;
 use bytes::{BufMut, BytesMut};
 use quorate_crypto::PublicKey;
-use quorate_rules::Vote;
+use quorate_protocol::Vote;
 
 /// The byte that starts a field: its number in `quorate.proto`, and its wire type.
 const fn number(field: u8) -> u8 {

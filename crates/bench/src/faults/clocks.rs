@@ -3,7 +3,7 @@
 //! Steady clocks are left alone. The kernel would still time the node's waits by the true one.
 
 use anyhow::{Context, Result, ensure};
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 use std::ffi::OsString;
 use std::process::Command;
 use std::time::Duration;

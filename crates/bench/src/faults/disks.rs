@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use quorate_cluster::LocalCluster;
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use std::os::unix::fs::FileExt;

@@ -28,7 +28,7 @@ use anyhow::{Context, Result, ensure};
 use clocks::Clocks;
 use proxy::{Cut, Proxies};
 use quorate_cluster::LocalCluster;
-use quorate_rules::{NodeId, ShardId};
+use quorate_protocol::{NodeId, ShardId};
 use rand::{SeedableRng, rngs::SmallRng};
 use rig::Rig;
 use scout::Scout;

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use quorate_cluster::LocalCluster;
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 use std::collections::BTreeMap;
 use std::io;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

@@ -3,7 +3,7 @@
 use super::proxy::{Cut, MAX_PROXIED_NODES};
 use super::{Action, Injector, clocks};
 use crate::{MILLISECOND, Micros, SECOND};
-use quorate_rules::{NodeId, ShardId};
+use quorate_protocol::{NodeId, ShardId};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::ops::Range;

@@ -2,8 +2,8 @@
 
 use anyhow::Result;
 use quorate_client::{Client, ClusterFile, Options};
-use quorate_rules::reply::FleetView;
-use quorate_rules::{NodeId, Reply, Request, ShardId, Topic};
+use quorate_protocol::reply::FleetView;
+use quorate_protocol::{NodeId, Reply, Request, ShardId, Topic};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};

@@ -3,7 +3,7 @@
 use super::proxy::Cut;
 use super::{Action, FaultKind, Injector, clocks};
 use anyhow::{Context, Result, ensure};
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 use std::str::FromStr;
 
 const GRAMMAR: &str = "a step is SECONDS:heal or SECONDS:VERB-WHOM, where VERB is kill, stop, \

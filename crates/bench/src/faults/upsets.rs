@@ -7,8 +7,8 @@ use super::clocks;
 use super::scout::{Scout, Sighting};
 use crate::announcements::Announcements;
 use quorate_observer::Upset;
-use quorate_rules::reply::NetworkView;
-use quorate_rules::{NodeId, ShardId};
+use quorate_protocol::reply::NetworkView;
+use quorate_protocol::{NodeId, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -66,7 +66,7 @@ impl Upsets {
 
     fn is_hit(&self, node: NodeId, kind: Upset, network: &NetworkView) -> bool {
         match kind {
-            Upset::Clocks => self.skewed.contains_key(&node),
+            Upset::Clocks | Upset::SplitClocks => self.skewed.contains_key(&node),
             _ if network.written_off.contains(&node) => true,
             Upset::Restart => self.restarted.contains_key(&node),
             Upset::Loss | Upset::FleetLoss => self.lost.contains(&node),

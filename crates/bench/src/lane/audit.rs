@@ -4,7 +4,7 @@ use super::lists::List;
 use super::{Lane, Task};
 use crate::measures::Count;
 use crate::{Micros, SECOND};
-use quorate_rules::{Subject, reply::NetworkView};
+use quorate_protocol::{Subject, reply::NetworkView};
 use rand::seq::{IndexedRandom, IteratorRandom};
 
 const ROSTER_LIFE: Micros = 20 * SECOND;

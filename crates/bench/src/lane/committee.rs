@@ -9,8 +9,8 @@ use crate::layout::Operator;
 use crate::measures::Count;
 use anyhow::{Result, bail, ensure};
 use quorate_crypto::Hash;
-use quorate_rules::reply::CommitteeView;
-use quorate_rules::{Answer, Cursor, Epoch, Failure, Member, Refusal, Reply, ShardId};
+use quorate_protocol::reply::CommitteeView;
+use quorate_protocol::{Answer, Cursor, Epoch, Failure, Member, Refusal, Reply, ShardId};
 use rand::{Rng, seq::IndexedRandom};
 use std::{rc::Rc, sync::Arc};
 

@@ -4,7 +4,7 @@ use super::item::{Draft, Item, Planned, Role, Slot, Vote};
 use super::{Lane, Task, Timer};
 use crate::Micros;
 use quorate_crypto::Hash;
-use quorate_rules::{Choice, Open, Payload, Request, Signed};
+use quorate_protocol::{Choice, Open, Payload, Request, Signed};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 

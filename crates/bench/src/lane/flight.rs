@@ -11,7 +11,7 @@ use anyhow::{Result, bail};
 use quorate_client::{Finished, Submission};
 use quorate_crypto::Signature;
 use quorate_observer::Sent;
-use quorate_rules::{
+use quorate_protocol::{
     Answer, Failure, MAX_PAGE, NodeId, Refusal, Reply, Request, Subject, Topic, Unknown, Vote,
 };
 use rand::{Rng, seq::IndexedRandom};

@@ -7,8 +7,8 @@ use crate::layout::Operator;
 use crate::measures::{Count, Kind};
 use crate::{MILLISECOND, Micros};
 use quorate_crypto::Hash;
-use quorate_rules::reply::Outcome;
-use quorate_rules::{Choice, Generation, Id, Nonce, Request, Subject, Terms};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Choice, Generation, Id, Nonce, Request, Subject, Terms};
 use rand::Rng;
 use std::rc::Rc;
 

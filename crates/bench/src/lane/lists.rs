@@ -3,7 +3,7 @@
 use super::{Lane, Task};
 use crate::Micros;
 use crate::measures::{Count, Kind};
-use quorate_rules::{Id, Reply, Request, Topic};
+use quorate_protocol::{Id, Reply, Request, Topic};
 use rand::seq::IndexedRandom;
 
 /// Small, so that most lists have several pages.

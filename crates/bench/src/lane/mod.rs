@@ -29,7 +29,7 @@ use foldhash::HashMap;
 use item::{Item, Slot};
 use quorate_check::Findings;
 use quorate_observer::{Network, Observer};
-use quorate_rules::{Generation, Millis, NodeId, ShardId};
+use quorate_protocol::{Generation, Millis, NodeId, ShardId};
 use rand::rngs::SmallRng;
 use slab::Slab;
 use std::collections::VecDeque;

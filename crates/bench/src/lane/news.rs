@@ -1,8 +1,8 @@
 //! What an answer about an item means to the one who plays the members.
 
 use quorate_crypto::Hash;
-use quorate_rules::reply::Outcome;
-use quorate_rules::{Answer, EpochNumber, Failure, Refusal, Reply};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Answer, EpochNumber, Failure, Refusal, Reply};
 
 #[derive(Clone, Copy)]
 pub enum News {

@@ -7,7 +7,7 @@ use crate::Micros;
 use crate::draw::Rule;
 use crate::measures::{Ends, Kind};
 use crate::schedule::Round;
-use quorate_rules::{Choice, Config, EpochNumber, Proposal, Request, Signed};
+use quorate_protocol::{Choice, Config, EpochNumber, Proposal, Request, Signed};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use std::{rc::Rc, sync::Arc};

@@ -6,7 +6,7 @@
 
 use super::Job;
 use foldhash::HashMap;
-use quorate_rules::{Request, ShardId, Unknown};
+use quorate_protocol::{Request, ShardId, Unknown};
 use std::collections::BTreeMap;
 use tokio::time::Instant;
 

@@ -5,7 +5,7 @@ use futures_util::stream;
 use hyper_util::rt::TokioIo;
 use quorate_api::NETWORK_HEADER;
 use quorate_api::pb::{RequestBatch, ResponseBatch, quorate_client::QuorateClient};
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 use rustls::{ClientConfig, RootCertStore, crypto::ring, pki_types::ServerName};
 use std::{convert::Infallible, error::Error, sync::Arc, time::Duration};
 use tokio::net::TcpStream;

@@ -10,7 +10,7 @@ use bytes::BytesMut;
 use foldhash::HashSet;
 use quorate_api::encode_request;
 use quorate_crypto::Hash;
-use quorate_rules::Request;
+use quorate_protocol::Request;
 use std::mem;
 
 pub(super) struct Doubts {

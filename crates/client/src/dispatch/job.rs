@@ -2,7 +2,7 @@
 
 use crate::Finished;
 use crate::bulk::Tray;
-use quorate_rules::{Answer, NodeId, Request, Response, ShardId, Unknown};
+use quorate_protocol::{Answer, NodeId, Request, Response, ShardId, Unknown};
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::oneshot, time::Instant};
 

@@ -6,7 +6,7 @@ use super::dialer::{Dialer, News};
 use super::{Job, TICK};
 use bytes::Bytes;
 use quorate_api::pb::{RequestBatch, TaggedRequest};
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 use slab::Slab;
 use std::mem;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};

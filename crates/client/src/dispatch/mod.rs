@@ -24,8 +24,10 @@ use doubts::Doubts;
 use foldhash::HashMap;
 use link::{Condition, Link};
 use quorate_api::{Wire, encode_request, pb};
-use quorate_rules::fleet::RosterHistory;
-use quorate_rules::{Answer, Failure, NodeId, Refusal, Reply, Request, Response, Route, Unknown};
+use quorate_protocol::fleet::RosterHistory;
+use quorate_protocol::{
+    Answer, Failure, NodeId, Refusal, Reply, Request, Response, Route, Unknown,
+};
 use routes::Routes;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{collections::BTreeMap, mem, pin::pin, sync::Arc, time::Duration};

@@ -3,9 +3,9 @@
 use super::{Job, TICK};
 use crate::ClusterFile;
 use foldhash::HashMap;
-use quorate_rules::fleet::RosterHistory;
-use quorate_rules::reply::NetworkView;
-use quorate_rules::{NodeId, ShardId};
+use quorate_protocol::fleet::RosterHistory;
+use quorate_protocol::reply::NetworkView;
+use quorate_protocol::{NodeId, ShardId};
 use rand::seq::IteratorRandom;
 use std::time::Duration;
 use tokio::time::Instant;

@@ -10,10 +10,10 @@ use crate::Client;
 use crate::client::ask;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use quorate_crypto::{Hash, PublicKey};
-use quorate_rules::reply::{
+use quorate_protocol::reply::{
     Change, Committees, DecisionView, Event, Events, Gap, GapCause, Items, Outcome, ProposalView,
 };
-use quorate_rules::{
+use quorate_protocol::{
     Cursor, Epoch, EpochNumber, Failure, Id, MAX_PAGE, MAX_WAIT_MS, Millis, Name, Refusal, Reply,
     Request, Subject, Topic, Unknown,
 };

@@ -5,8 +5,8 @@
 
 use super::catch_up::{Finding, Sighting};
 use super::{Missing, Progress};
-use quorate_rules::reply::{Change, Event, Gap, Outcome};
-use quorate_rules::{Cursor, EpochNumber, Id, MAX_PAGE, Millis, Name, Subject};
+use quorate_protocol::reply::{Change, Event, Gap, Outcome};
+use quorate_protocol::{Cursor, EpochNumber, Id, MAX_PAGE, Millis, Name, Subject};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 

@@ -1,7 +1,7 @@
 use super::*;
 use quorate_crypto::{Hash, SecretKey};
-use quorate_rules::fleet::Node;
-use quorate_rules::reply::NetworkView;
+use quorate_protocol::fleet::Node;
+use quorate_protocol::reply::NetworkView;
 
 const ALL: [NodeId; 5] = [0, 1, 2, 3, 4];
 

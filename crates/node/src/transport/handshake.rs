@@ -12,7 +12,7 @@ use super::socket::Socket;
 use super::version::{SPOKEN, Versions};
 use crate::known_peers::Peer;
 use quorate_crypto::{Hash, PublicKey, SecretKey, Signature};
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};

@@ -3,7 +3,7 @@
 use super::handshake::Rejection;
 use crate::known_peers::{Admitted, Peer, PeerList};
 use quorate_crypto::PublicKey;
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 use std::collections::BTreeMap;
 
 /// What the node's configuration says, to be read together with what it has learnt since.

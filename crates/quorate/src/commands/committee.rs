@@ -10,8 +10,8 @@ use crate::{files, terminal};
 use anyhow::Result;
 use quorate_api::json::LiveEpoch;
 use quorate_crypto::PublicKey;
-use quorate_rules::reply::CommitteeView;
-use quorate_rules::{Config, Epoch, EpochNumber, Link, Name};
+use quorate_protocol::reply::CommitteeView;
+use quorate_protocol::{Config, Epoch, EpochNumber, Link, Name};
 use serde_json::json;
 use std::{path::PathBuf, sync::Arc};
 

@@ -9,9 +9,9 @@ use crate::signing::{Act, MINUTE_MS, Offline, Signable};
 use crate::{edits, files, terminal};
 use anyhow::{Context, Result};
 use quorate_crypto::PublicKey;
-use quorate_rules::proof::Certificate;
-use quorate_rules::reply::{Cast, DecisionView, Gap, Items, Outcome, Tally};
-use quorate_rules::{
+use quorate_protocol::proof::Certificate;
+use quorate_protocol::reply::{Cast, DecisionView, Gap, Items, Outcome, Tally};
+use quorate_protocol::{
     Choice, Endorsement, Epoch, EpochNumber, MAX_PAYLOAD_BYTES, Millis, Name, Payload, Refusal,
     Subject,
 };

@@ -6,8 +6,8 @@ use anyhow::{Context, Result, bail, ensure};
 use quorate_client::{Client, ClusterFile};
 use quorate_cluster::{LocalCluster, LocalOptions};
 use quorate_crypto::{Algorithm, BulkVerifier, SecretKey};
-use quorate_rules::reply::{CommitteeView, Outcome};
-use quorate_rules::{
+use quorate_protocol::reply::{CommitteeView, Outcome};
+use quorate_protocol::{
     Choice, Config, Epoch, Failure, Id, Link, Member, Millis, Name, NodeId, Open, Payload,
     Proposal, Request, Subject, Vote,
 };
@@ -245,7 +245,7 @@ impl Cast<'_> {
 
     /// Only a leader answers about what is pending.
     async fn leader(&self, committee: Name) -> Result<NodeId> {
-        let topic = quorate_rules::Topic::Committee(committee);
+        let topic = quorate_protocol::Topic::Committee(committee);
         let response = self.client.call(Request::Pending { topic, after: None, limit: 1 }).await;
         Ok(response.answer.map(|_| response.served_by)?)
     }

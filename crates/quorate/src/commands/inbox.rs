@@ -8,8 +8,8 @@ use crate::terminal;
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use quorate_client::Client;
-use quorate_rules::Failure;
-use quorate_rules::reply::{DecisionView, ProposalView};
+use quorate_protocol::Failure;
+use quorate_protocol::reply::{DecisionView, ProposalView};
 use serde_json::{Value, json};
 
 #[derive(clap::Args)]

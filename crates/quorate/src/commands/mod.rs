@@ -21,8 +21,8 @@ use crate::signing::{Done, Offline};
 use crate::verified::IdPrefix;
 use crate::{describe, edits, terminal};
 use anyhow::Result;
-use quorate_rules::reply::{Gap, Items, Outcome};
-use quorate_rules::{Id, MAX_PAGE, Name, Subject, Topic};
+use quorate_protocol::reply::{Gap, Items, Outcome};
+use quorate_protocol::{Id, MAX_PAGE, Name, Subject, Topic};
 use std::time::Duration;
 
 /// One decision or proposal.
@@ -61,15 +61,13 @@ pub struct Wait {
 impl Wait {
     async fn bound<T>(
         &self,
-        wait: impl Future<Output = Result<T, quorate_rules::Failure>>,
+        wait: impl Future<Output = Result<T, quorate_protocol::Failure>>,
     ) -> Result<T> {
         let _progress = terminal::progress("waiting for the outcome", None);
         match tokio::time::timeout(self.at_most.unwrap_or(Duration::MAX), wait).await {
             Ok(ended) => Ok(ended?),
-            Err(_) => {
-                Err(crate::exit::failure(quorate_rules::Unknown::TimedOut)
-                    .context("it is still open"))
-            }
+            Err(_) => Err(crate::exit::failure(quorate_protocol::Unknown::TimedOut)
+                .context("it is still open")),
         }
     }
 }
@@ -130,12 +128,12 @@ fn succeeded(outcome: Outcome) -> Result<()> {
 }
 
 /// What stands for an empty list. Only a complete one may claim that there is nothing.
-fn nothing(claim: &'static str, unreachable: &[quorate_rules::ShardId]) -> &'static str {
+fn nothing(claim: &'static str, unreachable: &[quorate_protocol::ShardId]) -> &'static str {
     if unreachable.is_empty() { claim } else { "the shards that answered list none" }
 }
 
 /// Follows a list that was printed in part.
-fn all_reached(unreachable: &[quorate_rules::ShardId]) -> Result<()> {
+fn all_reached(unreachable: &[quorate_protocol::ShardId]) -> Result<()> {
     if unreachable.is_empty() {
         return Ok(());
     }

@@ -6,7 +6,7 @@ use crate::session::Session;
 use crate::signing::{Act, Bundle, Signable, review};
 use crate::{terminal, verified};
 use anyhow::Result;
-use quorate_rules::Failure;
+use quorate_protocol::Failure;
 use serde_json::json;
 use std::path::PathBuf;
 

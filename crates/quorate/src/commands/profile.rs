@@ -5,7 +5,7 @@ use crate::profiles::{Profile, Profiles};
 use crate::session::{self, Session};
 use crate::{edits, terminal};
 use anyhow::Result;
-use quorate_rules::Name;
+use quorate_protocol::Name;
 use serde_json::json;
 use std::collections::BTreeMap;
 use std::path::{Path, absolute};

@@ -16,8 +16,8 @@ use crate::{edits, terminal};
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use quorate_crypto::PublicKey;
-use quorate_rules::reply::{Outcome, ProposalView};
-use quorate_rules::{Choice, Millis, Name, Topic};
+use quorate_protocol::reply::{Outcome, ProposalView};
+use quorate_protocol::{Choice, Millis, Name, Topic};
 use serde_json::json;
 use std::{cmp::Reverse, sync::Arc};
 

@@ -10,8 +10,8 @@ use crate::signing::{Act, MINUTE_MS, Offline, Signable};
 use crate::terminal;
 use anyhow::Result;
 use quorate_crypto::PublicKey;
-use quorate_rules::reply::{Gap, Outcome, ProposalView};
-use quorate_rules::{Choice, Epoch, JointTally, Member, Millis, Name, Refusal, Subject};
+use quorate_protocol::reply::{Gap, Outcome, ProposalView};
+use quorate_protocol::{Choice, Epoch, JointTally, Member, Millis, Name, Refusal, Subject};
 use serde_json::json;
 use std::sync::Arc;
 

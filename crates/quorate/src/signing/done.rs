@@ -7,8 +7,8 @@ use crate::session::Session;
 use crate::terminal::{indent, table};
 use anyhow::Result;
 use quorate_crypto::PublicKey;
-use quorate_rules::Reply;
-use quorate_rules::reply::{Opened, Outcome};
+use quorate_protocol::Reply;
+use quorate_protocol::reply::{Opened, Outcome};
 use serde_json::{Value, json};
 use std::fmt;
 

@@ -4,8 +4,8 @@
 use super::{Act, Signable};
 use crate::describe::{self, fields, holder, list, moment, numbered, past_holder, verb};
 use crate::terminal::{escape, indent, table};
-use quorate_rules::fleet::{Node, Order};
-use quorate_rules::{Choice, Terms};
+use quorate_protocol::fleet::{Node, Order};
+use quorate_protocol::{Choice, Terms};
 
 pub fn review(items: &[Signable]) -> String {
     let parts: Vec<_> = items.iter().map(title_and_details).collect();

@@ -10,8 +10,8 @@ use crate::hindsight::Hindsight;
 use anyhow::Result;
 use quorate_crypto::PublicKey;
 use quorate_keys::Signer;
-use quorate_rules::fleet::{Order, SignedOrder};
-use quorate_rules::{
+use quorate_protocol::fleet::{Order, SignedOrder};
+use quorate_protocol::{
     Choice, Endorsement, Epoch, Id, JointTally, Link, Millis, Name, Open, Payload, Proposal,
     Refusal, Request, Signed, Subject, Terms, Vote,
 };

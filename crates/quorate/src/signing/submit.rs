@@ -9,9 +9,9 @@ use crate::terminal;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, stream};
 use quorate_crypto::Hash;
-use quorate_rules::fleet::Order;
-use quorate_rules::reply::Outcome;
-use quorate_rules::{Failure, Refusal, Reply, Request};
+use quorate_protocol::fleet::Order;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Failure, Refusal, Reply, Request};
 use serde_json::json;
 
 impl Session {

@@ -3,8 +3,8 @@
 use quorate_client::{Client, ClusterFile, Options};
 use quorate_cluster::{LocalCluster, LocalOptions};
 use quorate_crypto::{Algorithm, SecretKey};
-use quorate_rules::reply::{CommitteeView, Outcome};
-use quorate_rules::{
+use quorate_protocol::reply::{CommitteeView, Outcome};
+use quorate_protocol::{
     Choice, Config, Epoch, Failure, Id, Link, Member, Name, NodeId, Open, Payload, Proposal,
     Refusal, Subject, Vote,
 };

@@ -9,8 +9,8 @@ mod settings;
 
 use harness::{Network, run, until};
 use quorate_crypto::{Algorithm, SecretKey};
-use quorate_rules::Request;
-use quorate_rules::fleet::Order;
+use quorate_protocol::Request;
+use quorate_protocol::fleet::Order;
 use std::fs;
 
 #[test]

@@ -1,7 +1,7 @@
 //! A node says that it is ready only when the fleet can afford to lose another.
 
 use crate::harness::{Network, until};
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 use std::fs;
 use std::time::Duration;
 

@@ -2,7 +2,7 @@
 
 use crate::harness::{Network, PATIENCE, run, until};
 use quorate_cluster::Health;
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 use std::fs;
 
 const REMOVED: NodeId = 3;

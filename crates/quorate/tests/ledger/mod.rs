@@ -2,7 +2,7 @@
 //! digests, so a record that hashed differently would read as a fork.
 
 use quorate_crypto::Hash;
-use quorate_rules::ledger::{Head, Record};
+use quorate_protocol::ledger::{Head, Record};
 use serde::Deserialize;
 
 #[derive(Deserialize)]

@@ -1,11 +1,11 @@
 //! The nodes of `fixtures/v1-fleet` in one thread, on simulated disks and a clock of their own.
 
 use crate::desk::Desk;
+use quorate_core::{Core, Now, Settings, Stop, Tuning};
 use quorate_crypto::{Algorithm, BulkVerifier, Hash, SecretKey};
 use quorate_node::config::{read_charter, read_json};
-use quorate_replica::{Now, Replica, Settings, Stop, Tuning};
-use quorate_rules::fleet::Charter;
-use quorate_rules::{Answer, Failure, Millis, NodeId, Reply, Request, admit};
+use quorate_protocol::fleet::Charter;
+use quorate_protocol::{Answer, Failure, Millis, NodeId, Reply, Request, admit};
 use quorate_store::{Disk, SimDisk};
 use serde::Deserialize;
 use serde_json::Value;
@@ -35,7 +35,7 @@ pub struct Fleet {
     pub charter: Arc<Charter>,
     pub recorded: Arc<Recorded>,
     pub disks: BTreeMap<NodeId, SimDisk>,
-    running: BTreeMap<NodeId, Replica>,
+    running: BTreeMap<NodeId, Core>,
     /// The nodes that a failed write has stopped.
     pub crashed: Vec<NodeId>,
     elapsed_ms: u64,
@@ -94,7 +94,7 @@ impl Fleet {
             tuning: Tuning { checkpoint_ms: 1000, ..Tuning::default() },
         };
         let disk = Arc::new(self.disks[&id].clone());
-        match Replica::open(settings, disk, Arc::default(), self.now()) {
+        match Core::open(settings, disk, Arc::default(), self.now()) {
             Ok(replica) => drop(self.running.insert(id, replica)),
             Err(stop) => self.note_crash(id, stop),
         }
@@ -152,7 +152,7 @@ impl Fleet {
         loop {
             self.run(500);
             assert_eq!(self.crashed, [0; 0], "a node stopped");
-            let all: Vec<_> = self.running.values().map(Replica::metrics).collect();
+            let all: Vec<_> = self.running.values().map(Core::metrics).collect();
             let held: usize = all.iter().map(|it| it.shards).sum();
             if held >= replicas && all.iter().all(|it| it.ready && it.witness_sure) {
                 break;

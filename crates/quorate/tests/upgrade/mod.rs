@@ -8,9 +8,9 @@ mod fleet;
 
 use fleet::{Fleet, key_of};
 use quorate_crypto::{Algorithm, BulkVerifier, SecretKey};
-use quorate_rules::proof::{Certificate, Chain, Trust};
-use quorate_rules::reply::{Cast, CommitteeView, DecisionView, Outcome, ProposalView};
-use quorate_rules::{
+use quorate_protocol::proof::{Certificate, Chain, Trust};
+use quorate_protocol::reply::{Cast, CommitteeView, DecisionView, Outcome, ProposalView};
+use quorate_protocol::{
     Choice, Epoch, Failure, Id, Member, Name, Nonce, Open, Payload, Refusal, Reply, Request,
     Subject, Terms, Vote,
 };

@@ -10,7 +10,7 @@ use axum::{http::StatusCode, response::Response};
 use futures_util::stream;
 use quorate_api::MAX_BATCH_REQUESTS;
 use quorate_api::json::{BatchAnswer, BatchRequest};
-use quorate_rules::Refusal;
+use quorate_protocol::Refusal;
 use serde_json::value::RawValue;
 use std::{convert::Infallible, iter};
 

@@ -7,7 +7,7 @@ use axum::extract::Request;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
 use bytes::Bytes;
 use quorate_api::MAX_MESSAGE_BYTES;
-use quorate_rules::{Refusal, Unknown};
+use quorate_protocol::{Refusal, Unknown};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::{fmt::Display, sync::Arc};
 

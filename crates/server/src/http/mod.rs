@@ -46,7 +46,7 @@ static DESCRIPTION: LazyLock<serde_json::Value> = LazyLock::new(|| routes::table
 const ROUTES_HINT: &str = "no route has this method and path; /openapi.json lists them";
 
 pub(crate) fn busy() -> Response {
-    Problem::of(quorate_rules::Unknown::Busy).into_response()
+    Problem::of(quorate_protocol::Unknown::Busy).into_response()
 }
 
 async fn readiness(State(app): App) -> (StatusCode, &'static str) {

@@ -5,7 +5,7 @@ use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use quorate_api::{ErrorBody, http_status};
-use quorate_rules::Failure;
+use quorate_protocol::Failure;
 
 pub(super) struct Problem(StatusCode, ErrorBody);
 

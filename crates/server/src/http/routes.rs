@@ -3,10 +3,10 @@
 use super::table::{Route, Table};
 use quorate_api::json::{LiveEpoch, Ordered};
 use quorate_crypto::PublicKey;
-use quorate_rules::fleet::RosterHistory;
-use quorate_rules::proof::{Certificate, Chain};
-use quorate_rules::reply::*;
-use quorate_rules::*;
+use quorate_protocol::fleet::RosterHistory;
+use quorate_protocol::proof::{Certificate, Chain};
+use quorate_protocol::reply::*;
+use quorate_protocol::*;
 use schemars::JsonSchema;
 use serde::Deserialize;
 use std::num::NonZeroU64;

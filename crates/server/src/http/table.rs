@@ -11,7 +11,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Router, routing};
 use quorate_api::json::{BatchAnswer, BatchRequest, ReplyBody};
 use quorate_api::{ErrorBody, MAX_BATCH_REQUESTS};
-use quorate_rules::{Refusal, Request};
+use quorate_protocol::{Refusal, Request};
 use schemars::transform::{RecursiveTransform, Transform};
 use schemars::{JsonSchema, Schema, SchemaGenerator, generate::SchemaSettings};
 use serde::de::DeserializeOwned;
@@ -165,7 +165,7 @@ fn parameters(path: &str, structure: &Schema) -> Value {
 }
 
 async fn answer(app: &Shared, request: Decoded) -> Response {
-    let quorate_rules::Response { answer, served_by } = app.intake.call(request).await;
+    let quorate_protocol::Response { answer, served_by } = app.intake.call(request).await;
     let mut response = match answer {
         Ok(reply) => json(StatusCode::OK, &ReplyBody::from(reply)),
         Err(failure) => Problem::of(failure).into_response(),

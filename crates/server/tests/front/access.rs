@@ -2,7 +2,7 @@ use crate::fixtures::*;
 use crate::mock::*;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use quorate_client::{Client, ClusterFile, Options};
-use quorate_rules::{Failure, Refusal};
+use quorate_protocol::{Failure, Refusal};
 use quorate_server::{Security, SetupError, Tls};
 use serde_json::json;
 use std::{net::Ipv4Addr, time::Duration};

@@ -4,10 +4,10 @@ use crate::cluster::*;
 use crate::fixtures::*;
 use crate::mock::*;
 use quorate_client::*;
-use quorate_rules::fleet::RosterHistory;
-use quorate_rules::proof::{Chain, ProofError};
-use quorate_rules::reply::*;
-use quorate_rules::*;
+use quorate_protocol::fleet::RosterHistory;
+use quorate_protocol::proof::{Chain, ProofError};
+use quorate_protocol::reply::*;
+use quorate_protocol::*;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::{sync::Arc, time::Duration};
 

@@ -3,9 +3,9 @@
 use crate::fixtures::*;
 use crate::mock::*;
 use quorate_client::*;
-use quorate_rules::fleet::Node;
-use quorate_rules::reply::*;
-use quorate_rules::*;
+use quorate_protocol::fleet::Node;
+use quorate_protocol::reply::*;
+use quorate_protocol::*;
 use std::{io, net::SocketAddr, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};

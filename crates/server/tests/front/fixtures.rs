@@ -1,8 +1,8 @@
 //! A committee, and soundly signed requests about it.
 
 use quorate_crypto::{Hash, SecretKey};
-use quorate_rules::reply::{Outcome, Tally};
-use quorate_rules::*;
+use quorate_protocol::reply::{Outcome, Tally};
+use quorate_protocol::*;
 
 pub const NETWORK: Hash = Hash([7; 32]);
 pub const TALLY: Tally =

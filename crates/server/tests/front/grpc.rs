@@ -4,7 +4,7 @@ use bytes::Bytes;
 use prost::Message;
 use quorate_api::pb::{self, quorate_client::QuorateClient};
 use quorate_api::{MAX_BATCH_REQUESTS, MAX_REQUEST_BYTES, Wire};
-use quorate_rules::*;
+use quorate_protocol::*;
 use tonic::Code;
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};

@@ -1,8 +1,8 @@
 use crate::fixtures::*;
 use crate::mock::*;
 use quorate_api::MAX_MESSAGE_BYTES;
-use quorate_rules::reply::CommitteeView;
-use quorate_rules::*;
+use quorate_protocol::reply::CommitteeView;
+use quorate_protocol::*;
 use serde_json::{Value, json};
 
 #[tokio::test]

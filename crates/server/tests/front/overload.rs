@@ -1,7 +1,7 @@
 use crate::fixtures::*;
 use crate::mock::*;
-use quorate_rules::reply::Committees;
-use quorate_rules::*;
+use quorate_protocol::reply::Committees;
+use quorate_protocol::*;
 use quorate_server::ServerLimits;
 use std::iter::repeat_n;
 use tonic::Code;

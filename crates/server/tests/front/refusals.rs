@@ -4,8 +4,8 @@ use crate::cluster::*;
 use crate::fixtures::*;
 use crate::mock::*;
 use quorate_client::{Client, Options};
-use quorate_rules::reply::Opened;
-use quorate_rules::*;
+use quorate_protocol::reply::Opened;
+use quorate_protocol::*;
 use quorate_server::Security;
 use tokio::task::JoinHandle;
 

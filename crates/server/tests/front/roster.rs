@@ -4,9 +4,9 @@ use crate::cluster::patient;
 use crate::fixtures::key;
 use crate::mock::{self, Setup, TestNode};
 use quorate_client::{Client, ClusterFile};
-use quorate_rules::fleet::*;
-use quorate_rules::reply::NetworkView;
-use quorate_rules::*;
+use quorate_protocol::fleet::*;
+use quorate_protocol::reply::NetworkView;
+use quorate_protocol::*;
 use std::sync::Arc;
 
 const FOUNDER: u8 = 100;

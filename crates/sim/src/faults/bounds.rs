@@ -2,7 +2,7 @@
 
 use crate::{Losses, World};
 use quorate_observer::Upset;
-use quorate_rules::{NodeId, ShardId};
+use quorate_protocol::{NodeId, ShardId};
 use std::collections::BTreeSet;
 
 /// How long a node goes by a clock that it no longer hears, and a little more.

@@ -4,7 +4,7 @@ use super::{Faults, Sequel, hosts};
 use crate::world::Machine;
 use crate::{Losses, World};
 use quorate_observer::Upset;
-use quorate_rules::{NodeId, ShardId};
+use quorate_protocol::{NodeId, ShardId};
 use quorate_store::SimImage;
 use rand::Rng;
 use rand::seq::IndexedRandom;

@@ -2,8 +2,8 @@
 
 use crate::items::{DAY_MS, FIVE};
 use crate::script::Script;
-use quorate_rules::reply::Outcome;
-use quorate_rules::*;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::*;
 use quorate_sim::Scenario;
 
 const YEAR_MS: i64 = 365 * DAY_MS as i64;

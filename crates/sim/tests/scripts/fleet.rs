@@ -1,8 +1,8 @@
 //! Faults that take a whole shard, and the witnesses that outlive them.
 
 use crate::script::Script;
-use quorate_rules::fleet::Order;
-use quorate_rules::{Failure, NodeId, Refusal, Reply, Request};
+use quorate_protocol::fleet::Order;
+use quorate_protocol::{Failure, NodeId, Refusal, Reply, Request};
 use quorate_sim::Scenario;
 
 /// Fifteen nodes, the replicas of the committee's shard, and the other ten.

@@ -2,8 +2,8 @@
 
 use crate::script::Script;
 use quorate_crypto::SecretKey;
-use quorate_rules::reply::{Gap, Outcome};
-use quorate_rules::*;
+use quorate_protocol::reply::{Gap, Outcome};
+use quorate_protocol::*;
 use quorate_sim::operator;
 use quorate_store::SimImage;
 use rand::Rng;

@@ -2,8 +2,8 @@
 
 use crate::items::DAY_MS;
 use crate::script::Script;
-use quorate_rules::reply::Outcome;
-use quorate_rules::*;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::*;
 use quorate_sim::Scenario;
 
 #[test]

@@ -2,9 +2,9 @@
 
 use crate::items::{DAY_MS, FIVE};
 use crate::script::Script;
-use quorate_rules::fleet::Order;
-use quorate_rules::reply::{GapCause, Outcome};
-use quorate_rules::*;
+use quorate_protocol::fleet::Order;
+use quorate_protocol::reply::{GapCause, Outcome};
+use quorate_protocol::*;
 use quorate_sim::Scenario;
 
 fn keeping(retention_ms: Option<u64>) -> Script {

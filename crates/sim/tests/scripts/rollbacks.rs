@@ -2,10 +2,10 @@
 
 use crate::items::{DAY_MS, FIVE, Item};
 use crate::script::Script;
-use quorate_replica::Stop;
-use quorate_rules::Choice::{Approve, Reject, Withdraw};
-use quorate_rules::reply::{Change, GapCause, Outcome};
-use quorate_rules::*;
+use quorate_core::Stop;
+use quorate_protocol::Choice::{Approve, Reject, Withdraw};
+use quorate_protocol::reply::{Change, GapCause, Outcome};
+use quorate_protocol::*;
 use quorate_sim::Scenario;
 use quorate_store::SimImage;
 

@@ -2,8 +2,8 @@
 
 use crate::script::Script;
 use quorate_crypto::SecretKey;
-use quorate_rules::fleet::{Order, SignedOrder};
-use quorate_rules::*;
+use quorate_protocol::fleet::{Order, SignedOrder};
+use quorate_protocol::*;
 use quorate_sim::{Scenario, operator};
 use std::sync::Arc;
 

@@ -2,9 +2,9 @@
 
 #![allow(dead_code, reason = "several test programs share this file, and each uses a part")]
 
-use quorate_rules::fleet::{Order, SignedOrder};
-use quorate_rules::reply::{FleetView, Outcome};
-use quorate_rules::*;
+use quorate_protocol::fleet::{Order, SignedOrder};
+use quorate_protocol::reply::{FleetView, Outcome};
+use quorate_protocol::*;
 use quorate_sim::{Scenario, World, operator};
 use std::sync::Arc;
 
@@ -161,7 +161,7 @@ impl Script {
         let mut signed = SignedOrder {
             order,
             epoch_hash,
-            deadline_ms: quorate_rules::MAX_EXACT_NUMBER,
+            deadline_ms: quorate_protocol::MAX_EXACT_NUMBER,
             approvals: Vec::new(),
         };
         signed.approvals.push(Endorsement::new(operator(0).0, &signed.message()));

@@ -1,8 +1,8 @@
 //! Faults within one shard.
 
 use crate::script::Script;
-use quorate_rules::reply::Outcome;
-use quorate_rules::{Failure, Refusal, Reply, Unknown};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Failure, Refusal, Reply, Unknown};
 use quorate_sim::Scenario;
 
 const ALL: [u32; 5] = [0, 1, 2, 3, 4];

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use quorate_crypto::{Hash, PublicKey};
-use quorate_rules::ledger::{Placement, Record};
-use quorate_rules::{EpochNumber, Name, ShardId};
+use quorate_protocol::ledger::{Placement, Record};
+use quorate_protocol::{EpochNumber, Name, ShardId};
 use quorate_store::Store;
 use serde::{Deserialize, Serialize};
 

@@ -1,8 +1,8 @@
 //! What a witness writes to its store. Every value begins with a format byte.
 
 use quorate_crypto::Hash;
-use quorate_rules::ledger::{Ballot, Record};
-use quorate_rules::{Link, ShardId};
+use quorate_protocol::ledger::{Ballot, Record};
+use quorate_protocol::{Link, ShardId};
 use quorate_store::Store;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

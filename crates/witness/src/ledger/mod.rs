@@ -16,9 +16,9 @@ mod view;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use quorate_rules::ShardId;
-use quorate_rules::fleet::SignedOrder;
-use quorate_rules::ledger::{Ballot, Head, Placement, Record};
+use quorate_protocol::ShardId;
+use quorate_protocol::fleet::SignedOrder;
+use quorate_protocol::ledger::{Ballot, Head, Placement, Record};
 use quorate_store::{Disk, Options, Run, Store, unless_damaged};
 
 use crate::message::Offer;

@@ -6,8 +6,8 @@
 
 use std::ops::Range;
 
-use quorate_rules::ShardId;
-use quorate_rules::ledger::{Ballot, Head};
+use quorate_protocol::ShardId;
+use quorate_protocol::ledger::{Ballot, Head};
 use quorate_store::{Checkpoint, unless_damaged};
 
 use super::format::{Entry, Header, State, decode, encode};

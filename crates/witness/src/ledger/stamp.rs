@@ -1,6 +1,6 @@
 //! How two copies of a ledger are compared.
 
-use quorate_rules::ledger::{Ballot, Head};
+use quorate_protocol::ledger::{Ballot, Head};
 use serde::{Deserialize, Serialize};
 
 /// A prefix of a ledger, as it was published under a ballot.

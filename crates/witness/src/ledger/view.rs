@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use quorate_crypto::PublicKey;
-use quorate_rules::ledger::{Head, Placement, Record};
-use quorate_rules::{Epoch, EpochNumber, Generation, Link, Name, ShardId};
+use quorate_protocol::ledger::{Head, Placement, Record};
+use quorate_protocol::{Epoch, EpochNumber, Generation, Link, Name, ShardId};
 use quorate_store::Store;
 
 use super::directory::{Directory, Place};

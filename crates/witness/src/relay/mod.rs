@@ -3,9 +3,9 @@
 //! [`waves`] go from one node to all, and [`questions`] from all to one. Both follow the
 //! [`overlay`], around the nodes that [`peers`] suspects.
 
-mod agenda;
 pub(crate) mod overlay;
 pub(crate) mod peers;
 pub(crate) mod positions;
 pub(crate) mod questions;
+mod timers;
 pub(crate) mod waves;

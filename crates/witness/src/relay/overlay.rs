@@ -5,7 +5,7 @@
 //! sibling of its own block: the node at the same offset. So 3,000 nodes have about 26 neighbours
 //! each, no path is longer than four hops, and no node is more important than another.
 
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 
 use super::overlay::{Branch, Overlay};
 use crate::message::{Body, Ticket};

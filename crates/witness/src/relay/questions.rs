@@ -10,10 +10,10 @@
 
 use std::collections::BTreeMap;
 
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 
-use super::agenda::Agenda;
 use super::peers::{Changes, Peers, Search};
+use super::timers::Timers;
 use crate::ledger::Stamp;
 use crate::message::{Body, Ticket, Topic};
 
@@ -69,20 +69,20 @@ struct Round {
 #[derive(Default)]
 pub(crate) struct Questions {
     open: BTreeMap<Topic, Open>,
-    agenda: Agenda<Topic>,
+    timers: Timers<Topic>,
 }
 
 impl Questions {
     /// Asks on this node's own behalf, until answered or withdrawn.
     pub fn ask(&mut self, topic: Topic, since: u64) {
         self.open.entry(topic).or_default().own_since = Some(since);
-        self.agenda.wake(topic);
+        self.timers.wake(topic);
     }
 
     pub fn withdraw(&mut self, topic: Topic) {
         if let Some(open) = self.open.get_mut(&topic) {
             open.own_since = None;
-            self.agenda.wake(topic);
+            self.timers.wake(topic);
         }
     }
 
@@ -94,7 +94,7 @@ impl Questions {
     pub fn hurry(&mut self, topic: Topic) {
         if let Some(open) = self.open.get_mut(&topic) {
             open.round = None;
-            self.agenda.wake(topic);
+            self.timers.wake(topic);
         }
     }
 
@@ -116,7 +116,7 @@ impl Questions {
                 waiters.remove(middle);
             }
             waiters.push(Waiter { node, ticket, since, expires });
-            self.agenda.wake(topic);
+            self.timers.wake(topic);
         }
     }
 
@@ -130,7 +130,7 @@ impl Questions {
         if open.round.take_if(|round| round.serial <= serial).is_some() {
             open.retries = 0;
         }
-        self.agenda.wake(topic);
+        self.timers.wake(topic);
     }
 
     /// Sends the questions that are due, one message per peer. Returns the serial of this round and
@@ -146,7 +146,7 @@ impl Questions {
         let ticket = peers.issue_ticket();
         let mut batches: BTreeMap<NodeId, Vec<Topic>> = BTreeMap::new();
         let mut here = Vec::new();
-        for topic in self.agenda.take_due(now) {
+        for topic in self.timers.take_due(now) {
             let open = self.open.get_mut(&topic).expect("a topic is closed only here");
             open.waiters.retain(|waiter| now < waiter.expires);
             if open.waiters.is_empty() && open.own_since.is_none() {
@@ -176,7 +176,7 @@ impl Questions {
                     open.round = Some(Round { serial: ticket.serial, route, retry_at });
                 }
             }
-            open.round.iter().for_each(|round| self.agenda.set(topic, round.retry_at));
+            open.round.iter().for_each(|round| self.timers.set(topic, round.retry_at));
         }
         for (to, topics) in batches {
             peers.request(now, to, Body::Question { ticket, topics });
@@ -185,7 +185,7 @@ impl Questions {
     }
 
     pub fn next_deadline(&self) -> Option<u64> {
-        self.agenda.next_deadline()
+        self.timers.next_deadline()
     }
 
     fn reroute(&mut self, changes: &Changes) {
@@ -200,7 +200,7 @@ impl Questions {
             };
             open.round.take_if(is_lost);
             if open.round.as_ref().is_none_or(|round| changes.look_again && round.is_last_hop()) {
-                self.agenda.wake(topic);
+                self.timers.wake(topic);
             }
         }
     }

@@ -12,11 +12,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 
-use super::agenda::Agenda;
 use super::overlay::{Block, Branch, Overlay};
 use super::peers::{Changes, Peers};
+use super::timers::Timers;
 use crate::message::{Ask, Body, Delegation, Ticket};
 use crate::tally::Tally;
 
@@ -87,7 +87,7 @@ struct Wave {
 #[derive(Default)]
 pub(crate) struct Waves {
     running: BTreeMap<WaveId, Box<Wave>>,
-    agenda: Agenda<WaveId>,
+    timers: Timers<WaveId>,
     /// The waves that wait for this node's own answer.
     owed: BTreeSet<WaveId>,
 }
@@ -109,7 +109,7 @@ impl Waves {
     pub fn release(&mut self, id: WaveId) {
         if let Some(wave) = self.running.get_mut(&id) {
             wave.role = Role::Released;
-            self.agenda.wake(id);
+            self.timers.wake(id);
         }
     }
 
@@ -144,7 +144,7 @@ impl Waves {
     pub fn handle_report(&mut self, from: NodeId, id: WaveId, tally: Tally, settled: bool) {
         let Some(wave) = self.running.get_mut(&id) else { return };
         wave.grew |= wave.tally.merge(tally);
-        self.agenda.wake(id);
+        self.timers.wake(id);
         let position = wave.overlay.position(from);
         for (branch, progress) in &mut wave.branches {
             if settled && position.is_some_and(|position| branch.block.contains(position)) {
@@ -166,7 +166,7 @@ impl Waves {
                 };
                 if stale {
                     *progress = Progress::Unassigned;
-                    self.agenda.wake(id);
+                    self.timers.wake(id);
                 }
             }
         }
@@ -177,11 +177,11 @@ impl Waves {
             let Some(wave) = self.running.get_mut(&id) else { return false };
             let has_answered = wave.answer(respondent);
             if has_answered {
-                self.agenda.wake(id);
+                self.timers.wake(id);
             }
             !has_answered
         });
-        for id in self.agenda.take_due(now) {
+        for id in self.timers.take_due(now) {
             let wave = self.running.get_mut(&id).expect("a wave ends only here");
             let is_live = now < wave.deadline || wave.repeat(now, peers);
             if is_live {
@@ -193,7 +193,7 @@ impl Waves {
                 wave.report(now, peers);
             }
             if is_live && !wave.is_finished() {
-                self.agenda.set(id, wave.next_deadline());
+                self.timers.set(id, wave.next_deadline());
             } else {
                 self.running.remove(&id);
             }
@@ -201,13 +201,13 @@ impl Waves {
     }
 
     pub fn next_deadline(&self) -> Option<u64> {
-        self.agenda.next_deadline()
+        self.timers.next_deadline()
     }
 
     fn add(&mut self, peers: &mut Peers, wave: Wave) -> WaveId {
         let id = peers.issue_ticket().serial;
         self.running.insert(id, wave.into());
-        self.agenda.wake(id);
+        self.timers.wake(id);
         id
     }
 }

@@ -3,7 +3,7 @@
 //! Inputs only change state. The work that follows is done in one pass when the host polls, so
 //! whatever arrived together leaves together: the busier a node is, the more each packet carries.
 
-use quorate_rules::{NodeId, ShardId};
+use quorate_protocol::{NodeId, ShardId};
 use quorate_store::Done;
 
 use super::Witness;

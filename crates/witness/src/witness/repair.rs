@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use quorate_rules::ShardId;
-use quorate_rules::ledger::Head;
+use quorate_protocol::ShardId;
+use quorate_protocol::ledger::Head;
 use quorate_store::{GroupId, Store, Supply, Want, unless_damaged};
 
 use super::Witness;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use quorate_rules::ledger::{Head, Record};
-use quorate_rules::{Link, Name, NodeId};
+use quorate_protocol::ledger::{Head, Record};
+use quorate_protocol::{Link, Name, NodeId};
 use rand::Rng;
 
 use crate::world::{World, fixtures};

@@ -1,6 +1,6 @@
 //! Liveness and cost: founding, dead nodes and idle traffic. Times are simulated.
 
-use quorate_rules::NodeId;
+use quorate_protocol::NodeId;
 use quorate_witness::{Effect, Event};
 
 use crate::world::World;

@@ -4,8 +4,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use quorate_rules::ledger::Record;
-use quorate_rules::{NodeId, ShardId};
+use quorate_protocol::ledger::Record;
+use quorate_protocol::{NodeId, ShardId};
 use quorate_store::SimImage;
 use rand::Rng;
 use rand::seq::IndexedRandom;

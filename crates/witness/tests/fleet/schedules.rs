@@ -2,9 +2,9 @@
 //!
 //! The world itself fails a test when a reported record is lost or the ledger forks.
 
-use quorate_rules::NodeId;
-use quorate_rules::fleet::Order;
-use quorate_rules::ledger::{Placement, Record};
+use quorate_protocol::NodeId;
+use quorate_protocol::fleet::Order;
+use quorate_protocol::ledger::{Placement, Record};
 use quorate_witness::Event;
 
 use crate::world::shard::Phase;

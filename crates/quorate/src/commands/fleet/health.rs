@@ -6,7 +6,7 @@ use crate::session::Session;
 use crate::{edits, terminal};
 use anyhow::Result;
 use quorate_cluster::{Health, Retention, ShardHealth, ShardState};
-use quorate_rules::Unknown;
+use quorate_protocol::Unknown;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 

@@ -13,9 +13,9 @@ use crate::{edits, files, terminal};
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use quorate_crypto::PublicKey;
-use quorate_rules::fleet::{MAX_NODES, Node, Order};
-use quorate_rules::reply::{FleetView, NetworkView};
-use quorate_rules::{Epoch, Millis, Name, NodeId, Refusal, Request, Unknown};
+use quorate_protocol::fleet::{MAX_NODES, Node, Order};
+use quorate_protocol::reply::{FleetView, NetworkView};
+use quorate_protocol::{Epoch, Millis, Name, NodeId, Refusal, Request, Unknown};
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 /// How long a node gets to show that it is alive.

@@ -2,9 +2,9 @@
 
 use crate::exit::{failure, usage};
 use anyhow::Result;
-use quorate_rules::fleet::{Node, Order};
-use quorate_rules::reply::FleetView;
-use quorate_rules::{NodeId, Refusal, ShardId};
+use quorate_protocol::fleet::{Node, Order};
+use quorate_protocol::reply::FleetView;
+use quorate_protocol::{NodeId, Refusal, ShardId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Orders for `shards`, or for every lost shard if none is named.

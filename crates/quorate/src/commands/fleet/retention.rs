@@ -4,8 +4,8 @@ use super::{How, give};
 use crate::session::Session;
 use anyhow::Result;
 use quorate_cluster::Retention;
-use quorate_rules::Name;
-use quorate_rules::fleet::Order;
+use quorate_protocol::Name;
+use quorate_protocol::fleet::Order;
 
 #[derive(clap::Args)]
 pub struct Args {

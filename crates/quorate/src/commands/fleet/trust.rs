@@ -8,7 +8,7 @@ use crate::verified::chain_error;
 use crate::{files, terminal};
 use anyhow::Result;
 use quorate_client::{ClusterFile, NodeEntry};
-use quorate_rules::fleet::Node;
+use quorate_protocol::fleet::Node;
 use serde_json::json;
 
 pub async fn run(session: &Session, prune: bool) -> Result<()> {

@@ -22,9 +22,9 @@ use futures_util::future::{self, LocalBoxFuture};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use policy::Policy;
 use quorate_keys::Signer;
-use quorate_rules::proof::Certificate;
-use quorate_rules::reply::{Change, Outcome};
-use quorate_rules::{
+use quorate_protocol::proof::Certificate;
+use quorate_protocol::reply::{Change, Outcome};
+use quorate_protocol::{
     Choice, EpochNumber, Failure, Id, Millis, Name, Refusal, Reply, Request, ShardId, Subject,
     Topic,
 };

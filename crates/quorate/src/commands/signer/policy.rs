@@ -5,7 +5,7 @@
 
 use crate::edits;
 use anyhow::{Context, Result, bail, ensure};
-use quorate_rules::Choice;
+use quorate_protocol::Choice;
 use serde_json::Value;
 use std::{env, ffi::OsString, process::Stdio, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use quorate_crypto::{Hash, PublicKey, SecretKey};
-use quorate_rules::fleet::{Charter, Node, Order, Roster, SignedOrder};
-use quorate_rules::ledger::Record;
-use quorate_rules::{Config, Epoch, Limits, Link, Member, Name, NodeId, Nonce};
+use quorate_protocol::fleet::{Charter, Node, Order, Roster, SignedOrder};
+use quorate_protocol::ledger::Record;
+use quorate_protocol::{Config, Epoch, Limits, Link, Member, Name, NodeId, Nonce};
 
 pub fn key(seed: u64) -> PublicKey {
     SecretKey::from_seed(Hash::of(&seed.to_le_bytes()).0).public_key()

@@ -6,9 +6,9 @@ pub mod shard;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use quorate_rules::fleet::Roster;
-use quorate_rules::ledger::Head;
-use quorate_rules::{NodeId, ShardId};
+use quorate_protocol::fleet::Roster;
+use quorate_protocol::ledger::Head;
+use quorate_protocol::{NodeId, ShardId};
 use quorate_store::{Job, SimDisk};
 use quorate_witness::{Effect, Event, Message, Setup, Token, Witness};
 use rand::rngs::SmallRng;

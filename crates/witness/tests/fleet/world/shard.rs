@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 
 use quorate_crypto::Hash;
-use quorate_rules::fleet::Order;
-use quorate_rules::ledger::{Ballot, Head, Placement, Record};
-use quorate_rules::{Name, NodeId, ShardId};
+use quorate_protocol::fleet::Order;
+use quorate_protocol::ledger::{Ballot, Head, Placement, Record};
+use quorate_protocol::{Name, NodeId, ShardId};
 use quorate_witness::{Event, Token};
 use rand::Rng;
 

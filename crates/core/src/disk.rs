@@ -1,0 +1,113 @@
+//! The disk work that a replica hands out, and what it knows of the room left.
+
+use crate::repair::Reply;
+use crate::{Output, Stop};
+use quorate_protocol::NodeId;
+use quorate_store::{Error, Loan, Store, Supply};
+
+/// The store of the shards' logs, within the data directory.
+pub(crate) const LOG_DIR: &str = "log";
+
+const FULL_RETRY_MS: u64 = 200;
+
+/// Jobs of different lanes should run on different threads, so that none waits for another's sync.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    Log,
+    Witness,
+    Background,
+}
+
+pub struct Job {
+    lane: Lane,
+    work: Work,
+}
+
+enum Work {
+    Store(quorate_store::Job),
+    Loan(NodeId, Reply, Loan),
+}
+
+/// The result of a [`Job`], for [`Core::handle_done`](crate::Core::handle_done).
+pub struct Done(pub(crate) Outcome);
+
+pub(crate) enum Outcome {
+    Log(quorate_store::Done),
+    Witness(quorate_store::Done),
+    Loan(NodeId, Reply, Supply),
+}
+
+impl Job {
+    /// The witness's store has the witness's lane, and the store of the logs the other two.
+    pub(crate) fn of_store(lane: Lane, job: quorate_store::Job) -> Self {
+        Self { lane, work: Work::Store(job) }
+    }
+
+    pub(crate) fn of_loan(to: NodeId, reply: Reply, loan: Loan) -> Self {
+        Self { lane: Lane::Background, work: Work::Loan(to, reply, loan) }
+    }
+
+    pub fn lane(&self) -> Lane {
+        self.lane
+    }
+
+    /// Blocks until the work is durable.
+    pub fn run(self) -> Done {
+        Done(match self.work {
+            Work::Store(job) if self.lane == Lane::Witness => Outcome::Witness(job.run()),
+            Work::Store(job) => Outcome::Log(job.run()),
+            Work::Loan(to, reply, loan) => Outcome::Loan(to, reply, loan.run()),
+        })
+    }
+}
+
+/// The store of the logs, and when it may next be tried after it was found full.
+pub(crate) struct LogDisk {
+    pub store: Store,
+    pub is_low: bool,
+    retry_at: u64,
+    /// The last durable batch, and when it was last seen that nothing waited or that a batch was added.
+    progress: (u64, u64),
+    /// How long writes have waited without one succeeding.
+    pub unsynced_for_ms: u64,
+}
+
+impl LogDisk {
+    pub fn new(store: Store) -> Self {
+        Self { store, is_low: false, retry_at: 0, progress: (u64::MAX, 0), unsynced_for_ms: 0 }
+    }
+
+    pub fn finish(&mut self, now: u64, done: quorate_store::Done) -> Result<(), Stop> {
+        match self.store.finish(done) {
+            Err(Error::Full) => {
+                (self.is_low, self.retry_at) = (true, now + FULL_RETRY_MS);
+                Ok(())
+            }
+            result => Ok(result?),
+        }
+    }
+
+    pub fn hand_out(&mut self, now: u64, output: &mut Output) {
+        if now >= self.retry_at {
+            output.jobs.extend(self.store.take_write().map(|job| Job::of_store(Lane::Log, job)));
+            output.jobs.extend(
+                self.store.take_background().map(|job| Job::of_store(Lane::Background, job)),
+            );
+        }
+    }
+
+    pub fn measure(&mut self, now: u64, reserve_bytes: u64) -> Result<(), Stop> {
+        let durable = self.store.durable();
+        if durable != self.progress.0 || durable == self.store.staged() {
+            self.progress = (durable, now);
+        }
+        self.unsynced_for_ms = now - self.progress.1;
+        let (free, was_low) = (self.store.free_bytes()?, self.is_low);
+        self.is_low =
+            free < reserve_bytes || now < self.retry_at + FULL_RETRY_MS && self.retry_at > 0;
+        if self.is_low && !was_low {
+            tracing::warn!(free, "the disk is nearly full");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,194 @@
+//! Requests that the witnesses answer: lists, fleet status, detached orders, and reads of a committee
+//! whose shard is down.
+
+mod orders;
+pub(crate) mod readiness;
+mod reads;
+
+use crate::host::{Caller, Host, Pending};
+use crate::router::Shards;
+use crate::stop::unless_damaged;
+use crate::{Stop, format, map};
+use bytes::Bytes;
+use quorate_protocol::ledger::Head;
+use quorate_protocol::reply::{FleetView, NodeReport};
+use quorate_protocol::{
+    Answer, EpochNumber, Name, NodeId, Reply, Request, ShardId, Unknown, Verified,
+};
+use quorate_witness::{MAX_STATUS_BYTES, Token};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+pub(crate) use orders::Losses;
+
+/// Requests that wait for the witnesses.
+const MAX_WAITING: usize = 20_000;
+
+/// What a node tells a survey.
+#[derive(Serialize, Deserialize)]
+struct Status {
+    /// The newest epoch of the fleet committee that it holds, unless that record is damaged.
+    fleet_epoch: Option<EpochNumber>,
+    roster_version: u64,
+    /// Shards for which its own log names voters that are mostly written off.
+    stuck: Vec<ShardId>,
+    report: NodeReport,
+}
+
+/// Requests wait here in groups, so that one round of the fleet serves all that came in one step.
+#[derive(Default)]
+pub(crate) struct Fleet {
+    to_refresh: BTreeMap<Option<ShardId>, Vec<Pending>>,
+    to_survey: Vec<Pending>,
+    to_show_history: Vec<Caller>,
+    asked: BTreeMap<Token, Vec<Pending>>,
+    waiting: usize,
+    surveying: Option<Token>,
+    losses: Losses,
+    lookout: readiness::Lookout,
+}
+
+impl Fleet {
+    /// Takes a request that belongs to no shard, or a read whose shard, `stranded_on`, is down.
+    pub fn accept(
+        &mut self,
+        host: &mut Host,
+        shards: &Shards,
+        stranded_on: Option<ShardId>,
+        pending: Pending,
+    ) {
+        let group = match &*pending.request {
+            Request::Network => {
+                let network = map::network(host, shards, &self.losses);
+                return host.reply(pending.caller, Ok(Reply::Network(network.into())));
+            }
+            Request::Roster => return self.to_show_history.push(pending.caller),
+            _ if !readiness::is_member(host) => {
+                let reason = format!("node {} is not in the roster", host.id());
+                return host.reply(pending.caller, Err(Unknown::Disconnected { reason }.into()));
+            }
+            _ if self.waiting >= MAX_WAITING => {
+                return host.reply(pending.caller, Err(Unknown::Busy.into()));
+            }
+            Request::Fleet | Request::Order(_) => &mut self.to_survey,
+            _ => self.to_refresh.entry(stranded_on).or_default(),
+        };
+        group.push(pending);
+        self.waiting += 1;
+    }
+
+    pub fn advance(&mut self, host: &mut Host) -> Result<(), Stop> {
+        if !self.to_show_history.is_empty() {
+            let history = reads::roster_history(host).map(|it| Ok(Reply::Roster(it.into())));
+            let answer = or_busy(history)?;
+            self.to_show_history.drain(..).for_each(|to| host.reply(to, answer.clone()));
+        }
+        self.lookout.advance(host);
+        for (shard, group) in std::mem::take(&mut self.to_refresh) {
+            let shards = shard
+                .map_or_else(|| (0..host.settings.charter.shards).collect(), |shard| vec![shard]);
+            self.asked.insert(host.witness.refresh(host.clock(), &shards), group);
+        }
+        if !self.to_survey.is_empty() && self.surveying.is_none() {
+            let token = *self.surveying.insert(host.witness.survey(host.clock()));
+            self.asked.insert(token, std::mem::take(&mut self.to_survey));
+        }
+        Ok(())
+    }
+
+    fn take(&mut self, token: Token) -> impl Iterator<Item = (Caller, Verified)> + use<> {
+        let group = self.asked.remove(&token).unwrap_or_default();
+        self.waiting -= group.len();
+        group.into_iter().map(|pending| (pending.caller, pending.request))
+    }
+
+    pub fn handle_refreshed(
+        &mut self,
+        host: &mut Host,
+        token: Token,
+        heads: &[(ShardId, Option<Head>)],
+    ) -> Result<(), Stop> {
+        for (caller, request) in self.take(token) {
+            let answer = or_busy(reads::answer(host, &request, heads))?;
+            host.reply(caller, answer);
+        }
+        Ok(())
+    }
+
+    pub fn handle_surveyed(
+        &mut self,
+        host: &mut Host,
+        shards: &Shards,
+        token: Token,
+        statuses: &[(NodeId, Bytes)],
+    ) -> Result<(), Stop> {
+        self.surveying = None;
+        let decode = |(node, bytes): &(NodeId, Bytes)| {
+            Some((*node, format::decode::<Status>(bytes).ok()?.0))
+        };
+        let statuses: BTreeMap<_, _> = statuses.iter().filter_map(decode).collect();
+        self.losses = Losses::of(host, &statuses);
+        let version = host.witness.roster().version();
+        let is_behind = statuses.values().any(|status| status.roster_version > version);
+        for (caller, request) in self.take(token) {
+            let answer = if is_behind || !readiness::is_member(host) {
+                // It has surveyed another fleet than today's.
+                let reason = format!("node {} has an old roster", host.id());
+                Err(Unknown::Disconnected { reason }.into())
+            } else if let Request::Order(signed) = &*request {
+                or_busy(orders::carry_out(host, signed, &statuses, &self.losses))?
+            } else {
+                let network = map::network(host, shards, &self.losses);
+                let down = network
+                    .nodes
+                    .iter()
+                    .map(|node| node.id)
+                    .filter(|id| !statuses.contains_key(id))
+                    .collect();
+                let reports = statuses.values().map(|status| status.report.clone()).collect();
+                let order_epoch = unless_damaged(orders::authority(host, &statuses))?.flatten();
+                Ok(Reply::Fleet(Box::new(FleetView { network, reports, down, order_epoch })))
+            };
+            host.reply(caller, answer);
+        }
+        Ok(())
+    }
+}
+
+/// A damaged record is being repaired, and the caller must hear something meanwhile.
+fn or_busy(answer: Result<Answer, Stop>) -> Result<Answer, Stop> {
+    Ok(unless_damaged(answer)?.unwrap_or(Err(Unknown::Busy.into())))
+}
+
+/// Sets what this node tells surveys.
+pub(crate) fn publish_status(host: &mut Host, shards: &Shards) -> Result<(), Stop> {
+    let fleet = Name::fleet();
+    let held =
+        host.witness.witnessed(fleet.shard(host.settings.charter.shards)).epoch_number(&fleet);
+    // Giving up here would leave the last status standing, which says that nothing is damaged.
+    let fleet_epoch = unless_damaged(held.map_err(Stop::from))?.map(|held| held.unwrap_or(1));
+    // A replica's report is under 64 bytes, and the two lists of shards take up to 4 bytes a shard.
+    // So this leaves out nothing below 750 shards on a node.
+    let room = MAX_STATUS_BYTES - 4 * host.settings.charter.shards as usize;
+    let replicas = shards
+        .values()
+        .filter(|shard| shard.is_member(host))
+        .take(room / 64 - 1)
+        .map(|shard| shard.report(host))
+        .collect();
+    let report = NodeReport {
+        node: host.id(),
+        disk_low: host.disk.is_low,
+        witness_sure: host.witness_is_sure(),
+        lacks: readiness::lacks(host, shards),
+        damaged: host.health().damaged,
+        replicas,
+    };
+    let stuck =
+        shards.iter().filter(|(_, it)| it.is_stuck(host)).map(|(shard, _)| *shard).collect();
+    let mut bytes = Vec::new();
+    let roster_version = host.witness.roster().version();
+    format::encode(&Status { fleet_epoch, roster_version, stuck, report }, &mut bytes);
+    host.witness.set_status(bytes.into());
+    Ok(())
+}

@@ -1,0 +1,141 @@
+//! Write-offs and rebuilds. They must work while the fleet committee's own shard is down.
+//!
+//! So the node where one enters judges it by its own copy of that committee's chain, after a survey
+//! has shown that no node of a majority holds a newer epoch. Without the survey, a retired fleet
+//! committee could hand an order to one node that had been cut off.
+
+use super::Status;
+use crate::Stop;
+use crate::host::Host;
+use quorate_protocol::fleet::{Order, SignedOrder};
+use quorate_protocol::ledger::Placement;
+use quorate_protocol::{Answer, Epoch, Name, NodeId, Refusal, Reply, ShardId, Unknown};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// The fleet committee's epoch, if a majority was reached and none of them knows a newer one.
+pub(super) fn authority(
+    host: &Host,
+    reached: &BTreeMap<NodeId, Status>,
+) -> Result<Option<Arc<Epoch>>, Stop> {
+    let (roster, charter) = (host.witness.roster(), &host.settings.charter);
+    let fleet = host.witness.witnessed(Name::fleet().shard(charter.shards)).epoch(&Name::fleet())?;
+    let fleet = fleet.unwrap_or_else(|| Arc::new(charter.fleet_genesis()));
+    let held = || reached.iter().filter_map(|(id, status)| Some((*id, status.fleet_epoch?)));
+    let is_majority =
+        held().filter(|(id, _)| roster.node(*id).is_some()).count() * 2 > roster.nodes().len();
+    Ok(Some(fleet).filter(|fleet| is_majority && held().all(|(_, epoch)| epoch <= fleet.number())))
+}
+
+pub(super) fn carry_out(
+    host: &mut Host,
+    signed: &SignedOrder,
+    reached: &BTreeMap<NodeId, Status>,
+    losses: &Losses,
+) -> Result<Answer, Stop> {
+    let (witness, charter) = (&host.witness, &host.settings.charter);
+    let done = Ok(Reply::Ordered { roster_version: witness.roster().version() });
+    if witness.orders().any(|known| known.order == signed.order) {
+        return Ok(done);
+    }
+    let Some(fleet) = authority(host, reached)? else {
+        return Ok(Err(Unknown::WaitingForWitnesses {
+            shard: Name::fleet().shard(charter.shards),
+        }
+        .into()));
+    };
+    let time = host.peers.median_time(host.now, reached.keys().copied());
+    if let Err(refusal) = signed
+        .check_authority(&fleet, time)
+        .and_then(|()| check_truth(host, &signed.order, reached, losses))
+    {
+        return Ok(Err(refusal.into()));
+    }
+    tracing::warn!(order = ?signed.order, "the fleet committee has given an order");
+    host.witness.add_order(host.clock(), signed.clone());
+    Ok(done)
+}
+
+/// Which shards only a rebuild can bring back. Every answer and every order is judged by this.
+///
+/// The fleet's record may not show it: a shard can enter a move and lose the new voters before that
+/// is witnessed. Then its survivors' word is taken, if all of them were reached and none leads.
+#[derive(Default)]
+pub(crate) struct Losses {
+    /// What the last survey found that way, each with the placement on record then.
+    stuck: BTreeMap<ShardId, Placement>,
+}
+
+impl Losses {
+    pub(super) fn of(host: &Host, reached: &BTreeMap<NodeId, Status>) -> Self {
+        let (roster, gone) = (host.witness.roster(), host.witness.written_off());
+        let is_confirmed = |(shard, placement): &(ShardId, Placement)| {
+            let is_stuck =
+                |node: &NodeId| reached.get(node).is_some_and(|it| it.stuck.contains(shard));
+            let survivors = || placement.nodes().filter(|node| !gone.contains(node));
+            // A removed node is in no survey, so it is harmless only if it could not be elected.
+            let has_no_quorum = placement.is_lost(|node| gone.contains(node) || is_stuck(node));
+            let is_accounted_for =
+                |node| reached.contains_key(&node) || roster.node(node).is_none() && has_no_quorum;
+            let mut replicas = reached.values().flat_map(|status| &status.report.replicas);
+            survivors().any(|node| is_stuck(&node))
+                && survivors().all(is_accounted_for)
+                && !replicas.any(|it| it.shard == *shard && it.leads)
+        };
+        let named: BTreeSet<_> = reached.values().flat_map(|status| &status.stuck).collect();
+        let named = named.into_iter().map(|&shard| (shard, host.witness.placement(shard)));
+        Self { stuck: named.filter(is_confirmed).collect() }
+    }
+
+    /// `placement` is the one on record now.
+    pub fn includes(&self, host: &Host, shard: ShardId, placement: &Placement) -> bool {
+        placement.is_lost(|node| host.witness.written_off().contains(node))
+            || self.stuck.get(&shard) == Some(placement)
+    }
+}
+
+/// The committee is trusted to say that a node is gone, but an order that is plainly wrong is refused.
+fn check_truth(
+    host: &Host,
+    order: &Order,
+    reached: &BTreeMap<NodeId, Status>,
+    losses: &Losses,
+) -> Result<(), Refusal> {
+    let (roster, gone) = (host.witness.roster(), host.witness.written_off());
+    let refuse = |reason: String| Err(Refusal::order(reason));
+    match order {
+        Order::WriteOff { nodes } => {
+            if let Some(node) = nodes.iter().find(|node| **node >= roster.next_id()) {
+                return refuse(format!("there is no node {node}"));
+            }
+            nodes
+                .iter()
+                .find(|node| reached.contains_key(node))
+                .map_or(Ok(()), |node| refuse(format!("node {node} still answers")))
+        }
+        Order::Rebuild { shard, .. } if *shard >= host.settings.charter.shards => {
+            refuse(format!("there is no shard {shard}"))
+        }
+        Order::Rebuild { shard, lineage, replicas } => {
+            let (old, wanted) =
+                (host.witness.placement(*shard), host.settings.charter.replicas as usize);
+            let is_fit = |node: &NodeId| {
+                roster.node(*node).is_some() && !gone.contains(node) && reached.contains_key(node)
+            };
+            if *lineage != old.lineage + 1 {
+                refuse(format!("the next lineage of shard {shard} is {}", old.lineage + 1))
+            } else if !losses.includes(host, *shard, &old) {
+                refuse(format!("no majority of the replicas of shard {shard} is written off"))
+            } else if replicas.len() != wanted || BTreeSet::from_iter(replicas).len() != wanted {
+                refuse(format!("a shard needs {wanted} different replicas"))
+            } else if let Some(node) = replicas.iter().find(|node| !is_fit(node)) {
+                refuse(format!("node {node} is not a live node of the roster"))
+            } else {
+                Ok(())
+            }
+        }
+        Order::ChangeRoster { .. } | Order::SetRetention { .. } => {
+            refuse("a roster change is not detached".into())
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Whether this node carries its whole share, so that the fleet can afford to lose another.
+//!
+//! Judging only the replicas that it has would pass an empty node, which has none. A wiped node
+//! that joined after the founding even finds, in the charter, that nothing is placed on it. So the
+//! order is: the witness catches up, which gives the true roster and placements, and those say
+//! what the node must hold.
+//!
+//! A shard that is still being copied here does not count. Nothing relies on that copy yet, and
+//! every node of a fleet may be receiving one at once.
+
+use crate::frame::Message;
+use crate::host::Host;
+use crate::router::Shards;
+use crate::shard::Shard;
+use quorate_protocol::ledger::Placement;
+use quorate_protocol::{NodeId, ShardId};
+use std::collections::BTreeSet;
+
+const PING_EVERY_MS: u64 = 500;
+/// How long a node counts as in touch after it was heard.
+const IN_TOUCH_MS: u64 = 2000;
+/// A replica whose disk hangs or is full stays sure and answers heartbeats, but acknowledges nothing.
+const DISK_PATIENCE_MS: u64 = 5000;
+
+/// The first reason why the node is not ready.
+pub(crate) fn unready(host: &Host, shards: &Shards) -> Option<&'static str> {
+    let mut voting = voting(host, shards).peekable();
+    Some(if is_removed(host) {
+        "removed"
+    } else if host.handing_over {
+        "stopping"
+    } else if !is_member(host) {
+        "not_in_roster"
+    } else if is_disk_stalled(host) {
+        "disk_stalled"
+    } else if host.health().damaged > 0 {
+        "damaged"
+    } else if !host.witness_is_sure() {
+        "witness_unsure"
+    } else if !lacks(host, shards).is_empty() {
+        "replicas_unsure"
+    } else if voting.peek().is_none() && !hears_watched_shard(host) {
+        "cut_off"
+    } else if voting.any(|raft| raft.leader().is_none()) {
+        "leaderless"
+    } else {
+        return None;
+    })
+}
+
+/// Whether the newest roster that this node knows lists it, under the key that it holds.
+pub(crate) fn is_member(host: &Host) -> bool {
+    let listed = host.witness.roster().node(host.id());
+    listed.is_some_and(|node| node.key == host.settings.key.public_key())
+}
+
+pub(crate) fn is_removed(host: &Host) -> bool {
+    let roster = host.witness.roster();
+    host.id() < roster.next_id() && roster.node(host.id()).is_none()
+}
+
+fn is_disk_stalled(host: &Host) -> bool {
+    host.disk.unsynced_for_ms > DISK_PATIENCE_MS
+}
+
+/// The replicas whose own membership gives this node a vote.
+pub(crate) fn voting<'a>(
+    host: &'a Host,
+    shards: &'a Shards,
+) -> impl Iterator<Item = &'a quorate_consensus::Raft> {
+    let rafts = shards.values().map(|shard| &shard.core.raft);
+    rafts.filter(|raft| raft.membership().is_some_and(|it| it.is_voter(host.id())))
+}
+
+/// Shards that count on this node, by the fleet's record or by their own log, and that it does not
+/// hold as a sure replica that can write.
+pub(crate) fn lacks(host: &Host, shards: &Shards) -> Vec<ShardId> {
+    let names_us = |placement: &Placement| placement.nodes().any(|node| node == host.id());
+    let is_lacking = |shard: &ShardId| {
+        let placement = host.witness.placement(*shard);
+        let local = shards.get(shard).filter(|it| it.core.group.lineage >= placement.lineage);
+        let raft = local.map(|local| &local.core.raft);
+        let votes = raft.and_then(|it| it.membership()).is_some_and(|it| it.is_voter(host.id()));
+        // A witness that has just caught up may not yet know that the newest placement was witnessed.
+        let is_named = || {
+            names_us(&placement)
+                || host
+                    .witness
+                    .accepted(*shard)
+                    .placement()
+                    .is_some_and(|it| it.lineage >= placement.lineage && names_us(it))
+        };
+        let counts = raft.is_some_and(|raft| raft.is_sure()) && !is_disk_stalled(host);
+        !counts && (votes || is_named())
+    };
+    (0..host.settings.charter.shards).filter(is_lacking).collect()
+}
+
+/// Whether this node leads `shard`, and counts on a bare majority of its voters for want of the rest.
+pub(crate) fn is_at_risk(host: &Host, shard: &Shard) -> bool {
+    let raft = &shard.core.raft;
+    let Some(membership) = raft.membership().filter(|_| shard.leads()) else { return false };
+    let followers = raft.status().followers;
+    let counts = |node: &&NodeId| {
+        let is_sure = followers.iter().any(|it| it.id == **node && it.sure);
+        **node == host.id() || is_sure && host.peers.heard_within(host.clock(), **node, IN_TOUCH_MS)
+    };
+    let is_bare = |voters: &BTreeSet<NodeId>| {
+        let counted = voters.iter().filter(counts).count();
+        counted < voters.len() && counted <= voters.len() / 2 + 1
+    };
+    is_bare(&membership.voters) || is_bare(&membership.outgoing)
+}
+
+/// A replica notices by its leader's silence that it is cut off. A node that only witnesses has no
+/// such beat, so it watches the replicas of one shard instead.
+#[derive(Default)]
+pub(crate) struct Lookout {
+    pings_at: u64,
+}
+
+impl Lookout {
+    pub fn advance(&mut self, host: &mut Host) {
+        if host.clock() < self.pings_at {
+            return;
+        }
+        self.pings_at = host.clock() + PING_EVERY_MS;
+        let own = host.id();
+        let is_placed = |shard| host.witness.placement(shard).nodes().any(|node| node == own);
+        if is_member(host) && !(0..host.settings.charter.shards).any(is_placed) {
+            for node in watched_shard(host).voters {
+                host.outbox.send(node, Message::Ping);
+            }
+        }
+    }
+}
+
+fn watched_shard(host: &Host) -> Placement {
+    host.witness.placement(host.id() % host.settings.charter.shards)
+}
+
+fn hears_watched_shard(host: &Host) -> bool {
+    let voters = watched_shard(host).voters;
+    let heard = voters.iter().filter(|it| host.peers.heard_within(host.clock(), **it, IN_TOUCH_MS));
+    2 * heard.count() > voters.len()
+}

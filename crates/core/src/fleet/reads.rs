@@ -1,0 +1,115 @@
+//! Epochs, read from this node's copy of the ledgers once a majority of the fleet has vouched for it.
+
+use crate::Stop;
+use crate::host::Host;
+use quorate_crypto::PublicKey;
+use quorate_protocol::fleet::{Charter, RosterHistory, RosterReceipt};
+use quorate_protocol::ledger::{Head, Record};
+use quorate_protocol::proof::Chain;
+use quorate_protocol::reply::{CommitteeView, Committees};
+use quorate_protocol::{Answer, MAX_PAGE_SEATS, Name, Refusal, Reply, Request, ShardId, Unknown};
+use quorate_witness::View;
+
+pub(super) fn answer(
+    host: &Host,
+    request: &Request,
+    heads: &[(ShardId, Option<Head>)],
+) -> Result<Answer, Stop> {
+    let (mut views, mut unreachable) = (Vec::new(), Vec::new());
+    for &(shard, head) in heads {
+        match head.map(|head| host.witness.view(shard, head)).transpose()?.flatten() {
+            Some(view) => views.push(view),
+            None => unreachable.push(shard),
+        }
+    }
+    // With nothing to go by, an empty list would claim that there are no committees.
+    let Some(view) = views.first() else {
+        return Ok(Err(Unknown::WaitingForWitnesses { shard: heads[0].0 }.into()));
+    };
+    if let Request::Committees { key, after, limit } = request {
+        return Ok(Ok(Reply::Committees(Box::new(list(
+            &views,
+            unreachable,
+            key.as_ref(),
+            *after,
+            *limit,
+        )?))));
+    }
+    let Some(committee) = request.committee() else {
+        return Ok(Err(Refusal::invalid("the request names no committee").into()));
+    };
+    let Some(epoch) = view.epoch(&committee)? else {
+        // Until its shard first serves, the fleet committee is in the charter only.
+        let is_early = committee == Name::fleet();
+        return Ok(Err(if is_early {
+            Unknown::NoLeader { shard: heads[0].0 }.into()
+        } else {
+            Refusal::NoSuchCommittee.into()
+        }));
+    };
+    let Request::Chain { from, limit, .. } = *request else {
+        return Ok(Ok(Reply::Committee(CommitteeView { epoch, generation: view.generation() })));
+    };
+    let first = from.max(1);
+    let links = view.links(&committee, first, first.saturating_add(u64::from(limit) - 1))?;
+    let link =
+        |number: u64| links.get((number - first) as usize).cloned().ok_or(Unknown::Busy.into());
+    let chain = Chain::page(first, limit, epoch.number(), link, |message| host.receipt(message));
+    Ok(chain.map(|chain| Reply::Chain(Box::new(chain))))
+}
+
+/// This needs no majority: it proves itself, and a short one only leaves newer keys unknown.
+pub(super) fn roster_history(host: &Host) -> Result<RosterHistory, Stop> {
+    let (charter, name) = (Charter::clone(&host.settings.charter), Name::fleet());
+    let ledger = host.witness.witnessed(name.shard(charter.shards));
+    let (mut orders, mut receipts) = (Vec::new(), Vec::new());
+    for record in ledger.landmarks() {
+        match record {
+            Record::Roster(order) => orders.push(order.clone()),
+            Record::RosterReceipt(receipt) => receipts.push(*receipt),
+            _ => {}
+        }
+    }
+    let mut fleet = ledger.links(&name, 2, ledger.epoch_number(&name)?.unwrap_or(1))?;
+    let last_epoch = orders.last().map(|order| order.epoch_hash);
+    let last_needed = fleet.iter().position(|link| Some(link.epoch().hash()) == last_epoch);
+    fleet.truncate(last_needed.map_or(0, |at| at + 1));
+
+    let mut history = RosterHistory { charter, fleet, orders, receipts };
+    let version = history.version();
+    let receipt = host.receipt(&RosterReceipt::message(&history.hashes()[version as usize]));
+    history.receipts.push(RosterReceipt { version, receipt });
+    Ok(history)
+}
+
+fn list(
+    views: &[View<'_>],
+    unreachable: Vec<ShardId>,
+    key: Option<&PublicKey>,
+    after: Option<Name>,
+    limit: u32,
+) -> Result<Committees, Stop> {
+    let mut names = Vec::new();
+    for view in views {
+        let held: Vec<_> = match key {
+            Some(key) => view.committees_with(key)?.into_iter().map(|(name, _)| name).collect(),
+            None => view.committees().collect(),
+        };
+        names.extend(held.into_iter().filter(|name| Some(*name) > after).map(|name| (name, view)));
+    }
+    names.sort_unstable_by_key(|(name, _)| *name);
+    let (mut page, mut seats) = (Committees { epochs: Vec::new(), next: None, unreachable }, 0);
+    for (name, view) in names {
+        if page.epochs.len() == limit as usize || seats >= MAX_PAGE_SEATS {
+            page.next = page.epochs.last().map(|last| last.committee());
+            break;
+        }
+        if let Some(epoch) =
+            view.epoch(&name)?.filter(|epoch| key.is_none_or(|key| epoch.member(key).is_some()))
+        {
+            seats += epoch.members().len();
+            page.epochs.push(epoch);
+        }
+    }
+    Ok(page)
+}

@@ -1,0 +1,87 @@
+//! What nodes say to each other. The transport states the wire version when it connects.
+
+use crate::repair::RepairMessage;
+use crate::rewind::Numbering;
+use crate::shard::{EntryId, Group};
+use bytes::Bytes;
+use quorate_protocol::{Answer, Millis, NodeId, Unknown, Verified};
+use serde::{Deserialize, Serialize};
+
+/// No frame is larger. Most are far smaller: one is closed once it passes a megabyte.
+pub const MAX_FRAME_BYTES: usize = 32 << 20;
+
+/// Everything for one peer from one step.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Frame {
+    pub(crate) vitals: Vitals,
+    pub(crate) numbering: Numbering,
+    pub(crate) messages: Vec<Message>,
+}
+
+/// What every frame tells of its sender.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Vitals {
+    pub wall_ms: Millis,
+    pub disk_low: bool,
+    pub stopping: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("a peer's frame cannot be read: {0}")]
+pub struct FrameError(#[from] postcard::Error);
+
+impl Frame {
+    /// Appends the frame to `to`.
+    pub fn encode(&self, to: &mut Vec<u8>) {
+        *to = postcard::to_extend(self, std::mem::take(to)).expect("frames serialise");
+    }
+
+    /// Whether it forwards a client's request. Such a frame must not be delivered twice, or the
+    /// request could take effect after it was refused.
+    pub fn holds_request(&self) -> bool {
+        self.messages.iter().any(|it| matches!(it, Message::Call { call: Call::Request(_), .. }))
+    }
+
+    pub fn decode(bytes: Bytes) -> Result<Self, FrameError> {
+        Ok(postcard::from_bytes(&bytes)?)
+    }
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Message {
+    Consensus {
+        group: Group,
+        message: quorate_consensus::Message,
+    },
+    /// A forwarded request or its answer. In a large fleet it may pass through other nodes.
+    Call {
+        from: NodeId,
+        to: NodeId,
+        hops: u8,
+        id: u64,
+        call: Call,
+    },
+    Witness(Box<quorate_witness::Message>),
+    /// The hash of the sender's checkpoint after an entry.
+    StateHash {
+        group: Group,
+        entry: EntryId,
+        hash: u64,
+    },
+    Ping,
+    Pong,
+    Repair(Box<RepairMessage>),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Call {
+    Request(Verified),
+    Answer(Answer),
+    /// The node does not serve that shard now. Only the node where a request entered retries it.
+    Declined {
+        leader: Option<NodeId>,
+        why: Unknown,
+        /// The node had put the request in its log, while it led.
+        in_doubt: bool,
+    },
+}

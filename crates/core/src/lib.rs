@@ -1,0 +1,45 @@
+//! Everything that a node decides, with no socket, thread or clock of its own.
+//!
+//! A [`Core`] holds this node's replica of each shard placed on it, and its witness of every
+//! shard. The server and the simulator drive it in the same way:
+//!
+//! 1. Feed it what happened: requests, peers' frames, closed connections, finished disk jobs.
+//! 2. Call [`Core::step`], then and at [`Core::next_deadline`].
+//! 3. Send the responses and frames, and run each job on the thread of its [`Lane`].
+//!
+//! Frames may be lost, delayed or reordered, and repeated unless they
+//! [hold a request](Frame::holds_request). Every request gets exactly one response.
+//!
+//! # The way of a request
+//!
+//! `router` takes it to the leader of its shard, here or on another node. `shard::leader` seals it
+//! into a batch, waits until that is committed and applied, and asks the book for the answer.
+//! `shard::gate` holds the answer until the fleet has witnessed every epoch that it reveals, and
+//! `outbox` sends it back. `fleet` answers what concerns no single shard, and reads epochs from the
+//! witnesses when a shard cannot. `repair` fetches damaged records from other nodes.
+
+mod disk;
+mod fleet;
+mod format;
+mod frame;
+mod host;
+mod map;
+mod metrics;
+mod node_core;
+mod outbox;
+mod pace;
+mod peers;
+mod repair;
+mod rewind;
+mod router;
+mod settings;
+mod shard;
+mod stop;
+
+pub use disk::{Done, Job, Lane};
+pub use frame::{Frame, FrameError, MAX_FRAME_BYTES};
+pub use metrics::Metrics;
+pub use node_core::Core;
+pub use outbox::{Output, Ticket};
+pub use settings::{Now, Settings, Tuning};
+pub use stop::Stop;

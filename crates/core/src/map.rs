@@ -1,0 +1,80 @@
+//! This node's picture of the network, drawn from its own copy of the ledgers. It is only a hint.
+
+use crate::fleet::Losses;
+use crate::host::Host;
+use crate::router::Shards;
+use quorate_protocol::NodeId;
+use quorate_protocol::fleet::Node;
+use quorate_protocol::reply::{NetworkView, ShardView};
+use std::collections::{BTreeMap, BTreeSet};
+
+pub(crate) fn network(host: &Host, shards: &Shards, losses: &Losses) -> NetworkView {
+    let (charter, roster) = (&host.settings.charter, host.witness.roster());
+    let shard_view = |shard| {
+        let placement = host.witness.placement(shard);
+        let known_leader = shards.get(&shard).and_then(|local| local.core.raft.leader());
+        let mut replicas: Vec<_> = placement.nodes().collect::<BTreeSet<_>>().into_iter().collect();
+        replicas.sort_by_key(|node| {
+            (Some(*node) != known_leader, Some(node) != roster.planned(shard).first())
+        });
+        let lost = losses.includes(host, shard, &placement);
+        ShardView { lineage: placement.lineage, lost, replicas }
+    };
+    NetworkView {
+        network: host.network,
+        limits: charter.limits,
+        retention_ms: roster.retention_ms(),
+        replicas: charter.replicas,
+        roster_version: roster.version(),
+        next_node: roster.next_id(),
+        nodes: roster.nodes().to_vec(),
+        written_off: host.witness.written_off().iter().copied().collect(),
+        shards: (0..charter.shards).map(shard_view).collect(),
+    }
+}
+
+/// Decides who may connect: the roster, and removed nodes for as long as some shard still needs them.
+#[derive(Default)]
+pub(crate) struct AllowedPeers {
+    /// The newest roster, the oldest one that witnesses a shard, and removed nodes that hold a replica.
+    basis: Option<(u64, u64, BTreeSet<NodeId>)>,
+}
+
+impl AllowedPeers {
+    /// Tells the caller who may connect, if that has changed.
+    pub fn update(&mut self, host: &mut Host, hosted: &Shards) {
+        let (witness, shards) = (&host.witness, 0..host.settings.charter.shards);
+        let roster = witness.roster();
+        let oldest =
+            shards.clone().map(|shard| witness.witnessed(shard).witnesses()).min().unwrap_or(0);
+        let placed = shards.flat_map(|shard| Vec::from_iter(witness.placement(shard).nodes()));
+        // A learner is in no placement, but an election by every replica waits for it.
+        let members = hosted
+            .values()
+            .filter_map(|local| local.core.raft.membership())
+            .flat_map(|it| it.members());
+        let is_removed = |id: &NodeId| *id < roster.next_id() && roster.node(*id).is_none();
+        let lingering: BTreeSet<_> = placed.chain(members).filter(is_removed).collect();
+        let basis = Some((roster.version(), oldest, lingering.clone()));
+        if std::mem::replace(&mut self.basis, basis) == self.basis {
+            return;
+        }
+        let mut nodes = BTreeMap::new();
+        for version in (0..=roster.version()).rev() {
+            if version < oldest.min(roster.version())
+                && lingering.iter().all(|id| nodes.contains_key(id))
+            {
+                break;
+            }
+            let Some(earlier) = witness.roster_at(version) else { continue };
+            let is_needed = |node: &&Node| {
+                version >= oldest.min(roster.version()) || lingering.contains(&node.id)
+            };
+            // The newest entry of a node wins, so a replaced key stops working at once.
+            for node in earlier.nodes().iter().filter(is_needed) {
+                nodes.entry(node.id).or_insert_with(|| node.clone());
+            }
+        }
+        host.outbox.output.peers = Some(nodes.into_values().collect());
+    }
+}

@@ -1,0 +1,469 @@
+//! The loop of a node: inputs in, one step, outputs out.
+
+use crate::disk::{LOG_DIR, LogDisk, Outcome};
+use crate::fleet::{self, Fleet};
+use crate::frame::{Call, Message};
+use crate::host::{Host, Origin, Pending};
+use crate::map::AllowedPeers;
+use crate::pace::Pace;
+use crate::repair::Repairs;
+use crate::rewind::{GREET_EVERY_MS, Rewinds};
+use crate::router::{Router, Shards};
+use crate::shard::{Group, Shard};
+use crate::stop::unless_damaged;
+use crate::{Done, Frame, Job, Lane, Metrics, Now, Output, Settings, Stop, Ticket};
+use quorate_crypto::BulkVerifier;
+use quorate_protocol::ledger::Placement;
+use quorate_protocol::{NodeId, Refusal, Route, ShardId, Verified};
+use quorate_store::{Disk, Options, Store, quarantine};
+use quorate_witness::{Effect, Event, Setup, Witness};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// Timeouts, moves and status are seen to this often, on the same beat as consensus's heartbeats.
+const HOUSEKEEPING_MS: u64 = 100;
+/// What one step applies, over all shards.
+const APPLY_BYTES_PER_STEP: usize = 1 << 20;
+
+/// What one step spends on costly reads, so that an audit or a flood of them does not stall the node.
+const EFFORT_PER_STEP: u32 = 16;
+
+/// One node. See the [crate documentation](crate).
+pub struct Core {
+    host: Host,
+    shards: Shards,
+    router: Router,
+    rewinds: Rewinds,
+    fleet: Fleet,
+    allowed_peers: AllowedPeers,
+    repairs: Repairs,
+    pace: Pace,
+    has_input: bool,
+    map_changed: bool,
+    housekeeping_at: u64,
+    jobs_out: usize,
+    steps: usize,
+    /// Once set, nothing more is done. It is reported when the last job has come back.
+    stop: Option<Stop>,
+}
+
+impl Core {
+    /// Starts from whatever the disk holds, which may be old, damaged or nothing. A store that has
+    /// lost its catalog is set aside.
+    pub fn open(
+        settings: Settings,
+        disk: Arc<dyn Disk>,
+        verifier: Arc<BulkVerifier>,
+        now: Now,
+    ) -> Result<Self, Stop> {
+        match Self::try_open(settings.clone(), disk.clone(), verifier.clone(), now) {
+            Err(stop @ Stop::Damaged { store, .. }) => {
+                tracing::error!(%stop, "setting the store aside, to refill it from peers");
+                quarantine(&*disk, store)?;
+                Self::open(settings, disk, verifier, now)
+            }
+            result => result,
+        }
+    }
+
+    fn try_open(
+        settings: Settings,
+        disk: Arc<dyn Disk>,
+        verifier: Arc<BulkVerifier>,
+        now: Now,
+    ) -> Result<Self, Stop> {
+        let mut rng = SmallRng::seed_from_u64(settings.seed);
+        let Settings { id, ref charter, ref tuning, .. } = settings;
+        let options = Options { segment_bytes: tuning.segment_bytes, ..Options::default() };
+        let (store, recovered) = Store::open(disk.clone(), LOG_DIR, options)?;
+        let first_roster = Arc::new(charter.roster());
+        let (start, seed, contacts) = (rng.random(), rng.random(), settings.contacts.clone());
+        let setup = Setup {
+            id,
+            start,
+            seed,
+            shards: charter.shards,
+            founding: first_roster.clone(),
+            contacts,
+        };
+        let mut replica = Self {
+            router: Router::new(rng.random()),
+            rewinds: Rewinds::new(start),
+            pace: Pace::new(tuning.pace_ms),
+            host: Host {
+                witness: Witness::open(setup, disk, now.monotonic_ms)?,
+                network: charter.network(),
+                settings,
+                first_roster,
+                verifier,
+                now,
+                rng,
+                disk: LogDisk::new(store),
+                peers: Default::default(),
+                outbox: Default::default(),
+                returned: Vec::new(),
+                effort_left: 0,
+                elections_won: 0,
+                handing_over: false,
+                lacks_a_base: false,
+            },
+            shards: Shards::new(),
+            fleet: Fleet::default(),
+            allowed_peers: AllowedPeers::default(),
+            repairs: Repairs::default(),
+            has_input: true,
+            map_changed: true,
+            housekeeping_at: 0,
+            jobs_out: 0,
+            steps: 0,
+            stop: None,
+        };
+        if let Some(copy) = &recovered.set_aside {
+            tracing::error!(copy, "the end of the log is past repair; starting without it");
+        }
+        replica.host.disk.store.set_retention(replica.host.witness.roster().retention_ms());
+        // Later lineages have higher ids. What a rebuild left behind stays on disk, unopened.
+        let groups = replica.host.disk.store.groups().map(Group::from_id);
+        for (shard, group) in BTreeMap::from_iter(groups.map(|group| (group.shard, group))) {
+            let found = recovered.groups.get(&group.id());
+            let opened = found.map(|it| Shard::open(&mut replica.host, group, Some(it)));
+            match unless_damaged(opened.transpose())?.flatten() {
+                Some(opened) => drop(replica.shards.insert(shard, opened)),
+                None => replica.repairs.open_later(group),
+            }
+        }
+        replica.obey_orders()?;
+        Ok(replica)
+    }
+
+    pub fn handle_request(&mut self, now: Now, ticket: Ticket, request: Verified) {
+        self.handle(now, |this| {
+            this.pace.count_input(1);
+            this.dispatch(Pending::new(this.host.clock(), Origin::Client(ticket), request));
+            Ok(())
+        });
+    }
+
+    pub fn handle_frame(&mut self, now: Now, from: NodeId, frame: Frame) {
+        self.handle(now, |this| {
+            if !this.rewinds.check(from, frame.numbering)? {
+                // The echo in this frame tells a restored node what has happened to it.
+                this.host.outbox.send(from, Message::Pong);
+                return Ok(());
+            }
+            this.host.peers.hear(this.host.clock(), from, frame.vitals);
+            this.host.witness.heard_from(from);
+            frame.messages.into_iter().try_for_each(|message| this.handle_message(from, message))
+        });
+    }
+
+    /// Reports that a connection to `node` closed, or could not be made.
+    pub fn handle_peer_down(&mut self, now: Now, node: NodeId) {
+        self.handle(now, |Self { host, shards, router, .. }| {
+            host.peers.close(host.clock(), node);
+            host.witness.peer_down(node);
+            shards.values_mut().for_each(|shard| shard.core.raft.peer_down(host.clock(), node));
+            router.handle_peer_down(host, node);
+            Ok(())
+        });
+    }
+
+    pub fn handle_done(&mut self, now: Now, Done(outcome): Done) {
+        self.jobs_out -= 1;
+        self.pace.count_input(1);
+        self.handle(now, |Self { host, repairs, .. }| {
+            match outcome {
+                Outcome::Witness(done) => host.witness.handle_disk(host.clock(), done)?,
+                Outcome::Log(done) => host.disk.finish(host.clock(), done)?,
+                Outcome::Loan(to, reply, supply) => repairs.handle_loan(host, to, reply, supply),
+            }
+            repairs.has_news |= host.health().damaged > 0;
+            Ok(())
+        });
+    }
+
+    /// Starts to give up every leadership, before a planned stop. [`Metrics::leading`] tells when it has.
+    pub fn hand_over(&mut self) {
+        (self.host.handing_over, self.housekeeping_at) = (true, 0);
+    }
+
+    /// Damage is no reason to stop. The work that met it comes round again.
+    fn handle(&mut self, now: Now, work: impl FnOnce(&mut Self) -> Result<(), Stop>) {
+        self.host.now = Now { monotonic_ms: now.monotonic_ms.max(self.host.clock()), ..now };
+        self.has_input = true;
+        if self.stop.is_none()
+            && let Err(stop) = unless_damaged(work(self))
+        {
+            self.stop = Some(stop);
+        }
+    }
+
+    fn dispatch(&mut self, pending: Pending) {
+        let Self { host, shards, router, fleet, .. } = self;
+        match pending.request.route(host.settings.charter.shards) {
+            Route::Shard(shard) if shard < host.settings.charter.shards => {
+                router.dispatch(host, shards, shard, pending)
+            }
+            Route::Shard(shard) => host.reply(
+                pending.caller,
+                Err(Refusal::invalid(format!("there is no shard {shard}")).into()),
+            ),
+            Route::AnyNode => fleet.accept(host, shards, None, pending),
+        }
+    }
+
+    fn handle_message(&mut self, from: NodeId, message: Message) -> Result<(), Stop> {
+        let now = self.host.clock();
+        // The relay depends on the pace to merge its waves.
+        self.pace.count_input(if matches!(message, Message::Witness(_)) { u32::MAX } else { 1 });
+        match message {
+            Message::Call { from, to, hops, id, call } if to != self.host.id() => {
+                self.host.relay(from, to, hops, id, call)
+            }
+            Message::Call { from, id, call, .. } => match call {
+                Call::Request(request) => {
+                    self.dispatch(Pending::new(now, Origin::Peer { node: from, id }, request))
+                }
+                Call::Answer(answer) => self.router.handle_answer(&mut self.host, from, id, answer),
+                Call::Declined { leader, why, in_doubt } => {
+                    self.router.handle_declined(&self.host, from, id, leader, why, in_doubt)
+                }
+            },
+            Message::Consensus { group, message } => {
+                if let Some(shard) = self.host_group(group)? {
+                    shard.handle_message(now, from, message);
+                    if shard.core.raft.is_contradicted() {
+                        tracing::error!(
+                            shard = group.shard,
+                            "the shard lost what this replica holds; copying it anew"
+                        );
+                        self.close(group.shard);
+                        self.host.disk.store.set_aside(group.id())?;
+                        self.host.disk.store.drop_group(group.id());
+                        self.host_group(group)?;
+                    }
+                }
+            }
+            Message::Witness(message) => self.host.witness.handle_message(now, from, *message)?,
+            Message::StateHash { group, entry, hash } => {
+                if let Some(shard) =
+                    self.shards.get_mut(&group.shard).filter(|shard| shard.core.group == group)
+                {
+                    shard.handle_state_hash(&self.host, from, entry, hash)?;
+                }
+            }
+            Message::Ping => self.host.outbox.send(from, Message::Pong),
+            Message::Pong => {}
+            Message::Repair(message) => self.repairs.handle_message(&mut self.host, from, *message),
+        }
+        Ok(())
+    }
+
+    /// This node's replica of `group`, started empty if need be, unless the shard was rebuilt since.
+    fn host_group(&mut self, group: Group) -> Result<Option<&mut Shard>, Stop> {
+        let hosted = self.shards.get(&group.shard).map(|shard| shard.core.group);
+        if hosted != Some(group) {
+            if group.shard >= self.host.settings.charter.shards
+                || hosted.is_some_and(|hosted| hosted.lineage > group.lineage)
+                || self.host.witness.placement(group.shard).lineage > group.lineage
+                || self.host.disk.store.groups().any(|id| id == group.id())
+            {
+                return Ok(None);
+            }
+            self.close(group.shard);
+            self.shards.insert(group.shard, Shard::open(&mut self.host, group, None)?);
+        }
+        Ok(self.shards.get_mut(&group.shard))
+    }
+
+    fn close(&mut self, shard: ShardId) {
+        if let Some(mut closed) = self.shards.remove(&shard) {
+            closed.resign(&mut self.host);
+        }
+    }
+
+    /// Starts, informs or closes the local replica, as the fleet's record of a shard's placement asks.
+    fn follow_placement(&mut self, shard: ShardId, placement: &Placement) -> Result<(), Stop> {
+        if self.shards.get(&shard).is_some_and(|local| local.core.group.lineage < placement.lineage)
+        {
+            self.close(shard);
+        }
+        if let Some(local) = self.shards.get(&shard)
+            && unless_damaged(local.is_rival_of(&self.host, placement))? == Some(true)
+        {
+            self.host.disk.store.drop_group(local.core.group.id());
+            self.close(shard);
+        }
+        if placement.nodes().any(|node| node == self.host.id()) {
+            self.host_group(Group { shard, lineage: placement.lineage })?;
+        }
+        self.shards.entry(shard).and_modify(|local| local.learn_placement(placement));
+        self.map_changed = true;
+        Ok(())
+    }
+
+    fn obey_orders(&mut self) -> Result<(), Stop> {
+        let gone = self.host.witness.written_off();
+        if gone.contains(&self.host.id()) {
+            return Err(Stop::WrittenOff);
+        }
+        self.shards
+            .values_mut()
+            .for_each(|shard| shard.core.raft.set_written_off(gone.iter().copied()));
+        (0..self.host.settings.charter.shards)
+            .try_for_each(|shard| self.follow_placement(shard, &self.host.witness.placement(shard)))
+    }
+
+    /// Does all the work that is due, unless it is too soon after the last step.
+    pub fn step(&mut self, now: Now) -> Result<Output, Stop> {
+        if now.monotonic_ms < self.rests_until() {
+            return Ok(Output::default());
+        }
+        self.handle(now, |this| {
+            this.has_input = false;
+            unless_damaged(this.work())?;
+            // Even if damage has cut the work short, since these are what repair it.
+            this.has_input |= this.repairs.advance(&mut this.host, &mut this.shards)?;
+            this.has_input |= this.drain_witness()?;
+            this.host.disk.hand_out(this.host.clock(), &mut this.host.outbox.output);
+            Ok(())
+        });
+        self.pace.record_step(now.monotonic_ms, !self.host.outbox.output.jobs.is_empty());
+        if self.stop.is_none() {
+            let output = self.host.outbox.take(self.host.vitals(), &mut self.rewinds);
+            self.jobs_out += output.jobs.len();
+            return Ok(output);
+        }
+        self.stop.take_if(|_| self.jobs_out == 0).map_or(Ok(Output::default()), Err)
+    }
+
+    fn work(&mut self) -> Result<(), Stop> {
+        self.drain_witness()?;
+        if self.host.clock() >= self.housekeeping_at {
+            self.tick()?;
+        }
+        self.router.advance(&mut self.host, &mut self.shards);
+        let mut budget = APPLY_BYTES_PER_STEP;
+        self.host.effort_left = EFFORT_PER_STEP;
+        // Shards take turns to go first, so that none can use up the step's allowances every time.
+        self.steps += 1;
+        let first = self.steps % self.shards.len().max(1);
+        for shard in self.shards.values_mut().skip(first) {
+            shard.advance(&mut self.host, &mut budget)?;
+        }
+        for shard in self.shards.values_mut().take(first) {
+            shard.advance(&mut self.host, &mut budget)?;
+        }
+        self.has_input = !self.host.returned.is_empty();
+        std::mem::take(&mut self.host.returned)
+            .into_iter()
+            .for_each(|pending| self.dispatch(pending));
+        self.router.advance(&mut self.host, &mut self.shards);
+        self.fleet.advance(&mut self.host)
+    }
+
+    /// Returns whether there was any event, which may have left work for another step.
+    fn drain_witness(&mut self) -> Result<bool, Stop> {
+        let mut any = false;
+        while let Some(effect) = self.host.witness.poll_effect(self.host.clock())? {
+            match effect {
+                Effect::Send { to, message } => {
+                    self.host.outbox.send(to, Message::Witness(Box::new(message)))
+                }
+                Effect::Disk(job) => {
+                    self.host.outbox.output.jobs.push(Job::of_store(Lane::Witness, job))
+                }
+                Effect::Event(event) => {
+                    any = true;
+                    self.handle_witness(event)?;
+                }
+            }
+        }
+        Ok(any)
+    }
+
+    fn handle_witness(&mut self, event: Event) -> Result<(), Stop> {
+        let Self { host, shards, fleet, .. } = self;
+        match event {
+            Event::Witnessed { shard, .. }
+            | Event::Outbid { shard }
+            | Event::Swept { shard, .. }
+            | Event::ConfirmHead { shard, .. } => {
+                shards.get_mut(&shard).map_or(Ok(()), |local| local.handle_witness(host, event))
+            }
+            Event::Superseded { shard, placement } => self.follow_placement(shard, &placement),
+            Event::LedgerChanged { shard } => {
+                self.follow_placement(shard, &self.host.witness.placement(shard))
+            }
+            Event::Refreshed { token, heads } => fleet.handle_refreshed(host, token, &heads),
+            Event::Surveyed { token, statuses } => {
+                fleet.handle_surveyed(host, shards, token, &statuses)
+            }
+            Event::OrdersChanged => self.obey_orders(),
+            Event::RosterChanged => {
+                self.allowed_peers.update(host, shards);
+                Ok(())
+            }
+        }
+    }
+
+    fn tick(&mut self) -> Result<(), Stop> {
+        let Self { host, shards, router, fleet, repairs, .. } = self;
+        repairs.tick(host, shards)?;
+        self.housekeeping_at = (host.clock() + 1).next_multiple_of(HOUSEKEEPING_MS);
+        host.disk.measure(host.clock(), host.settings.tuning.disk_reserve_bytes)?;
+        host.disk.store.set_retention(host.witness.roster().retention_ms());
+        let is_copying = |shard: &&Shard| {
+            shard.leads() && shard.core.raft.membership().is_some_and(|it| !it.learners.is_empty())
+        };
+        let mut moves = shards.values().filter(is_copying).count();
+        shards.values_mut().try_for_each(|shard| shard.tick(host, &mut moves))?;
+        for (shard, retired) in
+            shards.extract_if(.., |_, shard| shard.is_retired(host)).collect::<Vec<_>>()
+        {
+            tracing::info!(shard, "the shard has left this node");
+            host.disk.store.drop_group(retired.core.group.id());
+        }
+        if self.housekeeping_at.is_multiple_of(GREET_EVERY_MS) {
+            let groups = shards.values().filter_map(|shard| shard.core.raft.membership());
+            let mut members = BTreeSet::from_iter(groups.flat_map(|group| group.members()));
+            members.remove(&host.id());
+            members.into_iter().for_each(|node| host.outbox.send(node, Message::Pong));
+        }
+        router.tick(host, shards);
+        router
+            .stranded
+            .drain(..)
+            .for_each(|(shard, pending)| fleet.accept(host, shards, Some(shard), pending));
+        // Members change without any event from the witness, but seldom.
+        if std::mem::take(&mut self.map_changed)
+            || self.housekeeping_at.is_multiple_of(20 * HOUSEKEEPING_MS)
+        {
+            self.allowed_peers.update(host, shards);
+        }
+        unless_damaged(fleet::publish_status(host, shards)).map(drop)
+    }
+
+    /// Before this time a step does nothing, so the caller may sleep through any input until then.
+    pub fn rests_until(&self) -> u64 {
+        self.pace.rests_until()
+    }
+
+    /// When to step if no input comes first.
+    pub fn next_deadline(&self) -> u64 {
+        let now = self.host.clock();
+        let timers = [
+            self.housekeeping_at,
+            self.host.witness.next_deadline(),
+            self.router.next_deadline(now),
+        ];
+        let due = self.shards.values().map(Shard::next_deadline).chain(timers).min();
+        due.filter(|_| !self.has_input).unwrap_or(now).max(self.rests_until())
+    }
+
+    pub fn metrics(&self) -> Metrics {
+        Metrics::of(&self.host, &self.shards, self.router.len())
+    }
+}

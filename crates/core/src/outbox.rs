@@ -1,0 +1,55 @@
+//! What a step gives back.
+
+use crate::Job;
+use crate::frame::{Frame, Message, Vitals};
+use crate::rewind::Rewinds;
+use quorate_protocol::fleet::Node;
+use quorate_protocol::{NodeId, Response};
+use std::collections::BTreeMap;
+
+const FULL_FRAME_BYTES: usize = 1 << 20;
+
+/// The caller's name for a request. It comes back with the response.
+pub type Ticket = u64;
+
+#[derive(Default)]
+pub struct Output {
+    pub responses: Vec<(Ticket, Response)>,
+    pub frames: Vec<(NodeId, Frame)>,
+    pub jobs: Vec<Job>,
+    /// The nodes that may connect, and where they are. Given by the first step, and on each change.
+    pub peers: Option<Vec<Node>>,
+}
+
+/// Collects a step's output, so that each peer gets one frame for all shards.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    pub output: Output,
+    filling: BTreeMap<NodeId, (usize, Vec<Message>)>,
+    full: Vec<(NodeId, Vec<Message>)>,
+}
+
+impl Outbox {
+    pub fn send(&mut self, to: NodeId, message: Message) {
+        let size =
+            postcard::serialize_with_flavor(&message, postcard::ser_flavors::Size::default());
+        let (bytes, messages) = self.filling.entry(to).or_default();
+        *bytes += size.expect("messages serialise");
+        messages.push(message);
+        if *bytes >= FULL_FRAME_BYTES {
+            *bytes = 0;
+            self.full.push((to, std::mem::take(messages)));
+        }
+    }
+
+    pub fn take(&mut self, vitals: Vitals, rewinds: &mut Rewinds) -> Output {
+        let filling =
+            std::mem::take(&mut self.filling).into_iter().map(|(to, (_, messages))| (to, messages));
+        let frames =
+            self.full.drain(..).chain(filling).filter(|(_, messages)| !messages.is_empty());
+        self.output.frames = frames
+            .map(|(to, messages)| (to, Frame { vitals, numbering: rewinds.number(to), messages }))
+            .collect();
+        std::mem::take(&mut self.output)
+    }
+}

@@ -1,0 +1,71 @@
+//! What this node has lately heard of others: that they live, their clocks and their disks.
+
+use crate::Now;
+use crate::frame::Vitals;
+use quorate_protocol::{Millis, NodeId};
+use std::collections::BTreeMap;
+
+/// How long a closed connection counts against a node that has said nothing since.
+const DOWN_FOR_MS: u64 = 1000;
+/// A little over the time between two heartbeats.
+const FRESH_MS: u64 = 150;
+
+#[derive(Default)]
+pub(crate) struct Peers {
+    heard: BTreeMap<NodeId, Heard>,
+    closed_at: BTreeMap<NodeId, u64>,
+}
+
+struct Heard {
+    at: u64,
+    vitals: Vitals,
+}
+
+impl Peers {
+    pub fn hear(&mut self, now: u64, node: NodeId, vitals: Vitals) {
+        self.heard.insert(node, Heard { at: now, vitals });
+        self.closed_at.remove(&node);
+    }
+
+    pub fn close(&mut self, now: u64, node: NodeId) {
+        self.closed_at.insert(node, now);
+    }
+
+    pub fn is_down(&self, now: u64, node: NodeId) -> bool {
+        self.closed_at.get(&node).is_some_and(|at| now < at + DOWN_FOR_MS)
+    }
+
+    pub fn heard_at(&self, node: NodeId) -> Option<u64> {
+        self.heard.get(&node).map(|heard| heard.at)
+    }
+
+    pub fn heard_within(&self, now: u64, node: NodeId, span_ms: u64) -> bool {
+        self.heard_at(node).is_some_and(|at| now <= at + span_ms)
+    }
+
+    pub fn disk_is_low(&self, node: NodeId) -> bool {
+        self.heard.get(&node).is_some_and(|heard| heard.vitals.disk_low)
+    }
+
+    pub fn would_lead(&self, node: NodeId) -> bool {
+        self.heard.get(&node).is_some_and(|heard| !heard.vitals.disk_low && !heard.vitals.stopping)
+    }
+
+    /// A time that the node's clock has reached.
+    ///
+    /// Only a fresh reading is carried forward. Otherwise a jump of this node's monotonic clock
+    /// would move every peer's clock with it.
+    pub fn clock_of(&self, now: Now, node: NodeId) -> Option<Millis> {
+        let Heard { at, vitals, .. } = self.heard.get(&node)?;
+        let since = Some(now.monotonic_ms - at).filter(|since| *since <= FRESH_MS);
+        Some(vitals.wall_ms.saturating_add(since.unwrap_or(0)))
+    }
+
+    /// The median of this node's clock and those of `others`, so that one wrong clock moves nothing.
+    pub fn median_time(&self, now: Now, others: impl Iterator<Item = NodeId>) -> Millis {
+        let mut clocks: Vec<_> = others.filter_map(|node| self.clock_of(now, node)).collect();
+        clocks.push(now.wall_ms);
+        clocks.sort_unstable();
+        clocks[(clocks.len() - 1) / 2]
+    }
+}

@@ -1,0 +1,77 @@
+//! Answering other nodes' wants.
+
+use super::{Place, Prefix, RepairMessage, Repairs};
+use crate::frame::Message;
+use crate::host::Host;
+use crate::router::Shards;
+use crate::{Job, Stop};
+use quorate_consensus::Role;
+use quorate_protocol::NodeId;
+use quorate_store::{Supply, Want};
+use serde::{Deserialize, Serialize};
+
+/// Loans that may wait for the disk. Further questions are dropped, and asked again.
+const MAX_LOANS: usize = 32;
+
+/// Which question a supply answers.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Reply {
+    pub place: Place,
+    pub want: Want,
+    /// Whether the lender holds all that counts: it leads the shard, or is a sure witness of it.
+    pub is_current: bool,
+}
+
+impl Repairs {
+    pub(super) fn answer_asks(&mut self, host: &mut Host, shards: &Shards) -> Result<(), Stop> {
+        for (to, place, want, prefix) in std::mem::take(&mut self.asks) {
+            let (store, id, is_current) = match place {
+                Place::Log(group) => {
+                    let local = shards.get(&group.shard).filter(|it| it.core.group == group);
+                    let leads = local.is_some_and(|it| it.core.raft.role() == Role::Leader);
+                    (&host.disk.store, group.id(), leads)
+                }
+                Place::Ledger(shard) if shard < host.settings.charter.shards => {
+                    (host.witness.store(), shard.into(), host.witness.is_sure(shard))
+                }
+                Place::Ledger(_) => continue,
+            };
+            let shared = match (place, prefix) {
+                (Place::Log(it), Some(Prefix::Log(end))) if it.holds(host, shards, end)? => {
+                    end.index
+                }
+                (Place::Ledger(it), Some(Prefix::Ledger(end)))
+                    if host.witness.stores(it, end)? =>
+                {
+                    end.length
+                }
+                _ => 0,
+            };
+            let loan = want.within(shared).map(|part| store.lend(id, &part)).transpose()?;
+            // To say that it lacks something, it must know that it cannot mend it alone.
+            if store.is_inspecting() || self.loans_out >= MAX_LOANS {
+                continue;
+            }
+            // Damage here may be all that hides the prefix.
+            let is_current = is_current && (loan.is_some() || store.health().damaged == 0);
+            let reply = Reply { place, want, is_current };
+            match loan {
+                Some(loan) => {
+                    self.loans_out += 1;
+                    host.outbox.output.jobs.push(Job::of_loan(to, reply, loan));
+                }
+                None => send(host, to, reply, Supply::Absent),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn handle_loan(&mut self, host: &mut Host, to: NodeId, reply: Reply, supply: Supply) {
+        self.loans_out -= 1;
+        send(host, to, reply, supply);
+    }
+}
+
+fn send(host: &mut Host, to: NodeId, reply: Reply, supply: Supply) {
+    host.outbox.send(to, Message::Repair(Box::new(RepairMessage::Lend(reply, supply))));
+}

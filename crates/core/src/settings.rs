@@ -1,0 +1,56 @@
+//! What the caller chooses for a replica.
+
+use quorate_crypto::SecretKey;
+use quorate_protocol::fleet::Charter;
+use quorate_protocol::{Millis, NodeId};
+use std::sync::Arc;
+
+#[derive(Clone)]
+pub struct Settings {
+    pub id: NodeId,
+    pub key: SecretKey,
+    pub charter: Arc<Charter>,
+    /// Nodes to learn the roster from, for a node that joined after the founding.
+    pub contacts: Vec<NodeId>,
+    /// Random, and different at every start. Start ids and timeouts are drawn from it.
+    pub seed: u64,
+    pub tuning: Tuning,
+}
+
+/// Settings that change cost and delay, but never an answer.
+#[derive(Debug, Clone)]
+pub struct Tuning {
+    /// Under load, the time between steps. Each step costs a sync and a packet to every peer.
+    pub pace_ms: u64,
+    /// The least that a shard logs between two checkpoints.
+    pub checkpoint_bytes: u64,
+    /// The longest that ended items wait for a checkpoint to move them out of memory.
+    pub checkpoint_ms: u64,
+    /// With less free space than this, the node wants no new decisions.
+    pub disk_reserve_bytes: u64,
+    /// How long a replica may be silent before it is replaced. Each shard adds up to as much again.
+    pub heal_after_ms: u64,
+    pub consensus: quorate_consensus::Limits,
+    pub segment_bytes: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            pace_ms: 3,
+            checkpoint_bytes: 2 << 20,
+            checkpoint_ms: 30_000,
+            disk_reserve_bytes: 256 << 20,
+            heal_after_ms: 60_000,
+            consensus: quorate_consensus::Limits { entry_bytes: 15 << 20, ..Default::default() },
+            segment_bytes: quorate_store::Options::default().segment_bytes,
+        }
+    }
+}
+
+/// The caller's two clocks. Timers use the first; the second is one vote on what time it is.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Now {
+    pub monotonic_ms: u64,
+    pub wall_ms: Millis,
+}

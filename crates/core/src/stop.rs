@@ -1,0 +1,74 @@
+//! Why a replica cannot go on.
+
+use crate::disk::LOG_DIR;
+use quorate_protocol::{NodeId, ShardId};
+use quorate_store::Error;
+use quorate_witness::STORE_DIR as WITNESS_DIR;
+
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Stop {
+    /// A read met damage. The store repairs it, so callers within the replica wait and go on.
+    #[error("the store `{store}` is damaged: {problem}")]
+    Damaged { store: &'static str, problem: String },
+    /// A record passes its checksum and does not decode. A peer's copy would be no better.
+    #[error(
+        "`{store}` holds a record that is intact but that this release cannot read: {problem}. \
+         Nothing was changed; run the release that wrote it"
+    )]
+    Unreadable { store: &'static str, problem: String },
+    #[error("the fleet committee has written this node off; it can only join again as a new node")]
+    WrittenOff,
+    #[error(
+        "shard {shard} differs from a majority of its replicas at entry {index}; empty the data directory to refill it"
+    )]
+    Diverged { shard: ShardId, index: u64 },
+    /// Open the replica again. Like any start, that one catches up before it counts.
+    #[error(
+        "node {peer} has heard more from this process than it has said, so its memory was restored"
+    )]
+    Rewound { peer: NodeId },
+    #[error("shard {shard} made an entry of {bytes} bytes, which no log can hold; this is a bug")]
+    EntryTooLarge { shard: ShardId, bytes: usize },
+    #[error("stored data has format {0}, which a later release wrote")]
+    NewerFormat(u8),
+    #[error(transparent)]
+    Disk(Error),
+}
+
+/// Turns damage into `None`, for a caller that will come to the same work again.
+pub(crate) fn unless_damaged<T>(result: Result<T, Stop>) -> Result<Option<T>, Stop> {
+    match result {
+        Err(Stop::Damaged { .. }) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl Stop {
+    pub(crate) fn unreadable_log(problem: impl ToString) -> Self {
+        Self::Unreadable { store: LOG_DIR, problem: problem.to_string() }
+    }
+}
+
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        let store_of =
+            |path: &str| if path.starts_with(WITNESS_DIR) { WITNESS_DIR } else { LOG_DIR };
+        match error {
+            Error::Damaged { ref path, .. } => {
+                Self::Damaged { store: store_of(path), problem: error.to_string() }
+            }
+            Error::Unreadable { path, problem } => {
+                Self::Unreadable { store: store_of(&path), problem: format!("{path}: {problem}") }
+            }
+            error => Self::Disk(error),
+        }
+    }
+}
+
+impl From<std::io::Error> for Stop {
+    /// Consensus passes the errors of its history back as I/O errors.
+    fn from(error: std::io::Error) -> Self {
+        error.downcast().unwrap_or_else(|error| Self::Disk(Error::Io(error)))
+    }
+}

@@ -1,0 +1,362 @@
+//! One immutable configuration of a committee.
+
+use crate::canonical::Canonical;
+use crate::reply::Outcome;
+use crate::{DEFAULT_MAX_LIFE_MS, MAX_EXACT_NUMBER, MAX_MEMBERS, Millis, Name};
+use quorate_crypto::{Hash, PublicKey};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// A place in a committee's chain. The genesis is 1.
+pub type EpochNumber = u64;
+/// A member's place in the list of an epoch.
+pub type Seat = u16;
+/// A sum of voting weights.
+pub type Weight = u32;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub name: Name,
+    pub key: PublicKey,
+    /// Zero for a member who opens decisions but neither votes nor proposes.
+    pub weight: u16,
+    pub may_open: bool,
+}
+
+impl Member {
+    /// A member with one vote, who may open decisions.
+    pub fn voter(name: Name, key: PublicKey) -> Self {
+        Self { name, key, weight: 1, may_open: true }
+    }
+}
+
+/// Who signs, and how many must. It is checked when it becomes an [`Epoch`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub members: Vec<Member>,
+    /// The weight that approves a decision.
+    pub threshold: Weight,
+    /// The weight that approves a rotation.
+    pub rotation_threshold: Weight,
+    pub max_life_ms: Millis,
+    /// A frozen epoch opens no decisions, but still rotates.
+    pub frozen: bool,
+}
+
+impl Config {
+    /// A configuration with the least rotation threshold allowed, and the default life.
+    pub fn new(members: Vec<Member>, threshold: Weight) -> Self {
+        let mut config = Self {
+            members,
+            threshold,
+            rotation_threshold: 0,
+            max_life_ms: DEFAULT_MAX_LIFE_MS,
+            frozen: false,
+        };
+        config.rotation_threshold = config.least_rotation_threshold();
+        config
+    }
+
+    pub fn total_weight(&self) -> Weight {
+        self.members.iter().fold(0, |sum, member| sum.saturating_add(member.weight.into()))
+    }
+
+    /// More than half the weight, so that one key of a 1-of-5 committee cannot take it over.
+    pub fn least_rotation_threshold(&self) -> Weight {
+        self.threshold.max(self.total_weight() / 2 + 1)
+    }
+
+    pub(crate) fn write(&self, to: Canonical) -> Canonical {
+        to.list(&self.members, |to, member| {
+            to.text(member.name.as_str())
+                .key(&member.key)
+                .number(member.weight)
+                .number(member.may_open)
+        })
+        .number(self.threshold)
+        .number(self.rotation_threshold)
+        .number(self.max_life_ms)
+        .number(self.frozen)
+    }
+
+    /// Every rule of a valid committee.
+    fn check(&self) -> Result<(), EpochError> {
+        if !(1..=MAX_MEMBERS).contains(&self.members.len()) {
+            return Err(EpochError::Size(self.members.len()));
+        }
+        let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
+        for member in &self.members {
+            if !names.insert(&member.name) {
+                return Err(EpochError::RepeatedName(member.name));
+            }
+            if !keys.insert(&member.key) {
+                return Err(EpochError::RepeatedKey(member.name));
+            }
+            if member.weight == 0 && !member.may_open {
+                return Err(EpochError::NoRole(member.name));
+            }
+        }
+        let (total, least) = (self.total_weight(), self.least_rotation_threshold());
+        if !(1..=total).contains(&self.threshold) {
+            return Err(EpochError::Threshold { threshold: self.threshold, total });
+        }
+        if !(least..=total).contains(&self.rotation_threshold) {
+            return Err(EpochError::RotationThreshold {
+                threshold: self.rotation_threshold,
+                least,
+                total,
+            });
+        }
+        if self.max_life_ms == 0 {
+            return Err(EpochError::NoLife);
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum EpochError {
+    #[error("a committee has 1 to {MAX_MEMBERS} members, not {0}")]
+    Size(usize),
+    #[error("two members are named {0}")]
+    RepeatedName(Name),
+    #[error("{0} has the same key as another member")]
+    RepeatedKey(Name),
+    #[error("{0} can neither vote nor open decisions")]
+    NoRole(Name),
+    #[error("the key of {0} is weak or not a point of its curve")]
+    WeakKey(Name),
+    #[error("threshold {threshold} must be from 1 to the total voting weight, {total}")]
+    Threshold { threshold: Weight, total: Weight },
+    #[error(
+        "rotation threshold {threshold} must be from {least} to the total voting weight, {total}"
+    )]
+    RotationThreshold { threshold: Weight, least: Weight, total: Weight },
+    #[error("the longest life of a decision cannot be zero")]
+    NoLife,
+    #[error("max_life_ms is over {MAX_EXACT_NUMBER}, the most that JSON readers keep exact")]
+    LongLife,
+    #[error("epoch 1, and no other, has a parent and genesis of all zeroes; there is no epoch 0")]
+    Ancestry,
+}
+
+/// What an [`Epoch`] is made of, and how it is sent.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+#[schemars(rename = "Epoch")]
+pub(crate) struct Parts {
+    pub network: Hash,
+    pub committee: Name,
+    /// The hash of epoch 1; all zeroes in epoch 1 itself.
+    pub genesis: Hash,
+    pub number: EpochNumber,
+    /// The hash of the epoch before; all zeroes in epoch 1.
+    pub parent: Hash,
+    pub config: Config,
+}
+
+/// A valid configuration at one place in one committee's chain, named by its hash.
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize, JsonSchema)]
+#[serde(try_from = "Parts")]
+#[schemars(with = "Parts")]
+pub struct Epoch {
+    parts: Parts,
+    hash: Hash,
+    total_weight: Weight,
+    /// Two bytes of each member's key, so that a search for a key reads one cache line and not twenty.
+    seat_tags: Box<[u16]>,
+}
+
+fn tag(key: &PublicKey) -> u16 {
+    u16::from_le_bytes([key.as_bytes()[1], key.as_bytes()[2]])
+}
+
+impl Epoch {
+    /// The only way to an epoch. For epoch 1, `genesis` and `parent` are [`Hash::ZERO`].
+    pub fn new(
+        network: Hash,
+        committee: Name,
+        genesis: Hash,
+        number: EpochNumber,
+        parent: Hash,
+        config: Config,
+    ) -> Result<Self, EpochError> {
+        Parts { network, committee, genesis, number, parent, config }.try_into()
+    }
+
+    /// The first epoch of a committee.
+    pub fn first(network: Hash, committee: Name, config: Config) -> Result<Self, EpochError> {
+        Self::new(network, committee, Hash::ZERO, 1, Hash::ZERO, config)
+    }
+
+    /// The epoch that would follow this one.
+    pub fn successor(&self, config: Config) -> Result<Self, EpochError> {
+        let number = self.number().checked_add(1).ok_or(EpochError::Ancestry)?;
+        Self::new(self.network(), self.committee(), self.genesis(), number, self.hash, config)
+    }
+
+    pub fn follows(&self, parent: &Epoch) -> bool {
+        self.parent() == parent.hash
+            && self.number() - 1 == parent.number()
+            && self.genesis() == parent.genesis()
+            && self.committee() == parent.committee()
+            && self.network() == parent.network()
+    }
+
+    /// What is checked where an epoch enters, and not at every load: it costs a curve operation per
+    /// key, and epochs of release 0.1.0 may have a longer life.
+    pub fn check_new(&self) -> Result<(), EpochError> {
+        if self.config().max_life_ms > MAX_EXACT_NUMBER {
+            return Err(EpochError::LongLife);
+        }
+        self.check_keys()
+    }
+
+    pub(crate) fn check_keys(&self) -> Result<(), EpochError> {
+        self.check_new_keys(None)
+    }
+
+    pub(crate) fn check_new_keys(&self, parent: Option<&Epoch>) -> Result<(), EpochError> {
+        let is_new =
+            |member: &&Member| parent.is_none_or(|parent| parent.member(&member.key).is_none());
+        let weak = self
+            .members()
+            .iter()
+            .filter(is_new)
+            .find(|member| member.key.check_enrollable().is_err());
+        weak.map_or(Ok(()), |member| Err(EpochError::WeakKey(member.name)))
+    }
+
+    pub(crate) fn parts(&self) -> &Parts {
+        &self.parts
+    }
+
+    pub fn quorum(&self) -> Quorum {
+        Quorum { threshold: self.config().threshold, total_weight: self.total_weight }
+    }
+
+    /// The bytes that [`Epoch::hash`] digests.
+    pub fn canonical_bytes(&self) -> Vec<u8> {
+        self.parts.canonical().finish()
+    }
+
+    /// What every founder signs.
+    pub fn founding_message(&self) -> Vec<u8> {
+        Canonical::new("quorate/1/found").raw(&self.hash.0).finish()
+    }
+
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    pub fn network(&self) -> Hash {
+        self.parts.network
+    }
+
+    pub fn committee(&self) -> Name {
+        self.parts.committee
+    }
+
+    /// The hash of epoch 1, which is the committee's identity.
+    pub fn genesis(&self) -> Hash {
+        if self.number() == 1 { self.hash } else { self.parts.genesis }
+    }
+
+    pub fn number(&self) -> EpochNumber {
+        self.parts.number
+    }
+
+    pub fn parent(&self) -> Hash {
+        self.parts.parent
+    }
+
+    pub fn config(&self) -> &Config {
+        &self.parts.config
+    }
+
+    pub fn members(&self) -> &[Member] {
+        &self.parts.config.members
+    }
+
+    pub fn seat_of(&self, key: &PublicKey) -> Option<Seat> {
+        let wanted = tag(key);
+        let mut likely =
+            (0..).zip(&self.seat_tags).filter(|(_, tag)| **tag == wanted).map(|(seat, _)| seat);
+        likely.find(|seat: &Seat| self.members()[usize::from(*seat)].key == *key)
+    }
+
+    pub fn seat_tags(&self) -> &[u16] {
+        &self.seat_tags
+    }
+
+    pub fn member(&self, key: &PublicKey) -> Option<&Member> {
+        self.seat_of(key).map(|seat| &self.members()[usize::from(seat)])
+    }
+
+    /// Zero for a key that is not a member.
+    pub fn weight_of(&self, key: &PublicKey) -> Weight {
+        self.member(key).map_or(0, |member| member.weight.into())
+    }
+
+    /// The weight of the members among `keys`, each counted once however often it appears.
+    pub fn weight_among<'a>(&self, keys: impl IntoIterator<Item = &'a PublicKey>) -> Weight {
+        keys.into_iter().collect::<BTreeSet<_>>().into_iter().map(|key| self.weight_of(key)).sum()
+    }
+}
+
+impl Parts {
+    fn canonical(&self) -> Canonical {
+        let head =
+            Canonical::new("quorate/1/epoch").raw(&self.network.0).text(self.committee.as_str());
+        self.config.write(head.raw(&self.genesis.0).number(self.number).raw(&self.parent.0))
+    }
+}
+
+impl TryFrom<Parts> for Epoch {
+    type Error = EpochError;
+    fn try_from(parts: Parts) -> Result<Self, EpochError> {
+        parts.config.check()?;
+        let first = parts.number == 1;
+        if parts.number == 0
+            || first != (parts.parent == Hash::ZERO)
+            || first != (parts.genesis == Hash::ZERO)
+        {
+            return Err(EpochError::Ancestry);
+        }
+        Ok(Self {
+            hash: parts.canonical().hash(),
+            total_weight: parts.config.total_weight(),
+            seat_tags: parts.config.members.iter().map(|member| tag(&member.key)).collect(),
+            parts,
+        })
+    }
+}
+
+impl Serialize for Epoch {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        self.parts.serialize(to)
+    }
+}
+
+/// All that an epoch has to say about a count of votes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Quorum {
+    pub threshold: Weight,
+    pub total_weight: Weight,
+}
+
+impl Quorum {
+    /// A decision is approved at the threshold, and rejected once that is out of reach.
+    pub fn judge(self, approvals: Weight, rejections: Weight) -> Outcome {
+        if approvals >= self.threshold {
+            Outcome::Approved
+        } else if self.total_weight.saturating_sub(rejections) < self.threshold {
+            Outcome::Rejected
+        } else {
+            Outcome::Open
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! What clients and nodes agree on: the rules, the signed bytes and the proofs. It has no I/O and no clock.
+//!
+//! A committee is a chain of immutable [`Epoch`]s. Each names its members, its thresholds and its
+//! parent's hash, so a change to who signs is the swap of one value for the next.
+//!
+//! - A [`Proposal`] carries the whole next epoch. It passes with *joint approval* and becomes a
+//!   [`Link`] of the chain. Its rivals go stale; nothing is ever rebased.
+//! - An [`Open`] starts a decision, which *captures* the epoch that is live at its place in the
+//!   log and is judged by that epoch alone, whatever rotates meanwhile.
+//! - A [`Request`] becomes [`Verified`] only by having its signatures checked.
+//! - [`proof`] checks chains and decision certificates offline.
+//! - [`fleet`] is the roster of nodes and the orders that change it; [`ledger`] is what every node
+//!   witnesses about every shard.
+//! - [`stored`] freezes the layouts in which all these are written to disk.
+//!
+//! Left out on purpose: changing a vote, grace periods for retired keys, and any admin key.
+
+mod admission;
+mod canonical;
+mod epoch;
+mod failure;
+pub mod fleet;
+pub mod ledger;
+mod limits;
+mod link;
+mod name;
+mod payload;
+pub mod proof;
+pub mod reply;
+mod request;
+mod signed;
+pub mod stored;
+
+pub use admission::{Verified, admit};
+pub use epoch::{Config, Epoch, EpochError, EpochNumber, Member, Quorum, Seat, Weight};
+pub use failure::{Failure, Refusal, Unknown};
+pub use limits::*;
+pub use link::{Endorsement, JointTally, Link, LinkError};
+pub use name::{Name, NameError};
+pub use payload::Payload;
+pub use reply::{Answer, Reply, Response};
+pub use request::{Cursor, Request, Route, Topic};
+pub use signed::{Choice, Id, Nonce, Open, Proposal, Signed, Subject, Terms, Vote};
+
+/// A node of the fleet. Numbers are never reused.
+pub type NodeId = u32;
+/// A replicated group that owns a range of hashed committee names.
+pub type ShardId = u32;
+/// Changes whenever a shard may have lost data. Requests name it, so none can run on both sides of
+/// a loss. The first is 0, and later ones have no order.
+pub type Generation = u16;
+/// Milliseconds since 1970.
+pub type Millis = u64;

@@ -1,0 +1,239 @@
+//! What members sign: opens, proposals and votes.
+
+use crate::canonical::Canonical;
+use crate::{Endorsement, Epoch, Generation, Millis, Name, Payload};
+use quorate_crypto::{Hash, PublicKey, SecretKey, Signature, fixed_bytes, hex_schema};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+fixed_bytes! {
+    /// Names one decision or proposal: the SHA-256 of its whole request, then the request's
+    /// `submit_by_ms` (6 bytes) and generation (2 bytes), which say where in the archive to look.
+    Id, 40
+}
+hex_schema!(Id, 40);
+
+fixed_bytes! {
+    /// Random bytes that tell two otherwise equal requests apart.
+    Nonce, 16
+}
+hex_schema!(Nonce, 16);
+
+impl Id {
+    fn new(request: Canonical, terms: &Terms) -> Self {
+        let stamp = terms.submit_by_ms << 16 | u64::from(terms.generation);
+        Self::from_parts(request.hash(), stamp)
+    }
+
+    pub fn from_parts(hash: Hash, stamp: u64) -> Self {
+        let mut id = [0; 40];
+        id[..32].copy_from_slice(&hash.0);
+        id[32..].copy_from_slice(&stamp.to_be_bytes());
+        Self(id)
+    }
+
+    pub fn hash(&self) -> Hash {
+        Hash(*self.0.first_chunk().expect("an id starts with a hash"))
+    }
+
+    /// Lists are ordered by stamp and then by hash, which is roughly by time.
+    pub fn stamp(&self) -> u64 {
+        u64::from_be_bytes(*self.0.last_chunk().expect("an id ends with a stamp"))
+    }
+
+    pub fn submit_by_ms(&self) -> Millis {
+        self.stamp() >> 16
+    }
+
+    pub fn generation(&self) -> Generation {
+        self.stamp() as Generation
+    }
+}
+
+/// What makes a request usable once and for a limited time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Terms {
+    /// The shard's generation, as a read of the committee shows it.
+    pub generation: Generation,
+    pub nonce: Nonce,
+    /// The last moment at which the service may accept the request.
+    pub submit_by_ms: Millis,
+    /// When it expires, if it is still undecided.
+    pub deadline_ms: Millis,
+}
+
+impl Terms {
+    fn write(&self, to: Canonical) -> Canonical {
+        to.number(self.generation)
+            .raw(&self.nonce.0)
+            .number(self.submit_by_ms)
+            .number(self.deadline_ms)
+    }
+}
+
+/// A request to open a decision. It names no epoch: its place in the log picks one.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Open {
+    pub committee: Name,
+    /// The committee's genesis hash, which also binds the network.
+    pub genesis: Hash,
+    pub opener: PublicKey,
+    pub terms: Terms,
+    pub payload: Payload,
+}
+
+impl Open {
+    /// The bytes that the id digests.
+    pub fn canonical_bytes(&self) -> Vec<u8> {
+        self.canonical().finish()
+    }
+
+    fn canonical(&self) -> Canonical {
+        let head =
+            Canonical::new("quorate/1/decision").text(self.committee.as_str()).raw(&self.genesis.0);
+        self.terms.write(head.key(&self.opener)).bytes(&self.payload.0)
+    }
+
+    pub fn id(&self) -> Id {
+        Id::new(self.canonical(), &self.terms)
+    }
+
+    /// What the opener signs.
+    pub fn message(&self) -> Vec<u8> {
+        Canonical::new("quorate/1/open").raw(&self.id().0).finish()
+    }
+
+    pub fn sign(self, key: &SecretKey) -> Signed<Self> {
+        Signed { signature: key.sign(&self.message()), body: self }
+    }
+}
+
+/// A request to replace an epoch by `next`, which names it as its parent. Proposing is not approving.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Proposal {
+    pub next: Arc<Epoch>,
+    pub proposer: PublicKey,
+    pub terms: Terms,
+}
+
+impl Proposal {
+    /// The bytes that the id digests.
+    pub fn canonical_bytes(&self) -> Vec<u8> {
+        self.canonical().finish()
+    }
+
+    fn canonical(&self) -> Canonical {
+        self.terms.write(
+            Canonical::new("quorate/1/proposal").raw(&self.next.hash().0).key(&self.proposer),
+        )
+    }
+
+    pub fn id(&self) -> Id {
+        Id::new(self.canonical(), &self.terms)
+    }
+
+    /// What the proposer signs.
+    pub fn message(&self) -> Vec<u8> {
+        Canonical::new("quorate/1/propose").raw(&self.id().0).finish()
+    }
+
+    pub fn sign(self, key: &SecretKey) -> Signed<Self> {
+        Signed { signature: key.sign(&self.message()), body: self }
+    }
+}
+
+/// A request with its author's signature.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+#[schemars(rename = "Signed{T}")]
+pub struct Signed<T> {
+    pub body: T,
+    pub signature: Signature,
+}
+
+impl Signed<Proposal> {
+    pub fn endorsement(&self) -> Endorsement {
+        Endorsement { key: self.body.proposer, signature: self.signature }
+    }
+}
+
+/// What a vote is cast on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Subject {
+    Decision = 1,
+    Proposal = 2,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Choice {
+    /// From a key that a proposal adds, this is its consent.
+    Approve = 1,
+    Reject = 2,
+    /// Only for the opener or proposer.
+    Withdraw = 3,
+}
+
+/// One key's final word on a decision or proposal.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Vote {
+    pub committee: Name,
+    pub subject: Subject,
+    pub id: Id,
+    /// The epoch that the decision captured or the proposal names. It binds network and genesis too.
+    pub epoch_hash: Hash,
+    pub choice: Choice,
+    pub voter: PublicKey,
+    pub signature: Signature,
+}
+
+impl Vote {
+    const TAG: &[u8; 15] = b"quorate/1/vote\0";
+    /// The length of [`Vote::message_for`].
+    pub const MESSAGE_BYTES: usize = 89;
+
+    /// What a voter signs. This is the hot path, so it builds the canonical bytes on the stack.
+    pub fn message_for(
+        subject: Subject,
+        epoch_hash: &Hash,
+        id: &Id,
+        choice: Choice,
+    ) -> [u8; Self::MESSAGE_BYTES] {
+        let mut message = [0; Self::MESSAGE_BYTES];
+        message[..15].copy_from_slice(Self::TAG);
+        message[15] = subject as u8;
+        message[16..48].copy_from_slice(&epoch_hash.0);
+        message[48..88].copy_from_slice(&id.0);
+        message[88] = choice as u8;
+        message
+    }
+
+    pub fn message(&self) -> [u8; Self::MESSAGE_BYTES] {
+        Self::message_for(self.subject, &self.epoch_hash, &self.id, self.choice)
+    }
+
+    pub fn endorsement(&self) -> Endorsement {
+        Endorsement { key: self.voter, signature: self.signature }
+    }
+
+    /// `epoch` is the one that the decision captured or the proposal names.
+    pub fn sign(subject: Subject, epoch: &Epoch, id: Id, choice: Choice, key: &SecretKey) -> Self {
+        let epoch_hash = epoch.hash();
+        let signature = key.sign(&Self::message_for(subject, &epoch_hash, &id, choice));
+        Self {
+            committee: epoch.committee(),
+            subject,
+            id,
+            epoch_hash,
+            choice,
+            voter: key.public_key(),
+            signature,
+        }
+    }
+}

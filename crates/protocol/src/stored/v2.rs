@@ -1,0 +1,43 @@
+//! The layouts that this release added or changed. Types that are not here have those of version 1.
+
+use super::{V2, layouts};
+use crate::{fleet, reply};
+use quorate_crypto::Hash;
+use serde::{Deserialize, Serialize};
+
+layouts! {
+    version 2:
+    reply::Gap => Gap,
+    reply::GapCause => GapCause,
+    fleet::Roster => Roster,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "reply::Gap")]
+struct Gap {
+    from_ms: u64,
+    until_ms: u64,
+    #[serde(with = "V2")]
+    cause: reply::GapCause,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "reply::GapCause")]
+enum GapCause {
+    Retention,
+    Loss,
+    Restart,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "fleet::Roster")]
+struct Roster {
+    changes: Vec<Hash>,
+    #[serde(with = "V2")]
+    nodes: Vec<fleet::Node>,
+    next_id: u32,
+    replicas: u32,
+    #[serde(with = "V2")]
+    plan: fleet::Plan,
+    retention_ms: Option<u64>,
+}

@@ -1,0 +1,3 @@
+//! One replica of one shard.
+
+pub mod state;

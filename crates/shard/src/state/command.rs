@@ -1,0 +1,174 @@
+//! What a shard's log holds.
+
+use super::{LogIndex, Serial};
+use quorate_crypto::Signature;
+use quorate_protocol::fleet::{Roster, RosterReceipt, SignedOrder};
+use quorate_protocol::ledger::{Ballot, Head, Placement, Record};
+use quorate_protocol::stored::{V2, Write};
+use quorate_protocol::{
+    Choice, Epoch, Generation, Link, Millis, Open, Proposal, Seat, Signed, Vote,
+};
+use std::sync::Arc;
+
+/// One log entry.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub struct Batch {
+    pub clocks: Clocks,
+    /// Every replica takes a checkpoint after this entry.
+    pub checkpoint: Option<Settled>,
+    pub commands: Vec<Command>,
+    /// Release 0.1.0 wrote it.
+    pub is_v1: bool,
+}
+
+/// What a leader makes of its replicas' clocks. Either time is 0 if it has heard too few.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub struct Clocks {
+    /// A quorum's clocks have reached this. Only this ends things, so a minority cannot end them early.
+    pub reached_ms: Millis,
+    /// The median of the running replicas' clocks, which says how far ahead a deadline may lie. With
+    /// two of five down, one slow clock holds `reached_ms` back, and must not refuse every request.
+    pub likely_ms: Millis,
+}
+
+impl Clocks {
+    /// Clocks that all agree.
+    pub fn at(time_ms: Millis) -> Self {
+        Self { reached_ms: time_ms, likely_ms: time_ms }
+    }
+}
+
+/// How far the log was committed when a checkpoint was proposed.
+///
+/// A recovery can commit a tail that a lost term had overwritten. It then mends what is in memory,
+/// but cannot mend the archive. So a checkpoint archives only what had ended before any such tail.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Settled {
+    pub index: LogIndex,
+    pub time_ms: Millis,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum Command {
+    /// A vote on a decision, in 73 bytes rather than 190. The leader may resolve the id and the key
+    /// beforehand, because a decision's serial and captured epoch never change.
+    Vote {
+        decision: Serial,
+        seat: Seat,
+        weight: u16,
+        choice: Choice,
+        signature: Signature,
+    },
+    Open(Box<Signed<Open>>),
+    Propose(Box<Signed<Proposal>>),
+    VoteOnProposal(Box<Vote>),
+    Found(Arc<Link>),
+    Order(Arc<SignedOrder>),
+    Adopt(Box<Adoption>),
+    /// A majority of the fleet holds this much of the ledger, so a later leader need not resend it.
+    Witnessed {
+        ballot: Ballot,
+        length: u64,
+    },
+    WitnessBy {
+        roster_version: u64,
+    },
+    /// Part of a salvage that is too large for the entry of its adoption, which has this ballot.
+    Stage {
+        ballot: Ballot,
+        piece: Box<Salvaged>,
+    },
+    /// Appends a mark to the ledger, with a lease of this length if expiries call for one.
+    Mark {
+        lease_ms: Millis,
+    },
+    /// The leader has run for this long since the last of these, and the network has this retention.
+    Age {
+        lived_ms: Millis,
+        retention_ms: Millis,
+    },
+    /// Most clocks are far behind the log's time. The entry has theirs.
+    SetTimeBack,
+    /// Does nothing but bring the entry's time into the log.
+    Tick,
+    /// Follows an order, and counts only if that made the roster that it names.
+    RosterReceipt(Box<RosterReceipt>),
+}
+
+/// What a logged vote is known by, without its id and key.
+#[derive(Debug, Clone, Copy)]
+pub struct LoggedVote {
+    pub(super) decision: Serial,
+    pub(super) seat: Seat,
+    pub(super) choice: Choice,
+}
+
+impl Command {
+    pub fn as_vote(&self) -> Option<LoggedVote> {
+        let Self::Vote { decision, seat, choice, .. } = *self else { return None };
+        Some(LoggedVote { decision, seat, choice })
+    }
+}
+
+/// The result of a sweep of the witnesses.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Adoption {
+    pub ballot: Ballot,
+    /// The replicas that made the sweep.
+    pub placement: Placement,
+    /// The length of the ledger that it found.
+    pub found: u64,
+    /// A quorum of the replicas that elected this leader had not restarted.
+    pub had_intact_quorum: bool,
+    /// Present if the shard has lost data.
+    pub salvage: Option<Salvage>,
+}
+
+/// What the witnesses hold of a shard.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Salvage {
+    /// The part of the ledger that is known to be witnessed.
+    pub witnessed: Head,
+    /// All that was not staged before.
+    pub rest: Salvaged,
+    /// The fields from here on describe the end of the whole tail.
+    pub generation: Generation,
+    /// Every generation that the ledger records.
+    pub generations: Vec<Generation>,
+    pub placement: Placement,
+    pub roster_version: u64,
+    /// Only for the fleet committee's shard.
+    pub roster: Option<Roster>,
+}
+
+/// The parts of a salvage that have no bound on their size.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub struct Salvaged {
+    /// The records after the witnessed part of the ledger.
+    pub tail: Vec<Record>,
+    /// Each committee's live epoch.
+    pub epochs: Vec<Arc<Epoch>>,
+}
+
+impl Salvaged {
+    pub fn is_empty(&self) -> bool {
+        self.tail.is_empty() && self.epochs.is_empty()
+    }
+
+    /// Removes a piece from the front. It is closed once it has `bytes`.
+    pub fn take_piece(&mut self, bytes: usize) -> Self {
+        fn take<T: Write<2>>(from: &mut Vec<T>, encoded: &mut Vec<u8>, bytes: usize) -> Vec<T> {
+            let add = |each| (encoded.len() < bytes).then(|| V2::encode(each, encoded));
+            let count = from.iter().map_while(add).count();
+            from.drain(..count).collect()
+        }
+        let mut encoded = Vec::new();
+        let tail = take(&mut self.tail, &mut encoded, bytes);
+        Self { tail, epochs: take(&mut self.epochs, &mut encoded, bytes) }
+    }
+
+    pub(super) fn extend(&mut self, later: Self) {
+        self.tail.extend(later.tail);
+        self.epochs.extend(later.epochs);
+    }
+}

@@ -1,0 +1,126 @@
+//! One committee: its live epoch, and the older ones that decisions still hold.
+
+use super::{Clocks, Rate, Saved, Serial, ShardState, Slot};
+use quorate_protocol::{Epoch, EpochNumber, MAX_SUBMIT_WINDOW_MS, Millis, Name, Refusal, Terms};
+use std::sync::Arc;
+
+#[derive(Default)]
+pub(super) struct Committee {
+    /// Oldest first; the last is live. Empty only if the founding was lost before anyone heard of it.
+    pub epochs: Vec<Pinned>,
+    /// The proposals in memory that name the live epoch, pending or not.
+    pub rivals: Vec<Serial>,
+    pub rotations: Rate,
+}
+
+pub(super) struct Pinned {
+    pub epoch: Arc<Epoch>,
+    /// Nothing may reveal the epoch until this much of the ledger is witnessed.
+    pub position: u64,
+    /// Decisions in memory that captured it.
+    pub holders: u32,
+    /// Those of them that are open, by the seat of their opener.
+    pub open: Vec<u32>,
+}
+
+impl Committee {
+    pub fn is_founded(&self) -> bool {
+        !self.epochs.is_empty()
+    }
+
+    pub fn live(&self) -> &Pinned {
+        self.epochs.last().expect("a committee with a name is founded")
+    }
+
+    pub fn pinned(&self, number: EpochNumber) -> &Pinned {
+        &self.epochs[self.place_of(number)]
+    }
+
+    pub fn pinned_mut(&mut self, number: EpochNumber) -> &mut Pinned {
+        let place = self.place_of(number);
+        &mut self.epochs[place]
+    }
+
+    fn place_of(&self, number: EpochNumber) -> usize {
+        let place = self.epochs.binary_search_by_key(&number, |pinned| pinned.epoch.number());
+        place.expect("a decision pins its epoch")
+    }
+
+    pub fn epochs(&self) -> impl Iterator<Item = &Arc<Epoch>> {
+        self.epochs.iter().map(|pinned| &pinned.epoch)
+    }
+
+    pub fn resident_epochs(&self) -> usize {
+        self.epochs.len()
+    }
+
+    /// Members and thresholds move together, since they are one value.
+    pub fn activate(&mut self, epoch: Arc<Epoch>, position: u64) {
+        let open = vec![0; epoch.members().len()];
+        self.epochs.push(Pinned { epoch, position, holders: 0, open });
+        self.free_unheld_epochs();
+    }
+
+    pub fn free_unheld_epochs(&mut self) {
+        let live = self.epochs.last().map(|live| live.epoch.number());
+        self.epochs.retain(|pinned| pinned.holders > 0 || Some(pinned.epoch.number()) == live);
+    }
+
+    /// Forgets its decisions and proposals, and the epochs past `position` of the ledger.
+    pub fn rewind(&mut self, position: u64) {
+        self.epochs.retain(|pinned| pinned.position <= position);
+        for pinned in &mut self.epochs {
+            pinned.holders = 0;
+            pinned.open.fill(0);
+        }
+        self.rivals.clear();
+    }
+}
+
+impl ShardState {
+    pub(super) fn slot_of(&self, name: Name) -> Result<Slot, Refusal> {
+        self.slots.get(&name).copied().ok_or(Refusal::NoSuchCommittee)
+    }
+
+    /// Why a request that names another generation is not accepted.
+    pub(super) fn other_generation(&self) -> Refusal {
+        // A shard that has never recovered knows every generation that it has had.
+        match self.saved.generation {
+            0 => Refusal::WrongGeneration { current: 0 },
+            _ => Refusal::Interrupted,
+        }
+    }
+
+    /// Whether a request on these terms may be accepted under `live`.
+    ///
+    /// Lateness is judged by the log's time alone: that refusal must hold for ever, also under a
+    /// later leader whose clock is behind this one's.
+    pub(super) fn check_terms(
+        &self,
+        terms: &Terms,
+        live: &Epoch,
+        now: Clocks,
+    ) -> Result<(), Refusal> {
+        let Saved { time_ms, generation, .. } = self.saved;
+        if terms.generation != generation {
+            return Err(self.other_generation());
+        }
+        if terms.submit_by_ms <= time_ms {
+            return Err(Refusal::TooLate { now_ms: time_ms });
+        }
+        let within = |field: &str, value: Millis, span: Millis| {
+            let latest_ms = now.likely_ms.saturating_add(span);
+            if value <= latest_ms {
+                Ok(())
+            } else {
+                Err(Refusal::TooFarAhead { field: field.into(), latest_ms })
+            }
+        };
+        within(
+            "deadline_ms",
+            terms.deadline_ms,
+            live.config().max_life_ms.min(self.limits.max_life_ms),
+        )?;
+        within("submit_by_ms", terms.submit_by_ms, MAX_SUBMIT_WINDOW_MS)
+    }
+}

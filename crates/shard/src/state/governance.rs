@@ -1,0 +1,75 @@
+//! What changes a shard rather than one committee: foundings and roster orders.
+
+use super::{Command, Committee, ShardState, Slot};
+use quorate_protocol::fleet::{Roster, RosterReceipt, SignedOrder};
+use quorate_protocol::ledger::Record;
+use quorate_protocol::proof::Receipt;
+use quorate_protocol::{Epoch, Link, Millis, Name, Refusal};
+use std::sync::Arc;
+
+impl ShardState {
+    pub(super) fn check_founding(&self, epoch: &Epoch, now: Millis) -> Result<(), Refusal> {
+        if epoch.network() != self.fleet_genesis.network() {
+            return Err(Refusal::invalid("the genesis names another network"));
+        }
+        if let Ok(slot) = self.slot_of(epoch.committee()) {
+            return Err(Refusal::NameTaken {
+                genesis: self.committee(slot).live().epoch.genesis(),
+            });
+        }
+        if self.saved.foundings.count(now) >= self.limits.foundings_per_min {
+            return Err(Refusal::limit("foundings_per_min", self.limits.foundings_per_min));
+        }
+        Ok(())
+    }
+
+    pub(super) fn apply_founding(&mut self, link: Arc<Link>) {
+        if self.check_founding(link.epoch(), self.saved.time_ms).is_ok() {
+            self.saved.foundings.record(self.saved.time_ms);
+            let slot = self.slot_for(link.epoch().committee());
+            self.extend_chain(slot, link);
+        }
+    }
+
+    pub(super) fn slot_for(&mut self, name: Name) -> Slot {
+        *self.slots.entry(name).or_insert_with(|| {
+            self.saved.committees.push(Committee::default());
+            self.saved.committees.len() as Slot - 1
+        })
+    }
+
+    /// The roster that the order would make.
+    pub(super) fn check_order(&self, signed: &SignedOrder, now: Millis) -> Result<Roster, Refusal> {
+        let roster = self.saved.roster.as_ref().ok_or(Refusal::NoSuchCommittee)?;
+        let fleet = &self.committee(self.slot_of(Name::fleet())?).live().epoch;
+        signed.check_authority(fleet, now)?;
+        roster.apply(&signed.order).map_err(Refusal::order)
+    }
+
+    pub(super) fn apply_order(&mut self, signed: Arc<SignedOrder>) {
+        if let Ok(roster) = self.check_order(&signed, self.saved.time_ms) {
+            self.saved.roster = Some(roster);
+            self.saved.ledger.append(Record::Roster(signed));
+        }
+    }
+
+    /// What a leader logs right after `command`, if that is an order. It shares the order's entry,
+    /// so that no roster is made without the receipt of a node that was trusted before it.
+    pub fn receipt_for(
+        &self,
+        command: &Command,
+        sign: impl FnOnce(&[u8]) -> Receipt,
+    ) -> Option<Command> {
+        let Command::Order(signed) = command else { return None };
+        let next = self.saved.roster.as_ref()?.apply(&signed.order).ok()?;
+        let receipt = sign(&RosterReceipt::message(&next.hash(self.fleet_genesis.network())));
+        Some(Command::RosterReceipt(Box::new(RosterReceipt { version: next.version(), receipt })))
+    }
+
+    pub(super) fn apply_roster_receipt(&mut self, receipt: RosterReceipt) {
+        let network = self.fleet_genesis.network();
+        if self.saved.roster.as_ref().is_some_and(|roster| receipt.is_for(&roster.hash(network))) {
+            self.saved.ledger.append(Record::RosterReceipt(receipt));
+        }
+    }
+}

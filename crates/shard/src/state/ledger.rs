@@ -1,0 +1,223 @@
+//! The shard's own end of its ledger: the records that the fleet may not hold yet.
+
+use super::Salvage;
+use quorate_protocol::ledger::{Ballot, EntryId, Head, Placement, Record};
+use quorate_protocol::{Link, NodeId};
+use std::{collections::VecDeque, sync::Arc};
+
+pub struct Ledger {
+    pub(super) ballot: Ballot,
+    pub(super) needs_sweep: bool,
+    /// Whether a majority of the fleet has accepted `ballot`.
+    pub(super) established: bool,
+    pub(super) witnessed: Head,
+    /// The records after `witnessed`, each with the head that it makes.
+    pub(super) tail: VecDeque<(Head, Record)>,
+    pub(super) placement: Placement,
+    pub(super) roster_version: u64,
+    /// Absent until the shard leaves version 1, whose ledgers have no marks.
+    pub(super) marks: Option<Marks>,
+}
+
+/// A term's first record is a mark. Two terms can write the same link, each after other entries,
+/// so without it a ledger would not tell which of their logs it belongs to.
+#[derive(Default)]
+pub(super) struct Marks {
+    /// The entry that is being applied, or was last.
+    pub entry: EntryId,
+    /// The position of its term's first mark.
+    pub first_of_term: Option<u64>,
+    /// An ending waits for a mark, which must therefore be the next record.
+    pub is_owed: bool,
+}
+
+impl Ledger {
+    pub(super) fn new(founders: &[NodeId]) -> Self {
+        Self {
+            ballot: Ballot::default(),
+            needs_sweep: true,
+            established: false,
+            witnessed: Head::EMPTY,
+            tail: VecDeque::new(),
+            placement: Placement::first(0, founders),
+            roster_version: 0,
+            marks: None,
+        }
+    }
+
+    /// The ballot to publish under, unless the witnesses must be swept first.
+    pub fn ballot(&self) -> Option<Ballot> {
+        (!self.needs_sweep).then_some(self.ballot)
+    }
+
+    /// Whether a new leader may serve without first hearing from the fleet.
+    pub fn is_established(&self) -> bool {
+        self.established && !self.needs_sweep
+    }
+
+    /// The prefix that the log has marked as witnessed. A leader may know of more.
+    pub fn witnessed(&self) -> Head {
+        self.witnessed
+    }
+
+    pub fn head(&self) -> Head {
+        self.tail.back().map_or(self.witnessed, |(head, _)| *head)
+    }
+
+    /// The head at `length`, if that is from the witnessed prefix on.
+    pub fn head_at(&self, length: u64) -> Option<Head> {
+        match length.checked_sub(self.witnessed.length)? {
+            0 => Some(self.witnessed),
+            past => self.tail.get(past as usize - 1).map(|(head, _)| *head),
+        }
+    }
+
+    /// Whether nothing of `other` is missing here.
+    pub fn extends(&self, other: Head) -> bool {
+        other.length < self.witnessed.length || self.head_at(other.length) == Some(other)
+    }
+
+    pub fn records_after(&self, length: u64) -> impl Iterator<Item = &Record> {
+        self.tail.iter().filter(move |(head, _)| head.length > length).map(|(_, record)| record)
+    }
+
+    /// Whether a change of placement lies past `length`.
+    pub fn moves_after(&self, length: u64) -> bool {
+        self.records_after(length).any(|record| matches!(record, Record::Placement(_)))
+    }
+
+    /// Whether a change of witnesses lies past `length`.
+    pub fn changes_witnesses_after(&self, length: u64) -> bool {
+        self.records_after(length).any(|record| matches!(record, Record::Witnesses(_)))
+    }
+
+    pub(super) fn links(&self) -> impl Iterator<Item = &Arc<Link>> {
+        self.tail.iter().filter_map(
+            |(_, record)| if let Record::Link(link) = record { Some(link) } else { None },
+        )
+    }
+
+    pub fn placement(&self) -> &Placement {
+        &self.placement
+    }
+
+    pub fn roster_version(&self) -> u64 {
+        self.roster_version
+    }
+
+    /// After an election by every replica, the log may be older than what was reported.
+    pub(super) fn require_sweep(&mut self) {
+        self.needs_sweep = true;
+    }
+
+    /// Records the voters, if they have changed.
+    pub(super) fn place(&mut self, placement: Placement) {
+        let Placement { lineage, voters, outgoing, .. } = &self.placement;
+        if (lineage, voters, outgoing)
+            != (&placement.lineage, &placement.voters, &placement.outgoing)
+        {
+            self.append(Record::Placement(placement.clone()));
+            self.placement = placement;
+        }
+    }
+
+    /// Returns the record's position.
+    pub(super) fn append(&mut self, record: Record) -> u64 {
+        if self.marks.as_ref().is_some_and(|it| it.is_owed || it.first_of_term.is_none()) {
+            self.mark();
+        }
+        self.push(record)
+    }
+
+    fn push(&mut self, record: Record) -> u64 {
+        let head = self.head().after(&record);
+        self.tail.push_back((head, record));
+        head.length
+    }
+
+    pub(super) fn has_marks(&self) -> bool {
+        self.marks.is_some()
+    }
+
+    /// Must come before each entry is applied.
+    pub(super) fn enter(&mut self, entry: EntryId) {
+        if let Some(marks) = &mut self.marks
+            && std::mem::replace(&mut marks.entry, entry).term != entry.term
+        {
+            marks.first_of_term = None;
+        }
+    }
+
+    fn marks_mut(&mut self) -> &mut Marks {
+        self.marks.as_mut().expect("only version 1 has no marks")
+    }
+
+    /// Returns the mark's position.
+    pub(super) fn mark(&mut self) -> u64 {
+        let entry = self.marks_mut().entry;
+        let position = self.push(Record::Mark(entry));
+        let marks = self.marks_mut();
+        marks.first_of_term.get_or_insert(position);
+        marks.is_owed = false;
+        position
+    }
+
+    /// Whether an ending waits for a mark that nobody has logged.
+    pub fn owes_mark(&self) -> bool {
+        self.marks.as_ref().is_some_and(|marks| marks.is_owed)
+    }
+
+    /// Returns the position that the mark will have.
+    pub(super) fn owe_mark(&mut self) -> u64 {
+        self.marks_mut().is_owed = true;
+        self.head().length + 1
+    }
+
+    /// The position that this term's first mark has, or will have.
+    pub(super) fn mark_of_term(&self) -> u64 {
+        let first = self.marks.as_ref().map_or(Some(0), |marks| marks.first_of_term);
+        first.unwrap_or(self.head().length + 1)
+    }
+
+    pub(super) fn owe_mark_of_term(&mut self) -> u64 {
+        self.marks_mut().first_of_term.unwrap_or_else(|| self.owe_mark())
+    }
+
+    /// A position that reveals every record but the marks.
+    pub(super) fn last_change(&self) -> u64 {
+        let last = self.tail.iter().rfind(|(_, record)| !matches!(record, Record::Mark(_)));
+        last.map_or(0, |(head, _)| head.length)
+    }
+
+    pub(super) fn witness_by(&mut self, roster_version: u64) {
+        if roster_version > self.roster_version {
+            self.roster_version = roster_version;
+            self.append(Record::Witnesses(roster_version));
+        }
+    }
+
+    pub(super) fn mark_witnessed(&mut self, ballot: Ballot, length: u64) {
+        if let Some(head) = self.head_at(length).filter(|_| ballot == self.ballot) {
+            self.tail.drain(..(head.length - self.witnessed.length) as usize);
+            (self.witnessed, self.established) = (head, true);
+        }
+    }
+
+    pub(super) fn adopt(&mut self, ballot: Ballot, placement: Placement) {
+        (self.ballot, self.needs_sweep, self.established) = (ballot, false, false);
+        self.place(placement);
+    }
+
+    /// Becomes the witnesses' ledger, and returns its length.
+    pub(super) fn replace(&mut self, salvage: &Salvage) -> u64 {
+        self.witnessed = salvage.witnessed;
+        self.placement = salvage.placement.clone();
+        self.roster_version = salvage.roster_version;
+        self.tail.clear();
+        for record in &salvage.rest.tail {
+            self.push(record.clone());
+        }
+        self.marks.iter_mut().for_each(|marks| marks.first_of_term = None);
+        self.head().length
+    }
+}

@@ -1,0 +1,225 @@
+//! How a shard goes on after it may have lost data: under a new generation.
+//!
+//! An election by every replica leaves the best log that is *left*. It may lack a committed suffix,
+//! and it may end in entries that a later, lost term had overwritten. The witnesses tell only so much:
+//!
+//! - If they hold a record that the log lacks, data was lost. The shard is *salvaged* from them.
+//! - Otherwise it may have been a mere power cut, so nothing acknowledged may change. The state
+//!   stays, and its open items are *doubted*: they can end only as [`endings`](super::endings) allows.
+//!
+//! Either way, no request signed before is accepted after, and an id that is not found reads as
+//! interrupted. `journal/rollbacks.md` has the argument, and the schedule that needs each rule.
+
+use super::{Adoption, FIRST_PROPOSAL, Salvage, Salvaged, Serial, ShardState};
+use quorate_protocol::ledger::{Ballot, Record};
+use quorate_protocol::reply::{Gap, GapCause, Outcome};
+use quorate_protocol::{Generation, Link, MAX_SUBMIT_WINDOW_MS, Millis, Name};
+use std::{collections::BTreeSet, sync::Arc};
+
+/// How far most clocks must be behind a shard's time before it is set back. Less mends itself.
+pub const MAX_TIME_AHEAD_MS: Millis = 10_000;
+/// Past this many gaps, the oldest two become one.
+const MAX_GAPS: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Recovery {
+    /// The generations before the present one.
+    pub used: BTreeSet<Generation>,
+    /// The ledger position of the present generation, which every answer reveals.
+    pub position: u64,
+    /// Elections by every replica since the last adoption. Those under version 1 are not counted.
+    pub elections: u64,
+    /// Items with lower serials were in the log at the last recovery.
+    pub doubted_decisions: Serial,
+    pub doubted_proposals: Serial,
+    pub gaps: Vec<Gap>,
+    /// The pieces of a salvage that have come ahead of the adoption with this ballot.
+    pub staged: Option<(Ballot, Salvaged)>,
+}
+
+/// The log's time before the entry that is being applied, and the likely time in that entry.
+#[derive(Clone, Copy)]
+pub(super) struct Times {
+    pub before_ms: Millis,
+    pub clocks_ms: Millis,
+}
+
+impl Recovery {
+    /// What becomes of an item that would end in `outcome`.
+    pub fn verdict(&self, serial: Serial, outcome: Outcome) -> Outcome {
+        let is_doubted = serial < self.doubted_decisions
+            || (FIRST_PROPOSAL..self.doubted_proposals).contains(&serial);
+        if is_doubted && excludes_nothing(outcome) { Outcome::Interrupted } else { outcome }
+    }
+
+    pub fn add_gap(&mut self, one_end: Millis, other_end: Millis, cause: GapCause) {
+        if self.gaps.len() == MAX_GAPS {
+            let (oldest, next) = (self.gaps.remove(0), &mut self.gaps[0]);
+            next.from_ms = next.from_ms.min(oldest.from_ms);
+            next.until_ms = next.until_ms.max(oldest.until_ms);
+            if oldest.cause == GapCause::Loss {
+                next.cause = GapCause::Loss;
+            }
+        }
+        let (from_ms, until_ms) = (one_end.min(other_end), one_end.max(other_end));
+        self.gaps.push(Gap { from_ms, until_ms, cause });
+    }
+}
+
+/// Whether an item could end like this here, and be approved in a lost part of the log.
+fn excludes_nothing(outcome: Outcome) -> bool {
+    matches!(outcome, Outcome::Expired | Outcome::Withdrawn)
+}
+
+impl ShardState {
+    pub(super) fn apply_stage(&mut self, ballot: Ballot, piece: Salvaged) {
+        let staged = &mut self.saved.recovery.staged;
+        staged.take_if(|(of, _)| *of != ballot);
+        staged.get_or_insert_with(|| (ballot, Salvaged::default())).1.extend(piece);
+    }
+
+    pub(super) fn apply_adoption(&mut self, adoption: Adoption, times: Times) {
+        let Adoption { ballot, placement, found, had_intact_quorum, salvage } = adoption;
+        // An earlier election, whose winner never got this far, may have followed a restart.
+        let is_intact =
+            std::mem::take(&mut self.saved.recovery.elections) == 1 && had_intact_quorum;
+        let staged = self.saved.recovery.staged.take().filter(|(of, _)| *of == ballot);
+        let ledger = &self.saved.ledger;
+        let reported = found.max(ledger.witnessed().length);
+        let has_served = ledger.established || reported > 0 || self.saved.generation != 0;
+        if !ledger.has_marks() {
+            self.recover_as_v1(ballot, salvage);
+        } else if let Some(mut salvage) = salvage {
+            let last = std::mem::replace(&mut salvage.rest, staged.unwrap_or_default().1);
+            salvage.rest.extend(last);
+            let from_ms = self.earliest_resident_ms().min(times.before_ms);
+            self.salvage(salvage);
+            self.saved.recovery.add_gap(from_ms, self.saved.time_ms, GapCause::Loss);
+            self.begin_generation(times);
+        } else if ledger.needs_sweep && has_served && !is_intact {
+            self.doubt(reported);
+            self.saved.recovery.add_gap(times.before_ms, self.saved.time_ms, GapCause::Restart);
+            self.begin_generation(times);
+        }
+        self.saved.ledger.adopt(ballot, placement);
+        if self.saved.roster.is_some() && self.slot_of(Name::fleet()).is_err() {
+            let slot = self.slot_for(Name::fleet());
+            let epoch = self.fleet_genesis.clone();
+            self.extend_chain(slot, Arc::new(Link::Genesis { epoch, founders: Vec::new() }));
+        }
+    }
+
+    /// Release 0.1.0 counted generations, began one only at a salvage, and renumbered its events.
+    fn recover_as_v1(&mut self, ballot: Ballot, salvage: Option<Salvage>) {
+        if let Some(salvage) = salvage {
+            let generation = self.saved.generation.max(salvage.generation) + 1;
+            self.salvage(salvage);
+            self.saved.generation = generation;
+            self.saved.ledger.append(Record::Generation(generation));
+        }
+        self.saved.events = self.saved.events.max(ballot.round.saturating_mul(1 << 40));
+        self.events.clear();
+    }
+
+    /// Keeps the state of a log that holds the first `reported` records, which are all that
+    /// anyone can have heard of.
+    fn doubt(&mut self, reported: u64) {
+        let saved = &mut self.saved;
+        saved.recovery.doubted_decisions = saved.next_decision;
+        saved.recovery.doubted_proposals = saved.next_proposal;
+
+        // Nobody has heard of these endings, and a lost term may have approved the item.
+        let unheard = saved.endings.gates.iter().filter(|(_, position)| **position > reported);
+        for serial in Vec::from_iter(unheard.map(|(serial, _)| *serial)) {
+            let outcome = match self.find_decision(serial) {
+                Some(at) => &mut self.saved.decisions[at].outcome,
+                None => &mut self.saved.proposals.get_mut(&serial).expect("it is gated").outcome,
+            };
+            if excludes_nothing(*outcome) {
+                *outcome = Outcome::Interrupted;
+            }
+        }
+
+        // A lost term may have opened the same request before the rotation that this log puts first.
+        let is_unheard = |book: &Self, at: usize| {
+            let decision = &book.saved.decisions[at];
+            book.committee(decision.slot).pinned(decision.epoch).position > reported
+        };
+        let mut dropped = BTreeSet::new();
+        for at in 0..self.saved.decisions.len() {
+            let (is_unheard, decision) = (is_unheard(self, at), &self.saved.decisions[at]);
+            let (serial, slot, epoch) = (decision.serial, decision.slot, decision.epoch);
+            let may_have_expired = decision.deadline_ms <= self.saved.endings.leased_until_ms;
+            if decision.outcome == Outcome::Open && (is_unheard || may_have_expired) {
+                self.end_decision(at, Outcome::Interrupted);
+            }
+            if is_unheard {
+                self.committee_mut(slot).pinned_mut(epoch).holders -= 1;
+                self.saved.endings.gates.remove(&serial);
+                dropped.insert(serial);
+            }
+        }
+        if !dropped.is_empty() {
+            self.saved.decisions.retain(|decision| !dropped.contains(&decision.serial));
+            self.reindex();
+        }
+    }
+
+    /// Takes the witnesses' word for every chain.
+    ///
+    /// Whatever is in memory may have ended otherwise in the part of the log that was lost, even if it
+    /// has ended here: this log's last entries need never have been committed before. So all of it is
+    /// dropped. Its id names an old generation, so it reads as interrupted and cannot be opened again.
+    fn salvage(&mut self, salvage: Salvage) {
+        let trusted = self.saved.ledger.witnessed().length;
+        self.saved.committees.iter_mut().for_each(|committee| committee.rewind(trusted));
+        self.saved.decisions.clear();
+        self.saved.proposals.clear();
+        self.saved.endings = Default::default();
+
+        let position = self.saved.ledger.replace(&salvage);
+        for epoch in salvage.rest.epochs {
+            let slot = self.slot_for(epoch.committee());
+            let committee = self.committee_mut(slot);
+            if !committee.is_founded() || committee.live().epoch.number() < epoch.number() {
+                committee.activate(epoch, position);
+            }
+        }
+        self.saved.roster = salvage.roster;
+        self.saved.recovery.used.extend(salvage.generations);
+        self.reindex();
+    }
+
+    /// No item in memory opened before this.
+    fn earliest_resident_ms(&self) -> Millis {
+        let decisions = self.saved.decisions.iter().map(|decision| decision.opened_ms);
+        let proposals = self.saved.proposals.values().map(|rotation| rotation.id.submit_by_ms());
+        let proposals = proposals.map(|submit_by| submit_by.saturating_sub(MAX_SUBMIT_WINDOW_MS));
+        decisions.chain(proposals).min().unwrap_or(Millis::MAX)
+    }
+
+    /// Most clocks ran ahead, and have been corrected. Requests that the wrong time had made too
+    /// late would be in time again, and those already archived would run twice, but for the new generation.
+    pub(super) fn apply_time_set_back(&mut self, times: Times) {
+        if times.clocks_ms + MAX_TIME_AHEAD_MS <= self.saved.time_ms {
+            self.saved.recovery.add_gap(times.clocks_ms, self.saved.time_ms, GapCause::Restart);
+            self.saved.time_ms = times.clocks_ms;
+            self.saved.endings.leased_until_ms = 0;
+            self.begin_generation(times);
+        }
+    }
+
+    /// Counting would not do. Copy a stopped fleet at generation 4, start it, and it serves under 5.
+    /// Put the copy back, and it would serve under 5 again, with no trace of the first 5's decisions.
+    /// So the number comes from the clock, which the copy does not hold.
+    fn begin_generation(&mut self, Times { clocks_ms, .. }: Times) {
+        let saved = &mut self.saved;
+        saved.recovery.used.extend([0, saved.generation]);
+        let mut candidates = (0..=Generation::MAX).map(|step| step.wrapping_add(clocks_ms as u16));
+        saved.generation = candidates
+            .find(|generation| !saved.recovery.used.contains(generation))
+            .expect("a generation used twice would let old requests run again");
+        saved.recovery.position = saved.ledger.append(Record::Generation(saved.generation));
+        self.events.clear();
+    }
+}

@@ -1,0 +1,219 @@
+//! Roles, limits, time and memory.
+
+use crate::shard::{LIFE_MS, Shard, config, key};
+use quorate_protocol::Choice::{Approve, Reject, Withdraw};
+use quorate_protocol::reply::{Change, Items, Outcome::*};
+use quorate_protocol::*;
+
+#[test]
+fn weights_count_and_an_opener_need_not_vote() {
+    let mut first = config("abcr", 4);
+    (first.members[0].weight, first.members[2].may_open, first.members[3].weight) = (3, false, 0);
+    let mut shard = Shard::with(Limits::default(), first);
+    assert_eq!(shard.open('c'), Err(Refusal::NotAnOpener { epoch: 1 }));
+    assert_eq!(shard.propose('r', config("r", 1)), Err(Refusal::NotAVoter { epoch: 1 }));
+    let [passed, vetoed, withdrawn] = [(); 3].map(|()| shard.open('r').unwrap());
+    assert_eq!(shard.vote(&passed, 'r', Approve), Err(Refusal::NotAVoter { epoch: 1 }));
+    assert_eq!(shard.approve(&passed, "ab"), Approved);
+    assert_eq!(shard.vote(&vetoed, 'a', Reject), Ok(Rejected));
+    assert_eq!(shard.vote(&withdrawn, 'a', Withdraw), Err(Refusal::NotTheAuthor));
+    assert_eq!(shard.vote(&withdrawn, 'r', Withdraw), Ok(Withdrawn));
+}
+
+#[test]
+fn a_frozen_committee_opens_nothing_but_votes_and_rotates() {
+    let mut shard = Shard::new("abc", 2);
+    let earlier = shard.open('a').unwrap();
+    shard.rotate(Config { frozen: true, ..config("abc", 2) });
+    assert_eq!(shard.open('a'), Err(Refusal::Frozen { epoch: 2 }));
+    assert_eq!(shard.approve(&earlier, "ab"), Approved);
+    shard.rotate(config("abc", 2));
+    shard.open('a').unwrap();
+}
+
+#[test]
+fn a_member_cannot_crowd_out_their_own_removal() {
+    let limits = Limits { open_per_member: 2, proposals_per_member: 2, ..Limits::default() };
+    let mut shard = Shard::with(limits, config("abm", 2));
+    for _ in 0..2 {
+        shard.open('m').unwrap();
+        let noise = shard.propose('m', config("m", 1)).unwrap();
+        shard.vote(&noise, 'm', Withdraw).unwrap();
+    }
+    assert_eq!(shard.open('m'), Err(Refusal::limit("open_per_member", 2u32)));
+    assert_eq!(
+        shard.propose('m', config("m", 1)),
+        Err(Refusal::limit("proposals_per_member", 2u32))
+    );
+    shard.open('a').unwrap();
+    shard.rotate(config("ab", 2));
+}
+
+#[test]
+fn rotations_and_foundings_are_limited_by_the_minute() {
+    let limits = Limits { rotations_per_min: 1, foundings_per_min: 1, ..Limits::default() };
+    let mut shard = Shard::with(limits, config("a", 1));
+    shard.rotate(config("a", 1));
+    assert_eq!(shard.propose('a', config("a", 1)), Err(Refusal::limit("rotations_per_min", 1u32)));
+    let treasury = std::mem::replace(&mut shard.name, "payroll".parse().unwrap());
+    assert_eq!(
+        shard.run(shard.founding(config("b", 1))),
+        Err(Refusal::limit("foundings_per_min", 1u32))
+    );
+    shard.wait(60_000);
+    shard.run(shard.founding(config("b", 1))).unwrap();
+    shard.name = treasury;
+    shard.rotate(config("a", 1));
+}
+
+#[test]
+fn time_never_goes_back_and_a_late_request_stays_refused() {
+    let mut shard = Shard::new("ab", 2);
+    let (late, decision) = (shard.opening('a'), shard.open('a').unwrap());
+    shard.wait(LIFE_MS);
+    shard.now -= 3_600_000;
+    assert!(matches!(shard.submit_open(&late), Err(Refusal::TooLate { .. })));
+    assert_eq!(shard.outcome(&decision), Expired);
+}
+
+#[test]
+fn an_oversized_payload_is_refused() {
+    let mut shard = Shard::new("a", 1);
+    let open = quorate_protocol::Open {
+        payload: Payload(vec![0; MAX_PAYLOAD_BYTES + 1].into()),
+        ..shard.opening('a').body
+    };
+    assert!(
+        shard
+            .submit_open(&open.sign(key('a')))
+            .unwrap_err()
+            .to_string()
+            .contains("the limit is 131072")
+    );
+}
+
+#[test]
+fn an_old_epoch_leaves_memory_with_its_last_decision() {
+    let mut shard = Shard::new("ab", 2);
+    shard.open('a').unwrap();
+    (0..5).for_each(|_| shard.rotate(config("ab", 2)));
+    shard.restart();
+    assert_eq!((shard.book.resident_epochs(), shard.book.resident_items()), (2, 1));
+    shard.wait(LIFE_MS);
+    shard.restart();
+    assert_eq!((shard.book.resident_epochs(), shard.book.resident_items()), (1, 0));
+}
+
+fn page(shard: &mut Shard, request: Request) -> Items {
+    let Ok(Reply::Items(items)) = shard.run(request) else { panic!("no list") };
+    *items
+}
+
+#[test]
+fn history_pages_through_archive_and_memory_once_each() {
+    let mut shard = Shard::new("ab", 2);
+    let mut opened = Vec::new();
+    for _ in 0..7 {
+        opened.push(shard.open('a').unwrap().id);
+        shard.wait(LIFE_MS / 3);
+    }
+    let (mut listed, mut after) = (Vec::new(), None);
+    loop {
+        shard.restart();
+        let request = Request::History { committee: shard.name, after, limit: 2 };
+        let items = page(&mut shard, request);
+        listed.extend(items.decisions.iter().map(|it| it.id));
+        let Some(next) = items.next else { break };
+        after = Some(next);
+    }
+    assert_eq!(listed, opened);
+}
+
+#[test]
+fn an_inbox_holds_what_a_key_can_still_vote_on() {
+    let mut shard = Shard::new("abc", 3);
+    let (voted, awaited) = (shard.open('a').unwrap(), shard.open('a').unwrap());
+    shard.approve(&voted, "c");
+    shard.rotate(config("ab", 2));
+    shard.open('a').unwrap();
+    let invitation = shard.propose('a', config("abn", 2)).unwrap();
+    let mut inbox = |who| {
+        let topic = Topic::Inbox { key: key(who).public_key(), shard: 0 };
+        let items = page(&mut shard, Request::Pending { topic, after: None, limit: 10 });
+        Vec::from_iter(
+            items.decisions.iter().map(|it| it.id).chain(items.proposals.iter().map(|it| it.id)),
+        )
+    };
+    assert_eq!(
+        [inbox('c'), inbox('n'), inbox('x')],
+        [vec![awaited.id], vec![invitation.id], vec![]]
+    );
+}
+
+#[test]
+fn a_watch_resumes_exactly_or_says_that_it_cannot() {
+    let mut shard = Shard::new("a", 1);
+    let (topic, start) = (Topic::Committee(shard.name), shard.book.cursor());
+    let decision = shard.open('a').unwrap();
+    shard.rotate(config("a", 1));
+    shard.approve(&decision, "a");
+    let Ok(Reply::Events(page)) =
+        shard.run(Request::Events { topic, after: Some(start), wait_ms: 0 })
+    else {
+        panic!()
+    };
+    let outcome =
+        |change| if let Change::Item { outcome, .. } = change { Some(outcome) } else { None };
+    let seen: Vec<_> =
+        page.events.iter().map(|event| (event.epoch, outcome(event.change))).collect();
+    assert_eq!(
+        seen,
+        [(1, Some(Open)), (1, Some(Open)), (2, None), (1, Some(Executed)), (1, Some(Approved))]
+    );
+
+    shard.restart();
+    assert!(shard.run(Request::Events { topic, after: Some(page.cursor), wait_ms: 0 }).is_ok());
+    assert_eq!(
+        shard.run(Request::Events { topic, after: Some(start), wait_ms: 0 }),
+        Err(Refusal::CursorExpired)
+    );
+}
+
+#[test]
+fn a_signature_that_was_wrongly_admitted_is_skipped_by_every_replica() {
+    let mut shard = Shard::new("a", 1);
+    let live = shard.live();
+    let (proposal, item) = shard.proposing(&live, 'a', config("a", 1));
+    for sound in [proposal, item.vote('a', Approve)] {
+        let mut forged = sound.clone();
+        match &mut forged {
+            Request::Propose(proposal) => proposal.signature.0[0] ^= 1,
+            Request::Vote(vote) => vote.signature.0[0] ^= 1,
+            _ => unreachable!(),
+        }
+        assert_eq!(shard.run_unchecked(&forged), Some(Err(Refusal::BadSignature.into())));
+        shard.run(sound).unwrap();
+    }
+    assert_eq!(shard.outcome(&item), Executed);
+}
+
+#[test]
+fn no_number_that_javascript_would_round_is_accepted() {
+    let mut shard = Shard::new("a", 1);
+    let living = |max_life_ms| Config { max_life_ms, ..config("a", 1) };
+    let is_refused = |refusal: Refusal| refusal.to_string().contains("9007199254740991");
+    assert!(is_refused(shard.propose('a', living(1 << 53)).unwrap_err()));
+    shard.rotate(living((1 << 53) - 1));
+    shard.name = "payroll".parse().unwrap();
+    assert!(is_refused(shard.run(shard.founding(living(1 << 53))).unwrap_err()));
+
+    let order = fleet::SignedOrder {
+        order: fleet::Order::WriteOff { nodes: vec![0] },
+        epoch_hash: shard.charter.fleet_genesis().hash(),
+        deadline_ms: 1 << 53,
+        approvals: Vec::new(),
+    };
+    assert!(is_refused(shard.run(Request::Order(order.into())).unwrap_err()));
+    shard.charter.limits.max_life_ms = 1 << 53;
+    assert!(shard.charter.check().is_ok() && shard.charter.check_new().is_err());
+}

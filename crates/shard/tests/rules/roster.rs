@@ -1,0 +1,95 @@
+//! Where the plan puts shards, and which roster changes are allowed.
+
+use crate::shard::config;
+use quorate_crypto::SecretKey;
+use quorate_protocol::fleet::{Charter, FleetError, Node, Order, Roster};
+use quorate_protocol::{NodeId, Nonce};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Three nodes to a machine, and machines dealt over five zones.
+fn node(id: NodeId) -> Node {
+    let key = SecretKey::from_seed(quorate_crypto::Hash::of(&id.to_be_bytes()).0).public_key();
+    let (machine, address) = (id / 3, |port| format!("m{}:{port}", id / 3));
+    Node {
+        id,
+        key,
+        peer_address: address(id % 3),
+        client_address: address(9),
+        zone: format!("z{}", machine % 5),
+    }
+}
+
+fn found(nodes: u32, shards: u32) -> Roster {
+    let nodes = (0..nodes).map(node).collect();
+    let charter = Charter {
+        retention_ms: None,
+        nonce: Nonce::ZERO,
+        shards,
+        replicas: 5,
+        limits: Default::default(),
+        fleet: config("z", 1),
+        nodes,
+    };
+    charter.check().unwrap();
+    charter.roster()
+}
+
+fn change(
+    roster: &Roster,
+    put: impl Iterator<Item = NodeId>,
+    remove: impl Iterator<Item = NodeId>,
+) -> Result<Roster, FleetError> {
+    roster.apply(&Order::ChangeRoster {
+        from_version: roster.version(),
+        put: put.map(node).collect(),
+        remove: remove.collect(),
+    })
+}
+
+#[test]
+fn at_full_size_each_shard_spans_five_zones_and_each_node_has_four_peers() {
+    let roster = found(3000, 600);
+    let mut peers: BTreeMap<NodeId, BTreeSet<NodeId>> = BTreeMap::new();
+    for replicas in (0..600).map(|shard| roster.planned(shard)) {
+        let zones: BTreeSet<_> =
+            replicas.iter().map(|id| &roster.node(*id).unwrap().zone).collect();
+        assert_eq!(zones.len(), 5);
+        replicas.iter().for_each(|id| peers.entry(*id).or_default().extend(replicas));
+    }
+    assert_eq!(peers.len(), 3000);
+    assert!(peers.values().all(|cell| cell.len() == 5));
+}
+
+#[test]
+fn leaders_are_spread_evenly() {
+    let roster = found(5, 20);
+    assert!((0..5).all(|id| (0..20).filter(|shard| roster.planned(*shard)[0] == id).count() == 4));
+}
+
+#[test]
+fn replacing_one_node_moves_one_replica_of_its_shards_and_nothing_else() {
+    let before = found(60, 24);
+    let after = change(&before, 60..61, 7..8).unwrap();
+    for shard in 0..24 {
+        let leaving: Vec<_> =
+            before.planned(shard).iter().filter(|id| !after.planned(shard).contains(id)).collect();
+        assert!(leaving.iter().all(|id| **id == 7), "shard {shard} leaves {leaving:?}");
+    }
+}
+
+#[test]
+fn every_size_from_five_to_fifty_and_back_has_a_whole_plan() {
+    let mut roster = found(5, 20);
+    for step in 5..95 {
+        let (put, remove) =
+            if step < 50 { (step..step + 1, 0..0) } else { (0..0, step - 50..step - 49) };
+        roster = change(&roster, put, remove).unwrap();
+        for shard in 0..20 {
+            let replicas: BTreeSet<_> =
+                roster.planned(shard).iter().filter_map(|id| roster.position(*id)).collect();
+            assert_eq!(replicas.len(), 5, "shard {shard} after step {step}");
+        }
+    }
+    assert!(matches!(change(&roster, 0..0, 49..50), Err(FleetError::Size { nodes: 4, .. })));
+    assert_eq!(change(&roster, 3..4, 0..0), Err(FleetError::Node(3, "its number was used before")));
+}

@@ -1,0 +1,357 @@
+//! One shard's book with its past in memory, driven as a leader drives it.
+
+use quorate_crypto::{BulkVerifier, Hash, SecretKey};
+use quorate_protocol::fleet::{Charter, Node};
+use quorate_protocol::ledger::{Ballot, EntryId, Record};
+use quorate_protocol::proof::{Certificate, Chain, Receipt, Trust};
+use quorate_protocol::reply::{Outcome, Tally};
+use quorate_protocol::*;
+use quorate_shard::state::Command;
+use quorate_shard::state::{
+    ArchiveReader, Batch, Clocks, FORMAT, LogIndex, Settled, ShardState, Slot,
+};
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+pub const LIFE_MS: Millis = 10_000;
+pub static VERIFIER: LazyLock<Arc<BulkVerifier>> = LazyLock::new(Arc::default);
+
+/// Members are single letters. An upper-case letter is the same member with a second key.
+pub fn key(who: char) -> &'static SecretKey {
+    static KEYS: LazyLock<Vec<SecretKey>> =
+        LazyLock::new(|| (0..128).map(|seed| SecretKey::from_seed([seed; 32])).collect());
+    &KEYS[who as usize]
+}
+
+pub fn config(members: &str, threshold: Weight) -> Config {
+    let member = |who: char| {
+        Member::voter(who.to_lowercase().to_string().parse().unwrap(), key(who).public_key())
+    };
+    Config::new(members.chars().map(member).collect(), threshold)
+}
+
+pub struct Shard {
+    pub book: ShardState,
+    pub charter: Charter,
+    pub now: Millis,
+    /// The committee that the helpers below act on.
+    pub name: Name,
+    disk: Disk,
+    nonces: u128,
+}
+
+#[derive(Default)]
+struct Disk {
+    log: Vec<Batch>,
+    archive: BTreeMap<(Slot, u64, Hash), Vec<u8>>,
+    links: BTreeMap<(Name, EpochNumber), Arc<Link>>,
+}
+
+impl ArchiveReader for Disk {
+    fn archived(&self, slot: Slot, id: &Id) -> Result<Option<Vec<u8>>, Failure> {
+        Ok(self.archive.get(&(slot, id.stamp(), id.hash())).cloned())
+    }
+
+    fn archived_after(
+        &self,
+        slot: Slot,
+        after: Option<&Id>,
+        limit: usize,
+    ) -> Result<Vec<Vec<u8>>, Failure> {
+        let after = after.map(|id| (id.stamp(), id.hash()));
+        let later = self
+            .archive
+            .iter()
+            .filter(|((of, stamp, hash), _)| *of == slot && Some((*stamp, *hash)) > after);
+        Ok(later.take(limit).map(|(_, record)| record.clone()).collect())
+    }
+
+    fn links(
+        &self,
+        committee: Name,
+        first: EpochNumber,
+        last: EpochNumber,
+    ) -> Result<Vec<Arc<Link>>, Failure> {
+        Ok((first..=last)
+            .map_while(|number| self.links.get(&(committee, number)).cloned())
+            .collect())
+    }
+
+    fn batch(&self, index: LogIndex) -> Result<Batch, Failure> {
+        Ok(self.log[index as usize - 1].clone())
+    }
+
+    fn is_whole(&self) -> bool {
+        true
+    }
+
+    fn unreadable(&self, why: stored::Unreadable) -> Failure {
+        panic!("{why}")
+    }
+
+    fn receipt(&self, message: &[u8]) -> Receipt {
+        Receipt::new(key('#'), message)
+    }
+}
+
+impl Shard {
+    /// A shard with one committee, `treasury`.
+    pub fn new(members: &str, threshold: Weight) -> Self {
+        Self::with(Limits::default(), config(members, threshold))
+    }
+
+    pub fn with(limits: Limits, first: Config) -> Self {
+        let (peer_address, client_address) = ("host:1".into(), "host:2".into());
+        let nodes = vec![Node {
+            id: 0,
+            key: key('#').public_key(),
+            peer_address,
+            client_address,
+            zone: "a".into(),
+        }];
+        let charter = Charter {
+            retention_ms: None,
+            nonce: Nonce::ZERO,
+            shards: 1,
+            replicas: 1,
+            limits,
+            fleet: config("z", 1),
+            nodes,
+        };
+        let book = ShardState::new(&charter, &charter.roster(), 0, VERIFIER.clone());
+        let name = "treasury".parse().unwrap();
+        let mut shard =
+            Self { book, charter, now: 1_800_000_000_000, name, disk: Disk::default(), nonces: 0 };
+        shard.run(shard.founding(first)).unwrap();
+        shard
+    }
+
+    pub fn founding(&self, first: Config) -> Request {
+        let epoch = Epoch::first(self.charter.network(), self.name, first).unwrap();
+        let founders = ('A'..='z').map(key).filter(|key| epoch.member(&key.public_key()).is_some());
+        Request::Found(Arc::new(Link::found(epoch.clone(), founders)))
+    }
+
+    /// Puts the requests into one entry, and answers them after it.
+    pub fn run_together(&mut self, requests: Vec<Request>) -> Vec<Result<Reply, Refusal>> {
+        let admitted: Vec<_> = admit(requests, &VERIFIER).collect();
+        self.log(
+            admitted
+                .iter()
+                .flatten()
+                .filter_map(|request| self.book.prepare(request, Clocks::at(self.now)))
+                .collect(),
+        );
+        let mut answer = |request: Verified| loop {
+            match self
+                .book
+                .answer(&request, Clocks::at(self.now), &self.disk)
+                .map(|gated| gated.answer)
+            {
+                Some(Ok(reply)) => return Ok(reply),
+                Some(Err(Failure::Refused(refusal))) => return Err(refusal),
+                Some(Err(unknown)) => panic!("{unknown}"),
+                None => self.log(vec![
+                    self.book
+                        .prepare(&request, Clocks::at(self.now))
+                        .expect("an unanswered request can run"),
+                ]),
+            }
+        };
+        admitted.into_iter().map(|request| answer(request?)).collect()
+    }
+
+    pub fn run(&mut self, request: Request) -> Result<Reply, Refusal> {
+        self.run_together(vec![request]).remove(0)
+    }
+
+    /// Runs a request whose signature the node where it entered has wrongly let through.
+    pub fn run_unchecked(&mut self, request: &Request) -> Option<Answer> {
+        self.log(self.book.prepare(request, Clocks::at(self.now)).into_iter().collect());
+        self.book.answer(request, Clocks::at(self.now), &self.disk).map(|gated| gated.answer)
+    }
+
+    /// Applies one entry, and has the fleet witness it at once.
+    fn log(&mut self, mut commands: Vec<Command>) {
+        commands.insert(
+            0,
+            Command::Witnessed {
+                ballot: Ballot::default(),
+                length: self.book.ledger().head().length,
+            },
+        );
+        if self.book.ledger().owes_mark() {
+            commands.insert(1, Command::Mark { lease_ms: 0 });
+        }
+        let batch = Batch { clocks: Clocks::at(self.now), commands, ..Batch::default() };
+        self.disk.log.push(batch.clone());
+        self.book.apply(EntryId { term: 1, index: self.disk.log.len() as LogIndex }, batch);
+        for record in self.book.ledger().records_after(0) {
+            if let Record::Link(link) = record {
+                self.disk
+                    .links
+                    .insert((link.epoch().committee(), link.epoch().number()), link.clone());
+            }
+        }
+    }
+
+    pub fn wait(&mut self, span_ms: Millis) {
+        self.now += span_ms;
+        self.log(Vec::new());
+    }
+
+    /// Takes a checkpoint, and carries on with a new book that knows only that.
+    pub fn restart(&mut self) {
+        // One entry for a mark that is owed, and one to say that it was witnessed.
+        (0..2).for_each(|_| self.wait(0));
+        let settled = Settled { index: self.disk.log.len() as LogIndex, time_ms: self.now };
+        let (mut bytes, archive) = (Vec::new(), &mut self.disk.archive);
+        self.book.checkpoint(settled, &mut bytes, |slot, id, record| {
+            assert!(
+                archive.insert((slot, id.stamp(), id.hash()), record.to_vec()).is_none(),
+                "archived twice"
+            );
+        });
+        self.book = ShardState::new(&self.charter, &self.charter.roster(), 0, VERIFIER.clone());
+        self.book.restore(FORMAT, &bytes).unwrap();
+    }
+
+    pub fn live(&mut self) -> Arc<Epoch> {
+        let Ok(Reply::Committee(view)) = self.run(Request::Committee { committee: self.name })
+        else {
+            panic!("no committee")
+        };
+        view.epoch
+    }
+
+    pub fn terms(&mut self) -> Terms {
+        self.nonces += 1;
+        let deadline_ms = self.now + LIFE_MS;
+        Terms {
+            generation: 0,
+            nonce: Nonce(self.nonces.to_be_bytes()),
+            submit_by_ms: deadline_ms,
+            deadline_ms,
+        }
+    }
+
+    pub fn opening(&mut self, by: char) -> Signed<Open> {
+        let (genesis, terms, payload) =
+            (self.live().genesis(), self.terms(), Payload(b"pay 5".to_vec().into()));
+        Open { committee: self.name, genesis, opener: key(by).public_key(), terms, payload }
+            .sign(key(by))
+    }
+
+    pub fn submit_open(&mut self, open: &Signed<Open>) -> Result<Item, Refusal> {
+        let Reply::Opened(opened) = self.run(Request::Open(Box::new(open.clone())))? else {
+            panic!("not opened")
+        };
+        let epoch = self.disk.links[&(self.name, opened.tally.epoch)].epoch().clone();
+        assert_eq!(epoch.hash(), opened.epoch_hash);
+        Ok(Item { subject: Subject::Decision, id: open.body.id(), epoch })
+    }
+
+    pub fn open(&mut self, by: char) -> Result<Item, Refusal> {
+        let open = self.opening(by);
+        self.submit_open(&open)
+    }
+
+    pub fn proposing(&mut self, parent: &Arc<Epoch>, by: char, next: Config) -> (Request, Item) {
+        let next = Arc::new(parent.successor(next).unwrap());
+        let proposal = Proposal { next, proposer: key(by).public_key(), terms: self.terms() };
+        let item = Item { subject: Subject::Proposal, id: proposal.id(), epoch: parent.clone() };
+        (Request::Propose(Box::new(proposal.sign(key(by)))), item)
+    }
+
+    pub fn propose(&mut self, by: char, next: Config) -> Result<Item, Refusal> {
+        let live = self.live();
+        let (request, item) = self.proposing(&live, by, next);
+        self.run(request).map(|_| item)
+    }
+
+    pub fn vote(&mut self, item: &Item, by: char, choice: Choice) -> Result<Outcome, Refusal> {
+        self.run(item.vote(by, choice)).map(|reply| outcome_of(&reply))
+    }
+
+    /// Each of `voters` approves. Returns the outcome after the last.
+    pub fn approve(&mut self, item: &Item, voters: &str) -> Outcome {
+        voters
+            .chars()
+            .map(|by| self.vote(item, by, Choice::Approve).unwrap())
+            .fold(Outcome::Open, |_, last| last)
+    }
+
+    /// Rotates with the approval of as many members as it takes.
+    pub fn rotate(&mut self, next: Config) {
+        let live = self.live();
+        let has_a_say = |who: &char| live.weight_of(&key(*who).public_key()) > 0;
+        let item = self.propose(('A'..='z').find(has_a_say).unwrap(), next).unwrap();
+        assert!(
+            ('A'..='z').any(|by| self.vote(&item, by, Choice::Approve) == Ok(Outcome::Executed))
+        );
+    }
+
+    fn read(&mut self, item: &Item) -> Reply {
+        self.run(Request::Item {
+            committee: self.name,
+            subject: item.subject,
+            id: item.id,
+            wait_ms: 0,
+        })
+        .unwrap()
+    }
+
+    pub fn outcome(&mut self, item: &Item) -> Outcome {
+        outcome_of(&self.read(item))
+    }
+
+    pub fn tally(&mut self, item: &Item) -> Tally {
+        let Reply::Decision(view) = self.read(item) else { panic!("not a decision") };
+        view.tally
+    }
+
+    pub fn chain(&mut self) -> Chain {
+        let Ok(Reply::Chain(chain)) =
+            self.run(Request::Chain { committee: self.name, from: 1, limit: 1000 })
+        else {
+            panic!("no chain")
+        };
+        *chain
+    }
+
+    pub fn certificate(&mut self, item: &Item) -> Certificate {
+        let Ok(Reply::Certificate(it)) =
+            self.run(Request::Certificate { committee: self.name, id: item.id })
+        else {
+            panic!("no certificate")
+        };
+        *it
+    }
+
+    pub fn trust(&self) -> Trust {
+        self.charter.trust()
+    }
+}
+
+/// A decision with the epoch that it captured, or a proposal with the epoch that it names.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Item {
+    pub subject: Subject,
+    pub id: Id,
+    pub epoch: Arc<Epoch>,
+}
+
+impl Item {
+    pub fn vote(&self, by: char, choice: Choice) -> Request {
+        Request::Vote(Vote::sign(self.subject, &self.epoch, self.id, choice, key(by)))
+    }
+}
+
+pub fn outcome_of(reply: &Reply) -> Outcome {
+    match reply {
+        Reply::Voted(tally) => tally.outcome,
+        Reply::Decision(view) => view.tally.outcome,
+        Reply::Proposal(view) => view.outcome,
+        other => panic!("{other:?} has no outcome"),
+    }
+}
