@@ -41,6 +41,8 @@ pub struct Machine {
     pub monotonic_error_ms: i64,
     /// Added to every disk job.
     pub slow_disk_ms: u64,
+    /// Added to every frame from it or to it.
+    pub slow_link_ms: u64,
     /// Why it last stopped by itself.
     pub stopped: Option<Stop>,
     contacts: Vec<NodeId>,
@@ -119,6 +121,7 @@ impl World {
             clock_error_ms: 0,
             monotonic_error_ms: 0,
             slow_disk_ms: 0,
+            slow_link_ms: 0,
             stopped: None,
             contacts,
             process: None,
@@ -374,6 +377,7 @@ impl World {
         }
         let delay = self.rng.random_range(self.scenario.latency_ms / 2..=self.scenario.latency_ms);
         let held = self.stalls.get(&(from, to)).map_or(0, |until| until.saturating_sub(self.now));
-        self.schedule(held + delay, to, Arrival::Input(Input::Frame(from, bytes)));
+        let slowed = self.machine(from).slow_link_ms + self.machine(to).slow_link_ms;
+        self.schedule(held + slowed + delay, to, Arrival::Input(Input::Frame(from, bytes)));
     }
 }

@@ -9,3 +9,4 @@ mod rollbacks;
 mod salvage;
 mod script;
 mod shard;
+mod waits;

@@ -20,6 +20,13 @@ fn signer(epoch: &Epoch) -> &'static quorate_crypto::SecretKey {
     operator(epoch.number() as usize).0
 }
 
+fn first_epoch(world: &World, shard: ShardId) -> Arc<Epoch> {
+    let mut names = (0..).map(|at| format!("c{at}").parse::<Name>().unwrap());
+    let name = names.find(|name| name.shard(world.scenario.shards) == shard).unwrap();
+    let config = Config::new(vec![operator(1).1], 1);
+    Arc::new(Epoch::first(world.charter.network(), name, config).unwrap())
+}
+
 impl Script {
     /// The committee shares its shard with the fleet committee.
     pub fn new(scenario: Scenario) -> Self {
@@ -28,16 +35,22 @@ impl Script {
 
     pub fn seeded(scenario: Scenario, seed: u64) -> Self {
         let world = World::new(scenario, seed);
-        let shards = world.scenario.shards;
-        let mut names = (0..).map(|at| format!("c{at}").parse::<Name>().unwrap());
-        let name = names.find(|name| name.shard(shards) == Name::fleet().shard(shards)).unwrap();
-        let epoch =
-            Epoch::first(world.charter.network(), name, Config::new(vec![operator(1).1], 1))
-                .unwrap();
-        let mut script = Self { world, name, epoch: Arc::new(epoch.clone()), nonces: 0 };
-        script.insist(0, Request::Found(Arc::new(Link::found(epoch, [operator(1).0])))).unwrap();
+        let epoch = first_epoch(&world, Name::fleet().shard(world.scenario.shards));
+        let mut script = Self { world, name: epoch.committee(), epoch: epoch.clone(), nonces: 0 };
+        script.found(epoch);
         script.world.sleep(5000);
         script
+    }
+
+    /// Turns to a committee of `shard`, which is founded if need be and must not have rotated.
+    pub fn turn_to(&mut self, shard: ShardId) {
+        self.found(first_epoch(&self.world, shard));
+    }
+
+    fn found(&mut self, epoch: Arc<Epoch>) {
+        let link = Link::found(Epoch::clone(&epoch), [operator(1).0]);
+        self.insist(0, Request::Found(Arc::new(link))).unwrap();
+        (self.name, self.epoch) = (epoch.committee(), epoch);
     }
 
     /// Sends a request until it is done or refused.
