@@ -16,6 +16,8 @@ pub enum Lane {
     Log,
     Witness,
     Background,
+    /// Reads of what has left memory. It never writes.
+    Reader,
 }
 
 pub struct Job {
@@ -25,7 +27,7 @@ pub struct Job {
 
 enum Work {
     Store(quorate_store::Job),
-    Loan(NodeId, Reply, Loan),
+    Loan(NodeId, Reply, Box<Loan>),
 }
 
 /// The result of a [`Job`], for [`Core::handle_done`](crate::Core::handle_done).
@@ -44,7 +46,7 @@ impl Job {
     }
 
     pub(crate) fn of_loan(to: NodeId, reply: Reply, loan: Loan) -> Self {
-        Self { lane: Lane::Background, work: Work::Loan(to, reply, loan) }
+        Self { lane: Lane::Reader, work: Work::Loan(to, reply, loan.into()) }
     }
 
     pub fn lane(&self) -> Lane {

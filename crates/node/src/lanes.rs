@@ -6,10 +6,11 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::thread::{Builder, JoinHandle};
 
-const LANES: [(Lane, &str); 3] = [
+const LANES: [(Lane, &str); 4] = [
     (Lane::Log, "disk-log"),
     (Lane::Witness, "disk-witness"),
     (Lane::Background, "disk-background"),
+    (Lane::Reader, "disk-reader"),
 ];
 
 /// Dropping this waits until every job has run.

@@ -9,7 +9,8 @@ use crate::log::Location;
 use crate::{GroupId, MAX_STATE_BYTES};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 /// Leaves room to count past any index without overflow.
 const MAX_INDEX: u64 = 1 << 62;
@@ -70,22 +71,24 @@ pub struct Span {
     cut: bool,
 }
 
+/// The lists that grow with history are shared with snapshots, and copied if they change meanwhile.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Group {
     pub state: Vec<u8>,
     pub last_index: u64,
-    pub spans: Vec<Span>,
+    pub spans: Arc<Vec<Span>>,
     /// The checkpoint that stands for the entries that are gone.
     pub base: Option<CheckpointFile>,
     /// The checkpoints after the base, oldest first.
     pub checkpoints: Vec<CheckpointFile>,
-    pub volumes: Vec<Volume>,
+    pub volumes: Arc<Vec<Volume>>,
 }
 
 /// A group's entries in the tail segment.
+#[derive(Clone)]
 pub struct Extent {
     pub first_index: u64,
-    pub locations: Vec<Location>,
+    pub locations: Arc<Vec<Location>>,
 }
 
 pub type Groups = BTreeMap<GroupId, Group>;
@@ -102,6 +105,11 @@ pub struct Catalog {
 impl Group {
     pub fn first_index(&self) -> u64 {
         self.base.map_or(1, |base| base.index + 1)
+    }
+
+    /// The entries that can be read.
+    pub fn indexes(&self) -> Range<u64> {
+        self.first_index()..self.last_index + 1
     }
 
     pub fn newest_checkpoint(&self) -> Option<CheckpointFile> {
@@ -136,12 +144,13 @@ impl Group {
     }
 
     fn release_segments_before(&mut self, segment: u64, released: &mut Vec<Name>) {
-        for span in &mut self.spans {
+        let spans = Arc::make_mut(&mut self.spans);
+        for span in spans.iter_mut() {
             let (first, last) = span.segments.clone().into_inner();
             released.extend((first..=last).take_while(|n| *n < segment).map(Name::Segment));
             span.segments = first.max(segment)..=last;
         }
-        self.spans.retain(|span| !span.segments.is_empty());
+        spans.retain(|span| !span.segments.is_empty());
     }
 }
 
@@ -167,8 +176,9 @@ impl Catalog {
             Change::Append { index, location } => {
                 require(index == group.last_index + 1, "an entry would leave a gap")?;
                 group.last_index = index;
-                let empty = Extent { first_index: index, locations: Vec::new() };
-                self.tail.entry(id).or_insert(empty).locations.push(location);
+                let empty = || Extent { first_index: index, locations: Arc::default() };
+                Arc::make_mut(&mut self.tail.entry(id).or_insert_with(empty).locations)
+                    .push(location);
             }
             Change::Truncate { from } => {
                 let checkpointed = group.newest_checkpoint().map_or(0, |newest| newest.index);
@@ -178,15 +188,16 @@ impl Catalog {
                 let tail_start = self.tail.get(&id).map_or(u64::MAX, |tail| tail.first_index);
                 match self.tail.get_mut(&id) {
                     Some(tail) if from > tail_start => {
-                        tail.locations.truncate((from - tail_start) as usize);
+                        Arc::make_mut(&mut tail.locations).truncate((from - tail_start) as usize);
                     }
                     _ => drop(self.tail.remove(&id)),
                 }
                 if from < tail_start {
-                    while let Some(span) = group.spans.pop_if(|span| span.first_index >= from) {
+                    let spans = Arc::make_mut(&mut group.spans);
+                    while let Some(span) = spans.pop_if(|span| span.first_index >= from) {
                         self.released.extend(span.segments.map(Name::Segment));
                     }
-                    if let Some(span) = group.spans.last_mut() {
+                    if let Some(span) = spans.last_mut() {
                         span.cut = true;
                     }
                 }
@@ -203,12 +214,14 @@ impl Catalog {
                 release_checkpoints(&mut self.released, group.checkpoints.drain(keep..));
                 group.checkpoints.push(new);
                 if let Some(volume) = volume {
-                    group.volumes.pop_if(|last| last.number == volume.number);
-                    group.volumes.push(volume.clone());
+                    let volumes = Arc::make_mut(&mut group.volumes);
+                    volumes.pop_if(|last| last.number == volume.number);
+                    volumes.push(volume.clone());
                 }
             }
             Change::Trim { runs_through, base } => {
-                let old = group.volumes.extract_if(.., |volume| volume.last_index <= runs_through);
+                let old = Arc::make_mut(&mut group.volumes)
+                    .extract_if(.., |volume| volume.last_index <= runs_through);
                 self.released.extend(old.map(|volume| Name::Volume(volume.number)));
                 if let Some((index, first_segment)) = base {
                     let older = group.checkpoints.iter().position(|file| file.index == index);
@@ -245,7 +258,7 @@ impl Catalog {
             Change::ReplaceVolume { number, ref with } => {
                 let at = group.volumes.iter().position(|volume| volume.number == number);
                 let at = at.ok_or("a replaced volume does not exist")?;
-                group.volumes.splice(at..=at, with.clone());
+                Arc::make_mut(&mut group.volumes).splice(at..=at, with.clone());
                 self.released.push(Name::Volume(number));
             }
         }
@@ -261,11 +274,12 @@ impl Catalog {
             if group.first_index() > group.last_index {
                 continue;
             }
-            match group.spans.last_mut() {
+            let spans = Arc::make_mut(&mut group.spans);
+            match spans.last_mut() {
                 Some(span) if !span.cut && span.segments.end() + 1 == segment => {
                     span.segments = *span.segments.start()..=segment;
                 }
-                _ => group.spans.push(Span {
+                _ => spans.push(Span {
                     first_index: extent.first_index,
                     segments: segment..=segment,
                     cut: false,

@@ -3,6 +3,7 @@
 //! A [`Store`] holds *groups*. Each has a log of opaque entries numbered from 1, a small state,
 //! checkpoints, and an archive of keyed records. The store belongs to one thread and starts none.
 //! Changes are *staged*, which makes them visible at once, and are written by [`Job`]s.
+//! Its own reads block, so a thread that must not wait hands a [`Snapshot`] to another.
 //!
 //! # The caller's duties
 //!
@@ -49,9 +50,11 @@ mod correct;
 mod disk;
 mod error;
 mod files;
+mod garbage;
 mod job;
 mod log;
 mod repair;
+mod snapshot;
 mod store;
 
 pub use archive::{KEY_BYTES, Key, Run, key};
@@ -60,6 +63,7 @@ pub use disk::{Disk, File, RealDisk, SimDisk, SimImage, Unsynced};
 pub use error::{Error, unless_damaged};
 pub use job::{Done, Job};
 pub use repair::{Health, Loan, Lost, Scrub, Supply, Want};
+pub use snapshot::{FileSet, Snapshot};
 pub use store::{Base, Checkpoint, Options, Recovered, RecoveredGroup, Store};
 
 /// Names one of the logs in a store.

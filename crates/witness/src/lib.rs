@@ -51,7 +51,7 @@ mod tally;
 mod witness;
 
 pub use event::{Effect, Event, Token};
-pub use ledger::View;
+pub use ledger::{Chain, View};
 pub use message::Message;
 /// A witness fails only when its store does.
 pub use quorate_store::Error;

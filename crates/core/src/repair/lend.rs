@@ -47,7 +47,7 @@ impl Repairs {
                 }
                 _ => 0,
             };
-            let loan = want.within(shared).map(|part| store.lend(id, &part)).transpose()?;
+            let loan = want.within(shared).map(|part| store.lend(id, &part));
             // To say that it lacks something, it must know that it cannot mend it alone.
             if store.is_inspecting() || self.loans_out >= MAX_LOANS {
                 continue;
@@ -68,7 +68,14 @@ impl Repairs {
 
     pub fn handle_loan(&mut self, host: &mut Host, to: NodeId, reply: Reply, supply: Supply) {
         self.loans_out -= 1;
-        send(host, to, reply, supply);
+        let store = match reply.place {
+            Place::Log(_) => &host.disk.store,
+            Place::Ledger(_) => host.witness.store(),
+        };
+        // The loan itself may have found the damage, which this node may yet mend alone.
+        if !(matches!(supply, Supply::Damaged) && store.is_inspecting()) {
+            send(host, to, reply, supply);
+        }
     }
 }
 

@@ -11,7 +11,7 @@ mod volume;
 pub use rebuild::{Gap, Rebuild};
 pub use run::Run;
 pub use stamps::Stamps;
-pub use volume::{Volume, append_run, search_volume};
+pub use volume::{Volume, append_run, read_runs, search_volume};
 
 use std::collections::BTreeMap;
 

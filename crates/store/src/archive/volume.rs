@@ -12,6 +12,7 @@ use super::{Key, Run, Search, Stamps, stamp};
 use crate::Error;
 use crate::files::{Dir, FRAME_HEADER_BYTES, Name, OpenFile, PREAMBLE_BYTES, encode, preamble};
 use serde::{Deserialize, Serialize};
+use std::ops::ControlFlow;
 
 const BLOCK_BYTES: usize = 16 << 10;
 const MAX_VOLUME_BYTES: u64 = 256 << 20;
@@ -33,6 +34,7 @@ pub struct Volume {
 /// Each run's stamps, and the offset of its fences.
 type Directory = Vec<(Stamps, u64)>;
 
+/// Since format 2, the index of its checkpoint follows in the same frame.
 #[derive(Serialize, Deserialize)]
 struct RunHeader {
     stamps: Stamps,
@@ -93,7 +95,7 @@ pub(super) fn add_run(
         _ => (dir.open(name)?, Vec::new()),
     };
     let end = |buffer: &[u8]| volume.size + buffer.len() as u64;
-    name.put_frame(&mut buffer, volume.size, &encode(&header));
+    name.put_frame(&mut buffer, volume.size, &encode(&(&header, index)));
     let fences_offset = end(&buffer);
     buffer.reserve(size as usize);
     for part in [fences].into_iter().chain(blocks) {
@@ -156,6 +158,34 @@ pub(super) fn read_fences(file: &OpenFile, fences_offset: u64) -> Result<Vec<(Ke
         Ok((*key, blocks_offset.saturating_add(u64::from_le_bytes(offset))))
     };
     Run(fences).records().map(parse).collect()
+}
+
+/// Visits the runs of checkpoints after the index `after`. One with no index has the volume's last.
+pub fn read_runs(
+    dir: &Dir,
+    volume: &Volume,
+    after: u64,
+    visit: &mut impl FnMut(u64, &Run) -> ControlFlow<()>,
+) -> Result<ControlFlow<()>, Error> {
+    let (file, mut offset) = (dir.open(Name::Volume(volume.number))?, PREAMBLE_BYTES);
+    while offset < volume.directory_offset.unwrap_or(volume.size) {
+        let (frame, fences_offset) = file.frame(offset)?;
+        let header: RunHeader = file.parse(offset, &frame)?;
+        let index = file.parse::<(RunHeader, u64)>(offset, &frame);
+        let index = index.map_or(volume.last_index, |(_, index)| index);
+        offset = fences_offset.saturating_add(header.size);
+        if index > after {
+            file.file.prefetch(fences_offset, header.size);
+            let mut run = Run::new();
+            for (_, block) in read_fences(&file, fences_offset)? {
+                run.0.extend(file.frame(block)?.0);
+            }
+            if visit(index, &run).is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+    }
+    Ok(ControlFlow::Continue(()))
 }
 
 pub fn search_volume(dir: &Dir, volume: &Volume, search: &mut Search) -> Result<(), Error> {

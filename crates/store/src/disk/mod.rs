@@ -39,6 +39,8 @@ pub trait File: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Hints that these bytes will be read soon, so that the disk can fetch many places at once.
+    fn prefetch(&self, _offset: u64, _len: u64) {}
     /// Writes all of `bytes`, growing the file as needed. A failure may leave a part written.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Like [`File::write_at`], for bytes that end the file and will not be read soon. It may bypass

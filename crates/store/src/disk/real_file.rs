@@ -60,6 +60,13 @@ impl File for RealFile {
         self.cached.read_exact_at(buffer, offset)
     }
 
+    #[cfg(target_os = "linux")]
+    fn prefetch(&self, offset: u64, len: u64) {
+        // A length of zero would mean the rest of the file. The read itself reports any failure.
+        let len = std::num::NonZeroU64::new(len.max(1));
+        _ = rustix::fs::fadvise(&self.cached, offset, len, rustix::fs::Advice::WillNeed);
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         // A repair writes from another thread, and must not overlap an append to the same block.
         let mut last_append = self.last_append();

@@ -32,6 +32,10 @@ impl Location {
         Self { offset, len: entry.len() as u32, checksum: checksum(entry, (group, index)) as u32 }
     }
 
+    pub fn end(&self) -> u64 {
+        self.offset.saturating_add(self.len.into())
+    }
+
     pub fn holds(&self, group: GroupId, index: u64, bytes: &[u8]) -> bool {
         checksum(bytes, (group, index)) as u32 == self.checksum
     }

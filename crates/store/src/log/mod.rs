@@ -8,6 +8,7 @@
 //! staged batch, the batch being written, the tail or a sealed segment, whichever holds it.
 
 mod batch;
+mod entries;
 mod inspect;
 mod ranges;
 mod recover;
@@ -16,6 +17,7 @@ mod sealed;
 mod write;
 
 pub use batch::{Location, Spoilt};
+pub use entries::Entries;
 pub use inspect::Walk;
 pub use recover::{Tail, find_tail};
 pub use rewrite::Rewrite;
@@ -27,13 +29,12 @@ use crate::{Error, File, GroupId, Options};
 use batch::{Batch, Changes};
 use bytes::Bytes;
 use sealed::SealedCache;
+use std::ops::Range;
 use std::sync::Arc;
 use write::{Rollover, encode_head};
 
 /// A larger buffer is freed after its write, so that one burst does not hold memory for ever.
 const MAX_SPARE_BYTES: usize = 512 << 10;
-/// How many locations one step of a read fetches.
-const LOCATIONS_PER_STEP: u64 = 256;
 /// After this long without a write, an empty batch is added. Recovery takes a bad last batch for a
 /// torn one and drops it, so the last batch should hold nothing that could be lost that way.
 const CAP_AFTER_MS: u64 = 300;
@@ -186,8 +187,9 @@ impl Log {
         self.spare = buffer.filter(|bytes| bytes.capacity() <= MAX_SPARE_BYTES).unwrap_or_default();
     }
 
+    /// An open file keeps its space even after it is deleted, and its old bytes after it is replaced.
     pub fn close_sealed_segments(&mut self) {
-        self.sealed.clear();
+        self.sealed = SealedCache::new(self.dir.clone());
     }
 
     /// The group's entries in the segments whose seal is not on disk, newest first.
@@ -199,95 +201,37 @@ impl Log {
         tail.into_iter().chain(sealing)
     }
 
-    /// The segment that holds a kept entry, and the index at which a newer one takes over.
-    pub fn find(&self, id: GroupId, group: &Group, index: u64) -> Result<(u64, u64), Error> {
-        let mut end = group.last_index + 1;
-        for (segment, extent) in self.unsealed_extents(id) {
-            if extent.first_index <= index {
-                return Ok((segment, end));
-            }
-            end = end.min(extent.first_index);
-        }
-        let tail = self.tail.as_ref().map_or(0, |tail| tail.name.number());
-        let later = group.spans.partition_point(|span| span.first_index <= index);
-        let span = group.spans[..later].last().ok_or_else(|| {
-            self.dir.unreadable(Name::Segment(tail), format_args!("no segment holds entry {index}"))
-        })?;
-        let end = group.spans.get(later).map_or(end, |next| end.min(next.first_index));
-        Ok((self.sealed.find(span, tail.saturating_sub(1), id, index)?, end))
-    }
-
-    /// Stops short of a damaged entry, unless that is the first.
-    pub fn read(
-        &self,
-        id: GroupId,
-        from: u64,
-        max_bytes: usize,
-        max_entries: u64,
-    ) -> Result<Vec<Bytes>, Error> {
-        let mut entries = Vec::new();
-        match self.read_into(&mut entries, id, from, max_bytes, max_entries) {
-            Err(Error::Damaged { .. }) if !entries.is_empty() => Ok(entries),
-            result => result.map(|()| entries),
+    pub fn entries(&self, id: GroupId) -> Entries {
+        let group = self.catalog.groups.get(&id);
+        Entries {
+            id,
+            indexes: group.map_or(1..1, Group::indexes),
+            spans: group.map(|group| group.spans.clone()).unwrap_or_default(),
+            unsealed: self.unsealed_extents(id).map(|(n, extent)| (n, extent.clone())).collect(),
+            tail: self.tail.clone(),
+            sealed: self.sealed.clone(),
         }
     }
 
-    fn read_into(
-        &self,
-        entries: &mut Vec<Bytes>,
-        id: GroupId,
-        from: u64,
-        max_bytes: usize,
-        max_entries: u64,
-    ) -> Result<(), Error> {
-        let none = Group::default();
-        let group = self.catalog.groups.get(&id).unwrap_or(&none);
-        if from < group.first_index() {
-            return Err(Error::NotKept { group: id, index: from });
-        }
-        let (mut total, mut index) = (0, from);
-        while index <= group.last_index && index - from < max_entries {
-            let (segment, end) = self.find(id, group, index)?;
-            let limit = (end - index).min(LOCATIONS_PER_STEP).min(max_entries - (index - from));
-            let (file, locations) = self.locations(segment, id, index, limit)?;
-            for location in locations {
-                total += location.len as usize;
-                if total > max_bytes && !entries.is_empty() {
-                    return Ok(());
-                }
-                let entry = match (self.unwritten_entry(segment, location), &file) {
-                    (Some(entry), _) => entry.to_vec(),
-                    (None, Some(file)) => location.read(file, id, index)?,
-                    (None, None) => unreachable!("a store with no file has only unwritten entries"),
-                };
-                entries.push(entry.into());
-                index += 1;
-                if total >= max_bytes {
-                    return Ok(());
-                }
-            }
-        }
-        Ok(())
+    pub fn read(&self, id: GroupId, wanted: Range<u64>, bytes: usize) -> Result<Vec<Bytes>, Error> {
+        self.entries(id).read(wanted, bytes, &|segment, it| self.unwritten_entry(segment, it))
     }
 
-    fn locations(
-        &self,
-        segment: u64,
-        id: GroupId,
-        from: u64,
-        limit: u64,
-    ) -> Result<(Option<OpenFile>, Vec<Location>), Error> {
-        if let Some((_, extent)) = self.unsealed_extents(id).find(|(n, _)| *n == segment) {
-            let wanted =
-                &extent.locations[(from - extent.first_index) as usize..][..limit as usize];
-            return Ok((self.tail.clone(), wanted.to_vec()));
-        }
-        let sealed = self.sealed.get(segment)?;
-        Ok((Some(sealed.file.clone()), sealed.locations(id, from, limit)?))
+    /// Copies of the group's entries that no file has yet, by their places.
+    pub fn unwritten_entries(&self, id: GroupId) -> Vec<((u64, Location), Bytes)> {
+        let newest_first = self.unsealed_extents(id).flat_map(|(segment, extent)| {
+            extent.locations.iter().rev().map(move |location| (segment, *location))
+        });
+        let copy = |(segment, it): (u64, Location)| {
+            Some(((segment, it), self.unwritten_entry(segment, it)?))
+        };
+        let mut entries: Vec<_> = newest_first.map_while(copy).collect();
+        entries.reverse();
+        entries
     }
 
-    fn unwritten_entry(&self, segment: u64, location: Location) -> Option<&[u8]> {
+    fn unwritten_entry(&self, segment: u64, location: Location) -> Option<Bytes> {
         let writing = || self.writing.as_ref()?.batch.entry(segment, location);
-        self.staged.entry(segment, location).or_else(writing)
+        self.staged.entry(segment, location).or_else(writing).map(Bytes::copy_from_slice)
     }
 }

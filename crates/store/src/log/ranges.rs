@@ -28,7 +28,7 @@ impl Log {
         let is_sealed = self.tail.as_ref().is_some_and(|tail| segment < tail.name.number());
         self.kept_in(segment, group).contains(&index)
             && !(is_sealed && self.sealed.indexes(segment, group).is_ok_and(is_past_seal))
-            && !self.locations(segment, group, index, 1).is_ok_and(is_elsewhere)
+            && !self.entries(group).locations(segment, index, 1).is_ok_and(is_elsewhere)
     }
 
     /// The entries of each group that a sealed segment must hold: those between its neighbours'.

@@ -123,8 +123,10 @@ impl Rewrite {
     /// Seals the new file, and puts it in place of the old one.
     pub fn install(&self, dir: &Dir) -> Result<(), Error> {
         let (name, draft) = (Name::Segment(self.segment), Name::Draft(self.segment));
-        let extent =
-            |part: &Part| Extent { first_index: part.first_index, locations: part.written.clone() };
+        let extent = |part: &Part| Extent {
+            first_index: part.first_index,
+            locations: part.written.clone().into(),
+        };
         let extents: Extents = self.parts.iter().map(|(id, part)| (*id, extent(part))).collect();
         let (file, seal) = (dir.open(draft)?, encode_seal(self.segment, self.size, &extents));
         file.file.truncate(self.size)?;

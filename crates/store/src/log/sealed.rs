@@ -12,10 +12,9 @@ use crate::catalog::{Extents, Span};
 use crate::files::{Dir, Name, OpenFile, encode, u32_at, u64_at};
 use crate::{Error, GroupId, unless_damaged};
 use serde::{Deserialize, Serialize};
-use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 const LOCATION_BYTES: u64 = 16;
 const MAX_OPEN_SEGMENTS: usize = 16;
@@ -41,7 +40,7 @@ pub fn encode_seal(segment: u64, start: u64, extents: &Extents) -> Vec<u8> {
     for (&group, extent) in extents {
         let (first_index, count) = (extent.first_index, extent.locations.len() as u32);
         directory.insert(group, Table { first_index, count, offset: start + seal.len() as u64 });
-        for location in &extent.locations {
+        for location in extent.locations.iter() {
             seal.extend(location.offset.to_le_bytes());
             seal.extend(location.len.to_le_bytes());
             seal.extend(location.checksum.to_le_bytes());
@@ -107,33 +106,34 @@ impl Sealed {
     }
 }
 
-/// Keeps the most recently used sealed segments open.
+/// Keeps the most recently used sealed segments open. Clones share them.
+#[derive(Clone)]
 pub struct SealedCache {
-    dir: Dir,
-    recent: RefCell<VecDeque<Arc<Sealed>>>,
+    pub dir: Dir,
+    recent: Arc<Mutex<VecDeque<Arc<Sealed>>>>,
 }
 
 impl SealedCache {
     pub fn new(dir: Dir) -> Self {
-        Self { dir, recent: RefCell::default() }
+        Self { dir, recent: Arc::default() }
     }
 
     pub fn get(&self, segment: u64) -> Result<Arc<Sealed>, Error> {
         let name = Name::Segment(segment);
-        let mut recent = self.recent.borrow_mut();
-        let position = recent.iter().position(|sealed| sealed.file.name == name);
-        let sealed = match position.and_then(|position| recent.remove(position)) {
+        let known = self.recent().iter().find(|sealed| sealed.file.name == name).cloned();
+        let sealed = match known {
             Some(sealed) => sealed,
             None => Arc::new(Sealed::open(self.dir.open(name)?)?),
         };
+        let mut recent = self.recent();
+        recent.retain(|other| other.file.name != name);
         recent.truncate(MAX_OPEN_SEGMENTS - 1);
         recent.push_front(sealed.clone());
         Ok(sealed)
     }
 
-    /// Closes every file, since an open one keeps its space even after it is deleted.
-    pub fn clear(&mut self) {
-        self.recent.get_mut().clear();
+    fn recent(&self) -> MutexGuard<'_, VecDeque<Arc<Sealed>>> {
+        self.recent.lock().expect("no thread panics while it holds the cache")
     }
 
     /// A group's entries in a segment, unless its seal is damaged.

@@ -1,10 +1,10 @@
 //! What one store asks of another, and what it gets. Both travel between nodes.
 
 use super::STEP_BYTES;
-use crate::archive::{Gap, Search, Stamps, Volume, search_volume, stamp};
+use crate::archive::{Gap, Search, Stamps, search_volume, stamp};
 use crate::catalog::CheckpointFile;
-use crate::files::Dir;
-use crate::{Error, Key, Run, checkpoint};
+use crate::files::{Dir, checksum};
+use crate::{Error, Key, Run, Snapshot, checkpoint};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -117,25 +117,41 @@ impl Lost {
 
 /// The reading that answers a [`Want`], packed so that another thread can do it.
 #[must_use]
-pub struct Loan(pub(crate) Dir, pub(crate) Source);
+pub struct Loan(pub(crate) Snapshot, pub(crate) Source);
 
 pub(crate) enum Source {
-    AtHand(Supply),
+    Absent,
+    Entries { wanted: Range<u64>, checksum: Option<u32> },
     Checkpoint { file: CheckpointFile, chunk: u64 },
-    Archive { volumes: Vec<Volume>, lost: Lost, as_of: u64 },
+    Archive { lost: Lost, as_of: u64 },
 }
 
 impl Loan {
-    /// Blocks on the disk. A failure is the lender's own to find, when it next reads there.
+    /// Blocks on the disk. Damage is reported to the lender's store too.
     pub fn run(self) -> Supply {
-        let Self(dir, source) = self;
+        let Self(snapshot, source) = self;
         let supply = match source {
-            Source::AtHand(supply) => Ok(supply),
-            Source::Checkpoint { file, chunk } => lend_chunk(&dir, file, chunk),
-            Source::Archive { volumes, lost, as_of } => lend_records(&dir, &volumes, lost, as_of),
+            Source::Absent => Ok(Supply::Absent),
+            Source::Entries { wanted, checksum } => lend_entries(&snapshot, wanted, checksum),
+            Source::Checkpoint { file, chunk } => lend_chunk(&snapshot.dir, file, chunk),
+            Source::Archive { lost, as_of } => lend_records(&snapshot, lost, as_of),
         };
         supply.unwrap_or(Supply::Damaged)
     }
+}
+
+fn lend_entries(
+    snapshot: &Snapshot,
+    wanted: Range<u64>,
+    sum: Option<u32>,
+) -> Result<Supply, Error> {
+    if wanted.is_empty() || !snapshot.entries.indexes.contains(&wanted.start) {
+        return Ok(Supply::Absent);
+    }
+    let place = (snapshot.group(), wanted.start);
+    let entries = snapshot.read_among(wanted, STEP_BYTES as usize)?;
+    let is_it = sum.is_none_or(|sum| checksum(&entries[0], place) as u32 == sum);
+    Ok(if is_it { Supply::Entries(entries) } else { Supply::Absent })
 }
 
 fn lend_chunk(dir: &Dir, file: CheckpointFile, chunk: u64) -> Result<Supply, Error> {
@@ -145,12 +161,13 @@ fn lend_chunk(dir: &Dir, file: CheckpointFile, chunk: u64) -> Result<Supply, Err
     Ok(Supply::Chunk { edition, size: file.size, bytes: read(chunk)?.into() })
 }
 
-fn lend_records(dir: &Dir, volumes: &[Volume], lost: Lost, as_of: u64) -> Result<Supply, Error> {
+fn lend_records(snapshot: &Snapshot, lost: Lost, as_of: u64) -> Result<Supply, Error> {
     let (Ok(low), Ok(high)) = (lost.low.try_into(), lost.high.try_into()) else {
         return Ok(Supply::Absent);
     };
     let mut search = Search::new(low, high, PAGE_RECORDS + 1).among(lost.stamps);
-    volumes.iter().try_for_each(|volume| search_volume(dir, volume, &mut search))?;
+    let mut volumes = snapshot.volumes.iter().filter(|it| it.last_index > lost.after);
+    volumes.try_for_each(|volume| search_volume(&snapshot.dir, volume, &mut search))?;
     let (mut page, mut next) = (Run::new(), None);
     for (count, (key, value)) in search.into_records().into_iter().enumerate() {
         if count == PAGE_RECORDS || page.size() >= PAGE_BYTES {

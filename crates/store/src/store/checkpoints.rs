@@ -5,7 +5,7 @@
 //! caller makes both again as it replays from the checkpoint before.
 
 use super::{Background, Store};
-use crate::archive::{Search, Volume, search_volume};
+use crate::archive::Volume;
 use crate::catalog::{Change, CheckpointFile};
 use crate::files::Name;
 use crate::job::Work;
@@ -33,6 +33,10 @@ pub(super) struct Queued {
 }
 
 impl Queued {
+    pub fn indexed_run(&self) -> (u64, Arc<Run>) {
+        (self.file.index, self.run.clone())
+    }
+
     pub fn size(&self) -> usize {
         self.state.len() + self.run.size()
     }
@@ -86,14 +90,12 @@ impl Store {
         newest.map(|file| file.index)
     }
 
-    /// The archived value of `key`. This blocks on a few small reads.
+    /// Short for [`Snapshot::get`](crate::Snapshot::get).
     pub fn get(&self, group: GroupId, key: &Key) -> Result<Option<Vec<u8>>, Error> {
-        Ok(self.search(group, Search::new(*key, *key, 1))?.pop().map(|(_, value)| value))
+        self.snapshot(group).get(key)
     }
 
-    /// The first `limit` archived records with `after < key <= end`, in key order.
-    ///
-    /// Runs can be skipped only when both keys name the same committee.
+    /// Short for [`Snapshot::scan`](crate::Snapshot::scan).
     pub fn scan(
         &self,
         group: GroupId,
@@ -101,23 +103,7 @@ impl Store {
         end: &Key,
         limit: usize,
     ) -> Result<Vec<(Key, Vec<u8>)>, Error> {
-        if after >= end || limit == 0 {
-            return Ok(Vec::new());
-        }
-        let mut records = self.search(group, Search::new(*after, *end, limit.saturating_add(1)))?;
-        records.retain(|(key, _)| key != after);
-        records.truncate(limit);
-        Ok(records)
-    }
-
-    fn search(&self, group: GroupId, mut search: Search) -> Result<Vec<(Key, Vec<u8>)>, Error> {
-        for volume in self.group(group).iter().flat_map(|group| &group.volumes) {
-            search_volume(&self.dir, volume, &mut search)?;
-        }
-        for queued in self.queued.iter().filter(|queued| queued.group == group) {
-            search.offer_run(&queued.run);
-        }
-        Ok(search.into_records())
+        self.snapshot(group).scan(after, end, limit)
     }
 
     /// Stages the removal of history that ended before `before_time_ms`. Call it periodically.
@@ -134,7 +120,7 @@ impl Store {
         let unneeded = |index| index < cut.oldest_needed_index && index <= cut.index;
         let base = match group.checkpoints.iter().rfind(|file| unneeded(file.index)) {
             Some(base) if base.index == group.last_index => Some((base.index, u64::MAX)),
-            Some(base) => match unless_damaged(self.log.find(id, group, base.index + 1))? {
+            Some(base) => match unless_damaged(self.log.entries(id).find(base.index + 1))? {
                 Some((segment, _)) => Some((base.index, segment)),
                 None if self.is_inspecting() => None,
                 // Its rewrite may want entries that peers have trimmed. The next trim frees the segments.
@@ -242,8 +228,8 @@ impl Store {
             }
             // It did not fit, or its group was dropped or replaced meanwhile. Give the space back.
             (result, _) => {
-                self.garbage.push((0, Name::Checkpoint(number)));
-                self.garbage.extend(new_volume.map(|number| (0, Name::Volume(number))));
+                self.garbage.discard([Name::Checkpoint(number)]);
+                self.garbage.discard(new_volume.map(Name::Volume));
                 // A damaged volume is now a suspect, so the next try starts a new one.
                 unless_damaged(result).map(drop)
             }

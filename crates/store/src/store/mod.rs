@@ -8,15 +8,16 @@ mod repairs;
 pub use checkpoints::Base;
 pub use open::{Checkpoint, Recovered, RecoveredGroup};
 
-use crate::catalog::{Change, Group};
+use crate::catalog::{Change, CheckpointFile, Group};
 use crate::files::{Dir, Name};
+use crate::garbage::Garbage;
 use crate::job::{Outcome, Work};
 use crate::log::Log;
-use crate::{Done, Error, GroupId, Job, MAX_ENTRY_BYTES, Scrub, aside};
+use crate::{Done, Error, FileSet, GroupId, Job, MAX_ENTRY_BYTES, Scrub, Snapshot, aside};
 use bytes::Bytes;
 use checkpoints::{Placement, Queued};
 use repairs::{Mending, Repairs};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Each entry is a separate wait for the disk, since it lies among those of other groups.
 const BRIEF_READ_ENTRIES: u64 = 32;
@@ -56,8 +57,7 @@ pub struct Store {
     background: Option<Background>,
     /// Checkpoints that the log does not name yet, oldest first.
     queued: VecDeque<Queued>,
-    /// Files to delete, each once the batch of that number is durable.
-    garbage: Vec<(u64, Name)>,
+    garbage: Garbage,
     next_file: u64,
     failed: bool,
     repairs: Repairs,
@@ -146,7 +146,7 @@ impl Store {
     ///
     /// Past the last entry the result is empty. Before the first it is [`Error::NotKept`].
     pub fn read(&self, group: GroupId, from: u64, max_bytes: usize) -> Result<Vec<Bytes>, Error> {
-        self.log.read(group, from, max_bytes, u64::MAX)
+        self.log.read(group, from..u64::MAX, max_bytes)
     }
 
     /// Like [`Store::read`], for a caller that must not wait long: it stops after a few dozen entries.
@@ -156,12 +156,49 @@ impl Store {
         from: u64,
         max_bytes: usize,
     ) -> Result<Vec<Bytes>, Error> {
-        self.log.read(group, from, max_bytes, BRIEF_READ_ENTRIES)
+        self.log.read(group, from..from + BRIEF_READ_ENTRIES, max_bytes)
     }
 
     /// Reads one entry, durable or not.
     pub fn entry(&self, group: GroupId, index: u64) -> Result<Bytes, Error> {
-        self.read(group, index, 0)?.pop().ok_or(Error::NotKept { group, index })
+        self.log
+            .read(group, index..index.saturating_add(1), 0)?
+            .pop()
+            .ok_or(Error::NotKept { group, index })
+    }
+
+    /// The group as it is now, for another thread to read. This copies only its unwritten entries.
+    pub fn snapshot(&self, id: GroupId) -> Snapshot {
+        let group = self.group(id);
+        let queued = self.queued.iter().filter(|queued| queued.group == id);
+        let with_state = |file: CheckpointFile| {
+            let unwritten = self.log.unwritten_bases().find(|(number, _)| *number == file.number);
+            (file, unwritten.map(|(_, state)| state.clone()))
+        };
+        Snapshot {
+            dir: self.dir.clone(),
+            entries: self.log.entries(id),
+            unwritten: self.log.unwritten_entries(id),
+            checkpoint: group.and_then(Group::newest_checkpoint).map(with_state),
+            volumes: group.map(|group| group.volumes.clone()).unwrap_or_default(),
+            queued: queued.map(Queued::indexed_run).collect(),
+            _pin: self.garbage.pin(),
+        }
+    }
+
+    /// The files to copy for a backup.
+    pub fn file_set(&self) -> FileSet {
+        let tail = self.log.tail().map(|(name, _, size)| (name, size));
+        let named = self.log.catalog.groups.values().flat_map(Group::files);
+        let (released, _pin) = self.garbage.still_named(self.durable());
+        let mut others: BTreeSet<_> = named.chain(released).collect();
+        // A rollover that is being written has already counted the tail as sealed.
+        others.retain(|name| tail.is_some_and(|(tail, _)| tail != *name));
+        FileSet {
+            tail: tail.map(|(name, size)| (self.dir.path_of(name), size)),
+            others: others.into_iter().map(|name| self.dir.path_of(name)).collect(),
+            _pin,
+        }
     }
 
     /// Everything staged so far is durable once [`Store::durable`] reaches this number.
@@ -204,9 +241,7 @@ impl Store {
             return None;
         }
         // Deletions go first, because on a full disk they make the room for a checkpoint.
-        let durable = self.durable();
-        let due = self.garbage.extract_if(.., |(batch, _)| *batch <= durable);
-        let names: Vec<_> = due.map(|(_, name)| name).collect();
+        let names = self.garbage.take_due(self.durable());
         let (background, work) = if names.is_empty() {
             self.place_repair()
                 .or_else(|| self.place_checkpoint())
@@ -266,9 +301,7 @@ impl Store {
         self.prune_repairs();
     }
 
-    /// A file may go only when the change that let it go can no longer be lost.
     fn collect_garbage(&mut self) {
-        let batch = self.staged();
-        self.garbage.extend(self.log.catalog.take_garbage().into_iter().map(|name| (batch, name)));
+        self.garbage.release(self.staged(), self.log.catalog.take_garbage());
     }
 }

@@ -3,6 +3,7 @@
 use super::{Options, Repairs, Store};
 use crate::catalog::{CheckpointFile, Group};
 use crate::files::{Dir, Name, OpenFile};
+use crate::garbage::Garbage;
 use crate::log::{Log, find_tail};
 use crate::{Disk, Error, GroupId, aside, checkpoint, unless_damaged};
 use bytes::Bytes;
@@ -55,7 +56,7 @@ impl Store {
         let dir = Dir::new(disk, dir.into());
         let mut tail = find_tail(&dir.unsuspecting(), &names)?;
         let mut recovered = Recovered::default();
-        let (mut garbage, mut repairs) = (Vec::new(), Repairs::default());
+        let (mut garbage, mut repairs) = (Garbage::default(), Repairs::default());
         if let Some(tail) = &mut tail {
             let mut needed = BTreeSet::from([tail.file.name]);
             for (&id, group) in &tail.catalog.groups {
@@ -80,7 +81,7 @@ impl Store {
             // The next rollover uses these two names again, perhaps before a deletion could run.
             let next = tail.file.name.number() + 1;
             needed.extend([Name::Segment(next), Name::Draft(next)]);
-            garbage.extend(names.difference(&needed).map(|name| (0, *name)));
+            garbage.discard(names.difference(&needed).copied());
         }
         let store = Self {
             log: Log::new(dir.clone(), tail),

@@ -360,7 +360,7 @@ impl Store {
     }
 
     fn call_off(&mut self, name: Name, repair: &Repair) {
-        self.garbage.extend(repair.draft(name).map(|draft| (0, draft)));
+        self.garbage.discard(repair.draft(name));
         self.dir.suspects().insert(name);
     }
 
@@ -399,7 +399,7 @@ impl Store {
             }
         };
         for (name, repair) in open.extract_if(.., |name, repair| !is_wanted(*name, repair)) {
-            self.garbage.extend(repair.draft(name).map(|draft| (0, draft)));
+            self.garbage.discard(repair.draft(name));
         }
     }
 }

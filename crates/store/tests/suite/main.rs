@@ -8,6 +8,7 @@ mod model;
 mod repair;
 mod retention;
 mod sim_disk;
+mod snapshots;
 
 use quorate_store::{Disk, Error, Key, Options, Recovered, Run, SimDisk, Store, key};
 use std::sync::Arc;

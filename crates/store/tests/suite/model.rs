@@ -1,7 +1,7 @@
 //! Random use of a store, beside a naive model that keeps everything in memory.
 
 use crate::{open, try_open};
-use quorate_store::{Error, Job, KEY_BYTES, Key, Run, SimDisk, Store, key};
+use quorate_store::{Error, Job, KEY_BYTES, Key, Run, SimDisk, Snapshot, Store, key};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::collections::BTreeMap;
 
@@ -84,6 +84,15 @@ pub struct Player {
     /// The model as of each batch.
     history: BTreeMap<u64, Model>,
     jobs: Vec<Job>,
+}
+
+impl View {
+    /// The entries and the archive, which is what a snapshot shows.
+    pub fn is_shown_by(&self, snapshot: &Snapshot) -> bool {
+        let entries = snapshot.read(snapshot.first_index(), usize::MAX).unwrap();
+        let archive = snapshot.scan(&[0; KEY_BYTES], &[0xff; KEY_BYTES], usize::MAX).unwrap();
+        entries == self.entries && archive == self.archive
+    }
 }
 
 impl Player {

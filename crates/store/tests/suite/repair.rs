@@ -34,8 +34,7 @@ fn borrow(store: &mut Store, peers: &[&Store]) -> Result<bool, Error> {
     store.flush()?;
     let mut any = false;
     for (group, want) in store.wants() {
-        any |=
-            peers.iter().any(|it| store.supply(group, &want, it.lend(group, &want).unwrap().run()));
+        any |= peers.iter().any(|it| store.supply(group, &want, it.lend(group, &want).run()));
     }
     store.flush().map(|()| any)
 }

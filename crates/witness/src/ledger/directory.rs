@@ -8,7 +8,7 @@ use quorate_protocol::{EpochNumber, Name, ShardId};
 use quorate_store::Store;
 use serde::{Deserialize, Serialize};
 
-use super::format::{Earlier, Header, skip_from};
+use super::format::{Earlier, Header, Stored, skip_from};
 use crate::Error;
 
 /// Half of a key's hash, which is too long to collide and halves the index.
@@ -140,14 +140,19 @@ pub(super) fn witnesses_named(record: &Record) -> Option<u64> {
 
 impl Place {
     /// The newest link of this chain, up to this one, among the first `length` records.
-    pub fn within(self, store: &Store, shard: ShardId, length: u64) -> Result<Option<Self>, Error> {
+    pub fn within(
+        self,
+        store: &impl Stored,
+        shard: ShardId,
+        length: u64,
+    ) -> Result<Option<Self>, Error> {
         self.back_to(store, shard, |place| place.position > length, 0)
     }
 
     /// The link of this chain with a given number, no higher than this one's.
     pub fn numbered(
         self,
-        store: &Store,
+        store: &impl Stored,
         shard: ShardId,
         number: EpochNumber,
     ) -> Result<Option<Self>, Error> {
@@ -157,7 +162,7 @@ impl Place {
     /// Walks back to the newest link that is not `too_new`, in O(log² n) reads.
     fn back_to(
         mut self,
-        store: &Store,
+        store: &impl Stored,
         shard: ShardId,
         too_new: impl Fn(Self) -> bool,
         wanted: EpochNumber,

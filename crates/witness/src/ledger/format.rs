@@ -3,7 +3,7 @@
 use quorate_crypto::Hash;
 use quorate_protocol::ledger::{Ballot, Record};
 use quorate_protocol::{Link, ShardId};
-use quorate_store::Store;
+use quorate_store::{Snapshot, Store};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -48,19 +48,36 @@ pub(super) fn skip_from(number: u64) -> u64 {
     number & number.saturating_sub(1)
 }
 
+/// Where entries are read: the store itself, or a snapshot of one ledger on another thread.
+pub(super) trait Stored {
+    fn decode<T: DeserializeOwned>(&self, shard: ShardId, position: u64) -> Result<T, Error>;
+}
+
+impl Stored for Store {
+    fn decode<T: DeserializeOwned>(&self, shard: ShardId, position: u64) -> Result<T, Error> {
+        decode(&self.entry(shard.into(), position)?)
+    }
+}
+
+impl Stored for Snapshot {
+    fn decode<T: DeserializeOwned>(&self, _: ShardId, position: u64) -> Result<T, Error> {
+        decode(&self.entry(position)?)
+    }
+}
+
 impl Header {
-    pub fn read(store: &Store, shard: ShardId, position: u64) -> Result<Self, Error> {
-        decode(&store.entry(shard.into(), position)?)
+    pub fn read(store: &impl Stored, shard: ShardId, position: u64) -> Result<Self, Error> {
+        store.decode(shard, position)
     }
 }
 
 impl Entry {
-    pub fn read(store: &Store, shard: ShardId, position: u64) -> Result<Self, Error> {
-        decode(&store.entry(shard.into(), position)?)
+    pub fn read(store: &impl Stored, shard: ShardId, position: u64) -> Result<Self, Error> {
+        store.decode(shard, position)
     }
 
     pub fn read_link(
-        store: &Store,
+        store: &impl Stored,
         shard: ShardId,
         position: u64,
     ) -> Result<(std::sync::Arc<Link>, Earlier), Error> {

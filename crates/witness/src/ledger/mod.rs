@@ -26,7 +26,7 @@ use crate::{Error, STORE_DIR};
 use directory::{Directory, witnesses_named};
 use format::{Entry, Header, State, decode, encode};
 pub(crate) use stamp::{Rank, Stamp};
-pub use view::View;
+pub use view::{Chain, View};
 
 /// The records in one offer, unless a single one is larger.
 const MAX_OFFER_BYTES: usize = 128 << 10;

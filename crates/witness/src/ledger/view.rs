@@ -5,10 +5,10 @@ use std::sync::Arc;
 use quorate_crypto::PublicKey;
 use quorate_protocol::ledger::{Head, Placement, Record};
 use quorate_protocol::{Epoch, EpochNumber, Generation, Link, Name, ShardId};
-use quorate_store::Store;
+use quorate_store::{Snapshot, Store};
 
 use super::directory::{Directory, Place};
-use super::format::{Entry, decode};
+use super::format::{Entry, Stored, decode};
 use crate::Error;
 
 /// A shard's ledger as of one head. It reveals nothing that came later.
@@ -65,17 +65,17 @@ impl<'a> View<'a> {
         first: EpochNumber,
         last: EpochNumber,
     ) -> Result<Vec<Arc<Link>>, Error> {
-        let mut links = Vec::new();
-        let Some(newest) = self.newest(committee)? else { return Ok(links) };
-        let Some(end) = newest.numbered(self.store, self.shard, last)? else { return Ok(links) };
-        let mut position = end.position;
-        for _ in first.max(1)..=end.number {
-            let (link, earlier) = Entry::read_link(self.store, self.shard, position)?;
-            links.push(link);
-            position = earlier.parent;
+        links(self.store, self.shard, self.newest(committee)?, first, last)
+    }
+
+    /// One committee's chain, for another thread to read. This reads nothing itself.
+    pub fn chain(&self, committee: &Name) -> Chain {
+        Chain {
+            stored: self.store.snapshot(self.shard.into()),
+            shard: self.shard,
+            length: self.head.length,
+            newest: self.directory.newest(committee),
         }
-        links.reverse();
-        Ok(links)
     }
 
     /// The committees that hold `key` or ever did, in order of name, each with the first epoch that did.
@@ -123,4 +123,43 @@ impl<'a> View<'a> {
             None => Ok(None),
         }
     }
+}
+
+/// The links that one committee had in a [`View`]. Like any [`Snapshot`], it should not live long.
+#[derive(Clone)]
+pub struct Chain {
+    stored: Snapshot,
+    shard: ShardId,
+    length: u64,
+    /// It may lie past the view's head.
+    newest: Option<Place>,
+}
+
+impl Chain {
+    /// Like [`View::links`].
+    pub fn links(&self, first: EpochNumber, last: EpochNumber) -> Result<Vec<Arc<Link>>, Error> {
+        let Some(newest) = self.newest else { return Ok(Vec::new()) };
+        let newest = newest.within(&self.stored, self.shard, self.length)?;
+        links(&self.stored, self.shard, newest, first, last)
+    }
+}
+
+fn links(
+    stored: &impl Stored,
+    shard: ShardId,
+    newest: Option<Place>,
+    first: EpochNumber,
+    last: EpochNumber,
+) -> Result<Vec<Arc<Link>>, Error> {
+    let mut links = Vec::new();
+    let Some(newest) = newest else { return Ok(links) };
+    let Some(end) = newest.numbered(stored, shard, last)? else { return Ok(links) };
+    let mut position = end.position;
+    for _ in first.max(1)..=end.number {
+        let (link, earlier) = Entry::read_link(stored, shard, position)?;
+        links.push(link);
+        position = earlier.parent;
+    }
+    links.reverse();
+    Ok(links)
 }

@@ -1,0 +1,57 @@
+//! Files that the store has let go, and when each may be deleted.
+//!
+//! The change that let a file go must be durable, and no reader on another thread may still need it.
+
+use crate::files::Name;
+use std::sync::Arc;
+
+/// While a clone of this lives, no file is deleted that the store had when it was made.
+#[derive(Clone, Debug, Default)]
+pub struct Pin(Arc<()>);
+
+#[derive(Default)]
+pub struct Garbage {
+    /// Files that no record names, or ever did.
+    unnamed: Vec<Name>,
+    /// Oldest first.
+    released: Vec<Release>,
+    current: Pin,
+}
+
+struct Release {
+    names: Vec<Name>,
+    batch: u64,
+    /// Shared by the readers that began since the release before.
+    pin: Pin,
+}
+
+impl Garbage {
+    pub fn pin(&self) -> Pin {
+        self.current.clone()
+    }
+
+    pub fn discard(&mut self, unnamed: impl IntoIterator<Item = Name>) {
+        self.unnamed.extend(unnamed);
+    }
+
+    /// Takes the files that a change in `batch` lets go.
+    pub fn release(&mut self, batch: u64, names: Vec<Name>) {
+        if !names.is_empty() {
+            self.released.push(Release { names, batch, pin: std::mem::take(&mut self.current) });
+        }
+    }
+
+    /// The files that the log, as far as it is durable, may still name, and a pin that keeps them too.
+    pub fn still_named(&self, durable: u64) -> (impl Iterator<Item = Name>, Pin) {
+        let later = &self.released[self.released.partition_point(|it| it.batch <= durable)..];
+        let pin = later.first().map_or(&self.current, |oldest| &oldest.pin).clone();
+        (later.iter().flat_map(|it| &it.names).copied(), pin)
+    }
+
+    pub fn take_due(&mut self, durable: u64) -> Vec<Name> {
+        // A reader holds back later releases too, since it began before them.
+        let is_due = |it: &&Release| it.batch <= durable && Arc::strong_count(&it.pin.0) == 1;
+        let due = self.released.iter().take_while(is_due).count();
+        self.unnamed.drain(..).chain(self.released.drain(..due).flat_map(|it| it.names)).collect()
+    }
+}

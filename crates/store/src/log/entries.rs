@@ -1,0 +1,148 @@
+//! Finding and reading one group's entries, as they were at one moment.
+//!
+//! Bytes in a segment are never reused, so a location stays true even after its entry is replaced.
+
+use super::Location;
+use super::sealed::SealedCache;
+use crate::catalog::{Extent, Span};
+use crate::files::{Name, OpenFile};
+use crate::{Error, GroupId, unless_damaged};
+use bytes::Bytes;
+use std::ops::Range;
+use std::sync::Arc;
+
+/// How many locations one step of a read fetches.
+const LOCATIONS_PER_STEP: u64 = 256;
+/// Entries this close together are read at once, since the bytes between cost less than a seek.
+const MAX_GAP_BYTES: u64 = 16 << 10;
+
+/// Gives an entry that has not reached its segment yet.
+pub type Unwritten<'a> = &'a dyn Fn(u64, Location) -> Option<Bytes>;
+
+#[derive(Clone)]
+pub struct Entries {
+    pub id: GroupId,
+    pub indexes: Range<u64>,
+    pub(super) spans: Arc<Vec<Span>>,
+    /// The entries in the segments whose seal is not on disk, newest first.
+    pub(super) unsealed: Vec<(u64, Extent)>,
+    pub(super) tail: Option<OpenFile>,
+    pub(super) sealed: SealedCache,
+}
+
+impl Entries {
+    /// The segment that holds a kept entry, and the index at which a newer one takes over.
+    pub fn find(&self, index: u64) -> Result<(u64, u64), Error> {
+        let mut end = self.indexes.end;
+        for (segment, extent) in &self.unsealed {
+            if extent.first_index <= index {
+                return Ok((*segment, end));
+            }
+            end = end.min(extent.first_index);
+        }
+        let tail = self.tail.as_ref().map_or(0, |tail| tail.name.number());
+        let later = self.spans.partition_point(|span| span.first_index <= index);
+        let span = self.spans[..later].last().ok_or_else(|| {
+            let problem = format_args!("no segment holds entry {index}");
+            self.sealed.dir.unreadable(Name::Segment(tail), problem)
+        })?;
+        let end = self.spans.get(later).map_or(end, |next| end.min(next.first_index));
+        Ok((self.sealed.find(span, tail.saturating_sub(1), self.id, index)?, end))
+    }
+
+    /// The first of the `wanted` entries, and those after it that fit in `max_bytes`. It stops short
+    /// of a damaged entry, unless that is the first.
+    pub fn read(
+        &self,
+        wanted: Range<u64>,
+        max_bytes: usize,
+        unwritten: Unwritten<'_>,
+    ) -> Result<Vec<Bytes>, Error> {
+        if wanted.start < self.indexes.start {
+            return Err(Error::NotKept { group: self.id, index: wanted.start });
+        }
+        let mut entries = Vec::new();
+        let wanted = wanted.start..wanted.end.min(self.indexes.end);
+        match self.read_into(&mut entries, wanted, max_bytes, unwritten) {
+            Err(Error::Damaged { .. }) if !entries.is_empty() => Ok(entries),
+            result => result.map(|()| entries),
+        }
+    }
+
+    fn read_into(
+        &self,
+        entries: &mut Vec<Bytes>,
+        mut wanted: Range<u64>,
+        max_bytes: usize,
+        unwritten: Unwritten<'_>,
+    ) -> Result<(), Error> {
+        let mut total = 0;
+        while !wanted.is_empty() && (entries.is_empty() || total < max_bytes) {
+            let (segment, end) = self.find(wanted.start)?;
+            let limit = (end.min(wanted.end) - wanted.start).min(LOCATIONS_PER_STEP);
+            let (file, mut locations) = self.locations(segment, wanted.start, limit)?;
+            let fitting = locations.iter().take_while(|location| {
+                total += location.len as usize;
+                total <= max_bytes
+            });
+            let count = fitting.count().max(entries.is_empty().into());
+            locations.truncate(count);
+            let newest = locations.iter().rev().map_while(|it| unwritten(segment, *it));
+            let newest: Vec<_> = newest.collect();
+            if let written @ [_, ..] = &locations[..count - newest.len()] {
+                let file = file.expect("a store with no file has only unwritten entries");
+                self.read_written(entries, &file, wanted.start, written)?;
+            }
+            entries.extend(newest.into_iter().rev());
+            wanted.start += count as u64;
+        }
+        Ok(())
+    }
+
+    /// A group's entries lie among those of others. Asking for all at once lets the disk overlap them.
+    fn read_written(
+        &self,
+        entries: &mut Vec<Bytes>,
+        file: &OpenFile,
+        first: u64,
+        locations: &[Location],
+    ) -> Result<(), Error> {
+        let are_close = |a: &Location, b: &Location| {
+            b.offset.checked_sub(a.end()).is_some_and(|gap| gap <= MAX_GAP_BYTES)
+        };
+        let stretches: Vec<_> = locations.chunk_by(are_close).collect();
+        let bounds = |it: &[Location]| (it[0].offset, it[it.len() - 1].end() - it[0].offset);
+        for (offset, len) in stretches.iter().copied().map(bounds).filter(|_| stretches.len() > 1) {
+            file.file.prefetch(offset, len);
+        }
+        let mut indexes = first..;
+        for stretch in stretches {
+            let (offset, len) = bounds(stretch);
+            let bytes = unless_damaged(file.read(offset, len))?.unwrap_or_default();
+            for (location, index) in stretch.iter().zip(&mut indexes) {
+                let found = bytes
+                    .get((location.offset - offset) as usize..(location.end() - offset) as usize);
+                entries.push(match found.filter(|it| location.holds(self.id, index, it)) {
+                    Some(entry) => Bytes::copy_from_slice(entry),
+                    None => location.read(file, self.id, index)?.into(),
+                });
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn locations(
+        &self,
+        segment: u64,
+        from: u64,
+        limit: u64,
+    ) -> Result<(Option<OpenFile>, Vec<Location>), Error> {
+        if let Some((_, extent)) = self.unsealed.iter().find(|(n, _)| *n == segment) {
+            let wanted =
+                &extent.locations[(from - extent.first_index) as usize..][..limit as usize];
+            return Ok((self.tail.clone(), wanted.to_vec()));
+        }
+        let sealed = self.sealed.get(segment)?;
+        Ok((Some(sealed.file.clone()), sealed.locations(self.id, from, limit)?))
+    }
+}

@@ -1,0 +1,135 @@
+//! Views of a store that other threads can read while it goes on changing.
+
+use crate::archive::{Search, Volume, read_runs, search_volume};
+use crate::catalog::CheckpointFile;
+use crate::files::Dir;
+use crate::garbage::Pin;
+use crate::log::{Entries, Location};
+use crate::{Checkpoint, Error, GroupId, Key, Run, checkpoint};
+use bytes::Bytes;
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+/// One group's log, newest checkpoint and archive, as [`Store::snapshot`](crate::Store::snapshot)
+/// found them, durable or not.
+///
+/// Its reads block on the disk, and any damage that they meet is reported to the store for repair.
+/// While it lives the store deletes none of its files, nor any that it lets go later, so drop it soon.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub(crate) dir: Dir,
+    pub(crate) entries: Entries,
+    /// By segment and location, in order.
+    pub(crate) unwritten: Vec<((u64, Location), Bytes)>,
+    /// With its state, if that is not on disk yet.
+    pub(crate) checkpoint: Option<(CheckpointFile, Option<Bytes>)>,
+    pub(crate) volumes: Arc<Vec<Volume>>,
+    /// The runs that are in no volume yet, each with the index of its checkpoint.
+    pub(crate) queued: Vec<(u64, Arc<Run>)>,
+    pub(crate) _pin: Pin,
+}
+
+impl Snapshot {
+    pub fn group(&self) -> GroupId {
+        self.entries.id
+    }
+
+    /// The index of the oldest entry kept.
+    pub fn first_index(&self) -> u64 {
+        self.entries.indexes.start
+    }
+
+    /// With no entries it is `first_index - 1`.
+    pub fn last_index(&self) -> u64 {
+        self.entries.indexes.end - 1
+    }
+
+    /// Reads consecutive entries: as many as fit in `max_bytes`, but at least one. A read of a megabyte
+    /// or so goes at the disk's own speed.
+    ///
+    /// Past the last entry the result is empty. Before the first it is [`Error::NotKept`].
+    pub fn read(&self, from: u64, max_bytes: usize) -> Result<Vec<Bytes>, Error> {
+        self.read_among(from..u64::MAX, max_bytes)
+    }
+
+    /// Like [`Snapshot::read`], and stops at the end of `wanted`.
+    pub fn read_among(&self, wanted: Range<u64>, max_bytes: usize) -> Result<Vec<Bytes>, Error> {
+        // An empty entry has the offset of the next.
+        let place = |segment: u64, it: Location| (segment, it.offset, it.len);
+        self.entries.read(wanted, max_bytes, &|segment, location| {
+            let at = self
+                .unwritten
+                .binary_search_by_key(&place(segment, location), |((n, it), _)| place(*n, *it));
+            Some(self.unwritten[at.ok()?].1.clone())
+        })
+    }
+
+    pub fn entry(&self, index: u64) -> Result<Bytes, Error> {
+        let entry = self.read_among(index..index.saturating_add(1), 0)?.pop();
+        entry.ok_or(Error::NotKept { group: self.group(), index })
+    }
+
+    /// The newest checkpoint that the log names.
+    pub fn checkpoint(&self) -> Result<Option<Checkpoint>, Error> {
+        let Some((file, unwritten)) = self.checkpoint.clone() else { return Ok(None) };
+        let read = || checkpoint::read(&self.dir, file.number, 0..file.size).map(Bytes::from);
+        Ok(Some(Checkpoint { index: file.index, bytes: unwritten.map_or_else(read, Ok)? }))
+    }
+
+    /// The archived value of `key`.
+    pub fn get(&self, key: &Key) -> Result<Option<Vec<u8>>, Error> {
+        Ok(self.search(Search::new(*key, *key, 1))?.pop().map(|(_, value)| value))
+    }
+
+    /// The first `limit` archived records with `after < key <= end`, in key order.
+    ///
+    /// Runs can be skipped only when both keys name the same committee.
+    pub fn scan(&self, after: &Key, end: &Key, limit: usize) -> Result<Vec<(Key, Vec<u8>)>, Error> {
+        if after >= end || limit == 0 {
+            return Ok(Vec::new());
+        }
+        let mut records = self.search(Search::new(*after, *end, limit.saturating_add(1)))?;
+        records.retain(|(key, _)| key != after);
+        records.truncate(limit);
+        Ok(records)
+    }
+
+    /// Visits whole runs, oldest first, each with the index of the checkpoint that archived it, from
+    /// the first whose index is past `after`.
+    ///
+    /// A run that format 1 wrote, or that a repair has rewritten, has the index of the newest run in its
+    /// file instead. So it may come early or out of order, and may repeat records of its neighbours.
+    pub fn runs_after(
+        &self,
+        after: u64,
+        mut visit: impl FnMut(u64, &Run) -> ControlFlow<()>,
+    ) -> Result<(), Error> {
+        for volume in self.volumes.iter().filter(|volume| volume.last_index > after) {
+            if read_runs(&self.dir, volume, after, &mut visit)?.is_break() {
+                return Ok(());
+            }
+        }
+        let mut queued =
+            self.queued.iter().filter(|(index, run)| *index > after && !run.is_empty());
+        _ = queued.try_for_each(|(index, run)| visit(*index, run));
+        Ok(())
+    }
+
+    fn search(&self, mut search: Search) -> Result<Vec<(Key, Vec<u8>)>, Error> {
+        self.volumes.iter().try_for_each(|it| search_volume(&self.dir, it, &mut search))?;
+        self.queued.iter().for_each(|(_, run)| search.offer_run(run));
+        Ok(search.into_records())
+    }
+}
+
+/// The files that make a whole store, as of the last durable batch. None is deleted while this lives.
+///
+/// A copy of them opens as the store would have after a crash at that moment. It does not matter
+/// that an archive file grows meanwhile, or that a repair replaces a segment.
+pub struct FileSet {
+    /// The path of the open segment, and how many of its bytes to copy. It must not be hard-linked.
+    pub tail: Option<(String, u64)>,
+    /// The paths of the rest. One that is missing is not needed yet, or awaits repair.
+    pub others: Vec<String>,
+    pub(crate) _pin: Pin,
+}
