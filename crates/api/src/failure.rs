@@ -47,6 +47,7 @@ fn classify(failure: &Failure) -> (&'static str, Class) {
             WrongEpoch { .. } => ("wrong_epoch", CONFLICT),
             WrongGeneration { .. } => ("wrong_generation", CONFLICT),
             AlreadyVoted { .. } => ("already_voted", CONFLICT),
+            AlreadyApproved => ("already_approved", CONFLICT),
             Frozen { .. } => ("frozen", CONFLICT),
             TooLate { .. } => ("too_late", CONFLICT),
             OrderRefused { .. } => ("order_refused", CONFLICT),

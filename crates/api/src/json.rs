@@ -29,11 +29,13 @@ pub struct LiveEpoch {
     pub rotation_threshold: Weight,
     pub max_life_ms: Millis,
     pub frozen: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub safeguards: Option<Safeguards>,
 }
 
 impl From<&CommitteeView> for LiveEpoch {
     fn from(CommitteeView { epoch, generation }: &CommitteeView) -> Self {
-        let Config { members, threshold, rotation_threshold, max_life_ms, frozen } =
+        let Config { members, threshold, rotation_threshold, max_life_ms, frozen, safeguards } =
             epoch.config().clone();
         Self {
             committee: epoch.committee(),
@@ -48,6 +50,7 @@ impl From<&CommitteeView> for LiveEpoch {
             rotation_threshold,
             max_life_ms,
             frozen,
+            safeguards,
         }
     }
 }

@@ -4,8 +4,8 @@
 //! shard then looks for that very key in the epoch, so no cached membership can go stale here.
 
 use crate::{
-    Endorsement, LinkError, MAX_EXACT_NUMBER, MAX_MEMBERS, MAX_PAGE, MAX_PAYLOAD_BYTES,
-    MAX_WAIT_MS, Refusal, Request, Terms,
+    Choice, Endorsement, LinkError, MAX_EXACT_NUMBER, MAX_MEMBERS, MAX_PAGE, MAX_PAYLOAD_BYTES,
+    MAX_WAIT_MS, Refusal, Request, Subject, Terms, Vote,
 };
 use quorate_crypto::{BulkVerifier, Claim, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
@@ -36,7 +36,7 @@ pub fn admit(
 ) -> impl ExactSizeIterator<Item = Result<Verified, Refusal>> + use<> {
     let mut verdicts: Vec<_> =
         requests.iter().map(|request| check_alone(request, verifier)).collect();
-    let mut messages = Vec::with_capacity(requests.len() * crate::Vote::MESSAGE_BYTES);
+    let mut messages = Vec::with_capacity(requests.len() * Vote::MESSAGE_BYTES);
     let mut signed = Vec::with_capacity(requests.len());
     for (at, request) in requests.iter().enumerate().filter(|(at, _)| verdicts[*at].is_ok()) {
         signed.extend(author(request, &mut messages).map(|author| (at, author)));
@@ -87,6 +87,9 @@ fn author<'a>(
 fn check_alone(request: &Request, verifier: &BulkVerifier) -> Result<(), Refusal> {
     at_most("wait_ms", request.wait_ms(), MAX_WAIT_MS)?;
     match request {
+        Request::Vote(Vote { subject: Subject::Decision, choice: Choice::Veto, .. }) => {
+            Err(Refusal::invalid("a decision takes no veto"))
+        }
         Request::Open(open) => {
             at_most("the payload's size", open.body.payload.0.len(), MAX_PAYLOAD_BYTES)?;
             check_terms(&open.body.terms)

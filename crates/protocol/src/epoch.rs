@@ -2,7 +2,7 @@
 
 use crate::canonical::Canonical;
 use crate::reply::Outcome;
-use crate::{DEFAULT_MAX_LIFE_MS, MAX_EXACT_NUMBER, MAX_MEMBERS, Millis, Name};
+use crate::{DEFAULT_MAX_LIFE_MS, Guardian, MAX_EXACT_NUMBER, MAX_MEMBERS, Millis, Name, RecoveryQuorum, Safeguards};
 use quorate_crypto::{Hash, PublicKey};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -34,7 +34,8 @@ impl Member {
 
 /// Who signs, and how many must. It is checked when it becomes an [`Epoch`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
+#[serde(remote = "Self", deny_unknown_fields)]
+#[schemars(rename = "Config")]
 pub struct Config {
     pub members: Vec<Member>,
     /// The weight that approves a decision.
@@ -44,7 +45,10 @@ pub struct Config {
     pub max_life_ms: Millis,
     /// A frozen epoch opens no decisions, but still rotates.
     pub frozen: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub safeguards: Option<Safeguards>,
 }
+crate::stored::in_json_or_stored_layout!(Config);
 
 impl Config {
     /// A configuration with the least rotation threshold allowed, and the default life.
@@ -55,6 +59,7 @@ impl Config {
             rotation_threshold: 0,
             max_life_ms: DEFAULT_MAX_LIFE_MS,
             frozen: false,
+            safeguards: None,
         };
         config.rotation_threshold = config.least_rotation_threshold();
         config
@@ -69,8 +74,31 @@ impl Config {
         self.threshold.max(self.total_weight() / 2 + 1)
     }
 
+    /// The least weight that no one key has, so that a stolen key cannot veto its own removal.
+    /// A lone voter has it all the same.
+    pub fn default_veto_threshold(&self) -> Weight {
+        let heaviest = self.members.iter().map(|member| member.weight).max().unwrap_or(0);
+        (Weight::from(heaviest) + 1).min(self.total_weight())
+    }
+
+    pub fn recovery(&self) -> Option<&RecoveryQuorum> {
+        self.safeguards.as_ref()?.recovery.as_ref()
+    }
+
+    pub fn guardians(&self) -> &[Guardian] {
+        self.recovery().map_or(&[], |recovery| &recovery.guardians)
+    }
+
+    /// The members, and then the guardians.
+    pub fn holders(&self) -> impl Iterator<Item = (Name, &PublicKey)> {
+        let members = self.members.iter().map(|member| (member.name, &member.key));
+        members.chain(self.guardians().iter().map(|guardian| (guardian.name, &guardian.key)))
+    }
+
     pub(crate) fn write(&self, to: Canonical) -> Canonical {
-        to.list(&self.members, |to, member| {
+        // A second flag beside `frozen` leaves the bytes of an epoch without safeguards as they were.
+        let flags = u8::from(self.frozen) | u8::from(self.safeguards.is_some()) << 1;
+        let to = to.list(&self.members, |to, member| {
             to.text(member.name.as_str())
                 .key(&member.key)
                 .number(member.weight)
@@ -79,7 +107,8 @@ impl Config {
         .number(self.threshold)
         .number(self.rotation_threshold)
         .number(self.max_life_ms)
-        .number(self.frozen)
+        .number(flags);
+        self.safeguards.iter().fold(to, |to, safeguards| safeguards.write(to))
     }
 
     /// Every rule of a valid committee.
@@ -88,16 +117,16 @@ impl Config {
             return Err(EpochError::Size(self.members.len()));
         }
         let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
-        for member in &self.members {
-            if !names.insert(&member.name) {
-                return Err(EpochError::RepeatedName(member.name));
+        for (name, key) in self.holders() {
+            if !names.insert(name) {
+                return Err(EpochError::RepeatedName(name));
             }
-            if !keys.insert(&member.key) {
-                return Err(EpochError::RepeatedKey(member.name));
+            if !keys.insert(key) {
+                return Err(EpochError::RepeatedKey(name));
             }
-            if member.weight == 0 && !member.may_open {
-                return Err(EpochError::NoRole(member.name));
-            }
+        }
+        if let Some(idle) = self.members.iter().find(|it| it.weight == 0 && !it.may_open) {
+            return Err(EpochError::NoRole(idle.name));
         }
         let (total, least) = (self.total_weight(), self.least_rotation_threshold());
         if !(1..=total).contains(&self.threshold) {
@@ -113,7 +142,7 @@ impl Config {
         if self.max_life_ms == 0 {
             return Err(EpochError::NoLife);
         }
-        Ok(())
+        self.safeguards.as_ref().map_or(Ok(()), |safeguards| safeguards.check(total))
     }
 }
 
@@ -121,9 +150,9 @@ impl Config {
 pub enum EpochError {
     #[error("a committee has 1 to {MAX_MEMBERS} members, not {0}")]
     Size(usize),
-    #[error("two members are named {0}")]
+    #[error("two members or guardians are named {0}")]
     RepeatedName(Name),
-    #[error("{0} has the same key as another member")]
+    #[error("{0} has the same key as another member or guardian")]
     RepeatedKey(Name),
     #[error("{0} can neither vote nor open decisions")]
     NoRole(Name),
@@ -139,6 +168,16 @@ pub enum EpochError {
     NoLife,
     #[error("max_life_ms is over {MAX_EXACT_NUMBER}, the most that JSON readers keep exact")]
     LongLife,
+    #[error("veto threshold {threshold} must be from 1 to the total voting weight, {total}")]
+    VetoThreshold { threshold: Weight, total: Weight },
+    #[error("a veto needs a rotation delay or a recovery quorum")]
+    NothingToVeto,
+    #[error("a delay is at most 365 days")]
+    LongDelay,
+    #[error("recovery threshold {threshold} must be from 1 to the number of guardians, which is {guardians} and may be {MAX_MEMBERS} at most")]
+    RecoveryThreshold { threshold: Weight, guardians: usize },
+    #[error("the recovery delay must be above zero, and at least the rotation delay")]
+    QuickRecovery,
     #[error("epoch 1, and no other, has a parent and genesis of all zeroes; there is no epoch 0")]
     Ancestry,
 }
@@ -220,14 +259,10 @@ impl Epoch {
     }
 
     pub(crate) fn check_new_keys(&self, parent: Option<&Epoch>) -> Result<(), EpochError> {
-        let is_new =
-            |member: &&Member| parent.is_none_or(|parent| parent.member(&member.key).is_none());
-        let weak = self
-            .members()
-            .iter()
-            .filter(is_new)
-            .find(|member| member.key.check_enrollable().is_err());
-        weak.map_or(Ok(()), |member| Err(EpochError::WeakKey(member.name)))
+        let is_new = |key| parent.is_none_or(|parent| !parent.holds(key));
+        let mut holders = self.config().holders();
+        let weak = holders.find(|(_, key)| is_new(key) && key.check_enrollable().is_err());
+        weak.map_or(Ok(()), |(name, _)| Err(EpochError::WeakKey(name)))
     }
 
     pub(crate) fn parts(&self) -> &Parts {
@@ -294,6 +329,30 @@ impl Epoch {
 
     pub fn member(&self, key: &PublicKey) -> Option<&Member> {
         self.seat_of(key).map(|seat| &self.members()[usize::from(seat)])
+    }
+
+    pub fn guardian(&self, key: &PublicKey) -> Option<&Guardian> {
+        self.config().guardians().iter().find(|guardian| guardian.key == *key)
+    }
+
+    /// The name of the member or guardian that has `key`.
+    pub fn name_of(&self, key: &PublicKey) -> Option<Name> {
+        self.member(key).map(|it| it.name).or_else(|| self.guardian(key).map(|it| it.name))
+    }
+
+    /// Whether `key` is a member's or a guardian's.
+    pub fn holds(&self, key: &PublicKey) -> bool {
+        self.name_of(key).is_some()
+    }
+
+    /// The members' keys, and then the guardians'.
+    pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
+        self.config().holders().map(|(_, key)| key)
+    }
+
+    /// A voter proposes a rotation, and a guardian a recovery.
+    pub fn may_propose(&self, key: &PublicKey) -> bool {
+        self.weight_of(key) > 0 || self.guardian(key).is_some()
     }
 
     /// Zero for a key that is not a member.

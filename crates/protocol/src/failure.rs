@@ -73,6 +73,8 @@ pub enum Refusal {
     /// Made by a client that the nodes turned away for its token.
     #[error("{reason}")]
     Unauthenticated { reason: String },
+    #[error("the proposal is approved and waits out its delay, so only vetoes can stop it")]
+    AlreadyApproved,
 }
 
 impl Refusal {
@@ -116,6 +118,7 @@ impl Refusal {
                 | Self::NotAVoter { .. }
                 | Self::NotTheAuthor
                 | Self::AlreadyVoted { .. }
+                | Self::AlreadyApproved
                 | Self::DecisionEnded { .. }
                 | Self::ProposalEnded { .. }
                 | Self::Interrupted

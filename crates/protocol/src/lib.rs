@@ -5,6 +5,7 @@
 //!
 //! - A [`Proposal`] carries the whole next epoch. It passes with *joint approval* and becomes a
 //!   [`Link`] of the chain. Its rivals go stale; nothing is ever rebased.
+//! - An epoch's [`Safeguards`] can make its [`Succession`] wait for vetoes, and let guardians propose it.
 //! - An [`Open`] starts a decision, which *captures* the epoch that is live at its place in the
 //!   log and is judged by that epoch alone, whatever rotates meanwhile.
 //! - A [`Request`] becomes [`Verified`] only by having its signatures checked.
@@ -28,19 +29,23 @@ mod payload;
 pub mod proof;
 pub mod reply;
 mod request;
+mod safeguards;
 mod signed;
 pub mod stored;
+mod succession;
 
 pub use admission::{Verified, admit};
 pub use epoch::{Config, Epoch, EpochError, EpochNumber, Member, Quorum, Seat, Weight};
 pub use failure::{Failure, Refusal, Unknown};
 pub use limits::*;
-pub use link::{Endorsement, JointTally, Link, LinkError};
+pub use link::{Endorsement, Link, LinkError, Wait};
 pub use name::{Name, NameError};
 pub use payload::Payload;
 pub use reply::{Answer, Reply, Response};
 pub use request::{Cursor, Request, Route, Topic};
+pub use safeguards::{Guardian, MAX_DELAY_MS, RecoveryQuorum, Safeguards};
 pub use signed::{Choice, Id, Nonce, Open, Proposal, Signed, Subject, Terms, Vote};
+pub use succession::{JointTally, Say, Succession};
 
 /// A node of the fleet. Numbers are never reused.
 pub type NodeId = u32;

@@ -1,10 +1,10 @@
 //! A link of a committee's chain: an epoch, and the signatures that put it there.
 
-use crate::{Choice, Epoch, Name, Proposal, Signed, Subject, Vote, Weight};
+use crate::{Choice, Epoch, Millis, Name, Proposal, Signed, Subject, Succession, Vote};
 use quorate_crypto::{BulkVerifier, Claim, PublicKey, SecretKey, Signature};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// One key's signature over a message that the context gives.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -33,13 +33,39 @@ impl Endorsement {
     }
 }
 
+/// `activated_ms` is the shard's time, which only a [`TimeReceipt`](crate::proof::TimeReceipt)
+/// vouches for. Release 0.1.0 did not record it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(rename_all = "snake_case", deny_unknown_fields)]
+#[serde(remote = "Self", rename_all = "snake_case", deny_unknown_fields)]
+#[schemars(rename = "Link")]
 pub enum Link {
-    /// Epoch 1, with every member's signature over [`Epoch::founding_message`].
-    Genesis { epoch: Arc<Epoch>, founders: Vec<Endorsement> },
+    /// Epoch 1, with each member's and guardian's signature over [`Epoch::founding_message`].
+    Genesis {
+        epoch: Arc<Epoch>,
+        founders: Vec<Endorsement>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        activated_ms: Option<Millis>,
+    },
     /// A later epoch, with the approvals and consents that passed its proposal.
-    Rotation { proposal: Signed<Proposal>, approvals: Vec<Endorsement> },
+    Rotation {
+        proposal: Signed<Proposal>,
+        approvals: Vec<Endorsement>,
+        /// Present exactly if the epoch before made it wait.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        wait: Option<Wait>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        activated_ms: Option<Millis>,
+    },
+}
+crate::stored::in_json_or_stored_layout!(Link);
+
+/// How a rotation or a recovery sat out its delay.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Wait {
+    pub approved_ms: Millis,
+    /// Every veto that the service took. They fell short.
+    pub vetoes: Vec<Endorsement>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -50,20 +76,35 @@ pub enum LinkError {
     MissingFounder(Name),
     #[error("it carries signatures that are not one for each founder")]
     ExtraFounder,
-    #[error("its proposer was not a voter")]
+    #[error("its proposer was neither a voter nor a guardian")]
     ProposerNotVoter,
     #[error("it lacks joint approval")]
     NotApproved,
+    #[error("it did not wait out the delay of the epoch before it")]
+    SkippedDelay,
+    #[error("it claims a wait, though it had no delay")]
+    NeedlessWait,
+    #[error("it was vetoed")]
+    Vetoed,
     #[error("the signature of {0} is not valid")]
     BadSignature(PublicKey),
 }
 
 impl Link {
+    pub fn genesis(epoch: Arc<Epoch>, founders: Vec<Endorsement>) -> Self {
+        Self::Genesis { epoch, founders, activated_ms: None }
+    }
+
+    /// A rotation that did not wait.
+    pub fn rotation(proposal: Signed<Proposal>, approvals: Vec<Endorsement>) -> Self {
+        Self::Rotation { proposal, approvals, wait: None, activated_ms: None }
+    }
+
     /// A genesis signed by keys held in memory.
     pub fn found<'a>(epoch: Epoch, founders: impl IntoIterator<Item = &'a SecretKey>) -> Self {
         let message = epoch.founding_message();
         let founders = founders.into_iter().map(|key| Endorsement::new(key, &message)).collect();
-        Self::Genesis { epoch: Arc::new(epoch), founders }
+        Self::genesis(Arc::new(epoch), founders)
     }
 
     pub fn epoch(&self) -> &Arc<Epoch> {
@@ -73,94 +114,100 @@ impl Link {
         }
     }
 
-    /// Checks that the members really made this link the successor of `parent`, or a genesis.
-    pub fn check(&self, parent: Option<&Epoch>, verifier: &BulkVerifier) -> Result<(), LinkError> {
-        let forged = match (self, parent) {
-            (Self::Genesis { epoch, founders }, None) if epoch.number() == 1 => {
-                let signed = |key| founders.iter().any(|founder| founder.key == key);
-                if let Some(member) = epoch.members().iter().find(|member| !signed(member.key)) {
-                    return Err(LinkError::MissingFounder(member.name));
-                }
-                if founders.len() != epoch.members().len() {
-                    return Err(LinkError::ExtraFounder);
-                }
-                Endorsement::first_forged(founders, &epoch.founding_message(), verifier)
-            }
-            (Self::Rotation { proposal: Signed { body, signature }, approvals }, Some(parent))
-                if body.next.follows(parent) =>
-            {
-                if parent.weight_of(&body.proposer) == 0 {
-                    return Err(LinkError::ProposerNotVoter);
-                }
-                if !JointTally::of(parent, &body.next, |key| {
-                    approvals.iter().any(|each| each.key == *key)
-                })
-                .passes()
-                {
-                    return Err(LinkError::NotApproved);
-                }
-                let approval = Vote::message_for(
-                    Subject::Proposal,
-                    &parent.hash(),
-                    &body.id(),
-                    Choice::Approve,
-                );
-                let proposer = Endorsement { key: body.proposer, signature: *signature };
-                Endorsement::first_forged(&[proposer], &body.message(), verifier)
-                    .or_else(|| Endorsement::first_forged(approvals, &approval, verifier))
-            }
-            _ => return Err(LinkError::NotNext),
-        };
-        forged.map_or(Ok(()), |key| Err(LinkError::BadSignature(key)))
+    /// Its founders, or its approvals and consents.
+    pub fn signers(&self) -> &[Endorsement] {
+        let (Self::Genesis { founders: all, .. } | Self::Rotation { approvals: all, .. }) = self;
+        all
     }
-}
 
-/// The three conditions of joint approval, so that nobody rotates into a committee that cannot act.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct JointTally {
-    /// Approving weight in the epoch that is being replaced.
-    pub old_weight: Weight,
-    pub old_needed: Weight,
-    /// Approving weight in the proposed epoch. A member who stays counts on both sides.
-    pub new_weight: Weight,
-    pub new_needed: Weight,
-    /// Added keys that have not consented.
-    pub consents_missing: u32,
-}
-
-impl JointTally {
-    /// Walks the members rather than the signatures, so that no key can count twice.
-    pub fn of(old: &Epoch, new: &Epoch, approves: impl Fn(&PublicKey) -> bool) -> Self {
-        let weight = |epoch: &Epoch| {
-            epoch
-                .members()
-                .iter()
-                .filter(|member| approves(&member.key))
-                .map(|member| Weight::from(member.weight))
-                .sum()
-        };
-        let silent = new
-            .members()
-            .iter()
-            .filter(|member| !approves(&member.key) && old.member(&member.key).is_none());
-        Self {
-            old_weight: weight(old),
-            old_needed: old.config().rotation_threshold,
-            new_weight: weight(new),
-            new_needed: new.config().rotation_threshold,
-            consents_missing: silent.count() as u32,
+    pub fn wait(&self) -> Option<&Wait> {
+        match self {
+            Self::Genesis { .. } => None,
+            Self::Rotation { wait, .. } => wait.as_ref(),
         }
     }
 
-    pub fn passes(&self) -> bool {
-        self.old_weight >= self.old_needed
-            && self.new_weight >= self.new_needed
-            && self.consents_missing == 0
+    pub fn activated_ms(&self) -> Option<Millis> {
+        let (Self::Genesis { activated_ms, .. } | Self::Rotation { activated_ms, .. }) = self;
+        *activated_ms
     }
 
-    /// Whether `key` counts towards any of the three conditions.
-    pub fn has_a_say(old: &Epoch, new: &Epoch, key: &PublicKey) -> bool {
-        let added = new.member(key).is_some() && old.member(key).is_none();
-        added || old.weight_of(key) > 0 || new.weight_of(key) > 0
+    /// The same link with another time of activation, or none.
+    pub fn dated(mut self: Arc<Self>, time_ms: Option<Millis>) -> Arc<Self> {
+        if self.activated_ms() != time_ms {
+            let (Self::Genesis { activated_ms, .. } | Self::Rotation { activated_ms, .. }) =
+                Arc::make_mut(&mut self);
+            *activated_ms = time_ms;
+        }
+        self
     }
+
+    /// Checks that the members really made this link the successor of `parent`, or a genesis.
+    pub fn check(&self, parent: Option<&Epoch>, verifier: &BulkVerifier) -> Result<(), LinkError> {
+        self.check_rules(parent)?;
+        let forged = match self {
+            Self::Genesis { epoch, founders, .. } => {
+                Endorsement::first_forged(founders, &epoch.founding_message(), verifier)
+            }
+            Self::Rotation { proposal, approvals, wait, .. } => {
+                let (body, id) = (&proposal.body, proposal.body.id());
+                let forged = |votes: &[Endorsement], choice| {
+                    let vote = Vote::message_for(Subject::Proposal, &body.next.parent(), &id, choice);
+                    Endorsement::first_forged(votes, &vote, verifier)
+                };
+                Endorsement::first_forged(&[proposal.endorsement()], &body.message(), verifier)
+                    .or_else(|| forged(approvals, Choice::Approve))
+                    .or_else(|| forged(&wait.as_ref()?.vetoes, Choice::Veto))
+            }
+        };
+        forged.map_or(Ok(()), |key| Err(LinkError::BadSignature(key)))
+    }
+
+    /// All of [`Link::check`] but the signatures, for a caller that has verified each as it came.
+    pub fn check_rules(&self, parent: Option<&Epoch>) -> Result<(), LinkError> {
+        match (self, parent) {
+            (Self::Genesis { epoch, founders, .. }, None) if epoch.number() == 1 => {
+                let signed = BTreeSet::from_iter(keys(founders));
+                match epoch.config().holders().find(|(_, key)| !signed.contains(key)) {
+                    Some((name, _)) => Err(LinkError::MissingFounder(name)),
+                    None if founders.len() != epoch.keys().count() => Err(LinkError::ExtraFounder),
+                    None => Ok(()),
+                }
+            }
+            (Self::Rotation { proposal, approvals, .. }, Some(parent))
+                if proposal.body.next.follows(parent) =>
+            {
+                if !parent.may_propose(&proposal.body.proposer) {
+                    return Err(LinkError::ProposerNotVoter);
+                }
+                let succession = Succession::of(parent, &proposal.body);
+                if !succession.tally(keys(approvals)).passes() {
+                    return Err(LinkError::NotApproved);
+                }
+                self.check_wait(succession)
+            }
+            _ => Err(LinkError::NotNext),
+        }
+    }
+
+    fn check_wait(&self, succession: Succession<'_>) -> Result<(), LinkError> {
+        match (succession.delay_ms(), self.wait()) {
+            (None, None) => Ok(()),
+            (None, Some(_)) => Err(LinkError::NeedlessWait),
+            (Some(_), None) => Err(LinkError::SkippedDelay),
+            (Some(delay_ms), Some(Wait { approved_ms, vetoes })) => {
+                let waited_ms = self.activated_ms().and_then(|at| at.checked_sub(*approved_ms));
+                if waited_ms < Some(delay_ms) {
+                    return Err(LinkError::SkippedDelay);
+                }
+                let is_vetoed =
+                    succession.old.weight_among(keys(vetoes)) >= succession.veto_threshold();
+                if is_vetoed { Err(LinkError::Vetoed) } else { Ok(()) }
+            }
+        }
+    }
+}
+
+fn keys(endorsements: &[Endorsement]) -> impl Iterator<Item = &PublicKey> {
+    endorsements.iter().map(|each| &each.key)
 }

@@ -46,6 +46,8 @@ pub enum ProofError {
     MissesTrusted(EpochNumber),
     #[error("the receipt is not signed by a trusted node")]
     Receipt,
+    #[error("the times of epoch {0} are not under a receipt")]
+    Undated(EpochNumber),
     #[error("the decision belongs to another committee or epoch")]
     OtherEpoch,
     #[error("the opener may not open decisions in this epoch")]
@@ -82,16 +84,44 @@ pub(crate) fn check_link(
     link.check(parent, verifier).map_err(|why| ProofError::Link(number, why))
 }
 
-/// Consecutive links of one committee. Pages join by appending links and keeping the last receipt.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+/// A node's word for the times and vetoes of the links `first..=last`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
+pub struct TimeReceipt {
+    pub first: EpochNumber,
+    pub last: EpochNumber,
+    pub receipt: Receipt,
+}
+
+impl TimeReceipt {
+    pub fn message(links: &[Arc<Link>]) -> Vec<u8> {
+        let times = Canonical::new("quorate/1/times").list(links, |to, link| {
+            let to = to.raw(&link.epoch().hash().0);
+            let to = to.list(link.activated_ms().as_slice(), |to, at| to.number(*at));
+            to.list(link.wait().as_slice(), |to, wait| {
+                to.number(wait.approved_ms).list(&wait.vetoes, |to, by| to.key(&by.key))
+            })
+        });
+        Canonical::new("quorate/1/time-receipt").raw(&times.hash().0).finish()
+    }
+}
+
+/// Consecutive links of one committee.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(remote = "Self", deny_unknown_fields)]
+#[schemars(rename = "Chain")]
 pub struct Chain {
     pub links: Vec<Arc<Link>>,
     /// Says that the last of `links` was activated; its hash vouches for all before it.
     pub receipt: Receipt,
     /// The committee's live epoch when this was read. It is not signed.
     pub live: EpochNumber,
+    /// They cover every link that has a time, in order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub time_receipts: Vec<TimeReceipt>,
 }
+
+crate::stored::in_json_or_stored_layout!(Chain);
 
 impl Chain {
     pub fn receipt_message(last: &Epoch) -> Vec<u8> {
@@ -99,12 +129,16 @@ impl Chain {
     }
 
     /// Up to `limit` links from epoch `from`, and fewer if they are large.
+    ///
+    /// Times are left out unless they are asked for or a link needs them, because readers that
+    /// were written for release 0.1.0 refuse fields that they do not know.
     pub fn page(
         from: EpochNumber,
         limit: u32,
+        times: bool,
         live: EpochNumber,
         mut link: impl FnMut(EpochNumber) -> Result<Arc<Link>, Failure>,
-        sign: impl FnOnce(&[u8]) -> Receipt,
+        sign: impl Fn(&[u8]) -> Receipt,
     ) -> Result<Self, Failure> {
         let (mut links, mut seats) = (Vec::new(), 0);
         for number in (from.max(1)..=live).take(limit as usize) {
@@ -118,7 +152,40 @@ impl Chain {
         let last = links
             .last()
             .ok_or_else(|| Refusal::invalid(format!("the chain ends at epoch {live}")))?;
-        Ok(Self { receipt: sign(&Self::receipt_message(last.epoch())), links, live })
+        let (receipt, last) = (sign(&Self::receipt_message(last.epoch())), last.epoch().number());
+        let mut time_receipts = Vec::new();
+        if times || links.iter().any(|link| link.wait().is_some()) {
+            let receipt = sign(&TimeReceipt::message(&links));
+            time_receipts.push(TimeReceipt { first: from.max(1), last, receipt });
+        } else {
+            links = links.into_iter().map(|link| link.dated(None)).collect();
+        }
+        Ok(Self { links, receipt, live, time_receipts })
+    }
+
+    /// Joins the next page to this one.
+    pub fn append(&mut self, page: Self) {
+        self.links.extend(page.links);
+        self.time_receipts.extend(page.time_receipts);
+        (self.receipt, self.live) = (page.receipt, page.live);
+    }
+
+    /// The links are consecutive.
+    fn check_times(&self, trust: &Trust) -> Result<(), ProofError> {
+        let check_undated = |links: &[Arc<Link>]| {
+            let dated = links.iter().find(|link| link.activated_ms().is_some());
+            dated.map_or(Ok(()), |link| Err(ProofError::Undated(link.epoch().number())))
+        };
+        let mut rest = &self.links[..];
+        for TimeReceipt { first, last, receipt } in &self.time_receipts {
+            let place = |number| rest.iter().position(|link| link.epoch().number() == number);
+            let span = place(*first).zip(place(*last)).filter(|(start, end)| start <= end);
+            let (start, end) = span.ok_or(ProofError::Undated(*first))?;
+            check_undated(&rest[..start])?;
+            trust.check_receipt(receipt, &TimeReceipt::message(&rest[start..=end]))?;
+            rest = &rest[end + 1..];
+        }
+        check_undated(rest)
     }
 
     /// Returns the last epoch. The chain starts at its genesis, or just after `trusted`; a chain
@@ -145,6 +212,7 @@ impl Chain {
             return Err(ProofError::MissesTrusted(trusted.number()));
         }
         trust.check_receipt(&self.receipt, &Self::receipt_message(last.epoch()))?;
+        self.check_times(trust)?;
         Ok(last.epoch().clone())
     }
 }

@@ -56,8 +56,11 @@ pub enum Outcome {
     /// Proposals only: a rival executed first.
     Stale = 6,
     /// Most of the shard restarted while it was open, and it has since expired or been withdrawn.
-    /// A lost part of the log may have ended it otherwise, so the service claims neither.
+    /// A lost part of the log may have ended it otherwise, so the service claims neither. A
+    /// proposal that has to wait ends so at the restart, since that part may have held vetoes.
     Interrupted = 7,
+    /// Proposals only.
+    Vetoed = 8,
 }
 
 impl fmt::Display for Outcome {
@@ -118,6 +121,27 @@ pub struct ProposalView {
     pub outcome: Outcome,
     pub tally: JointTally,
     pub votes: Vec<Cast>,
+    /// Present if it has to wait once it is approved. It stays `open` while it waits.
+    pub lock: Option<LockView>,
+}
+
+impl ProposalView {
+    /// Whether it is approved, and only its delay is left.
+    pub fn is_waiting(&self) -> bool {
+        self.outcome == Outcome::Open && self.lock.is_some_and(|lock| lock.approved_ms.is_some())
+    }
+}
+
+/// The wait of a rotation under a time lock, or of a recovery.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct LockView {
+    /// Whether a guardian proposed it.
+    pub recovery: bool,
+    pub delay_ms: Millis,
+    /// When the wait began. It executes no earlier than `delay_ms` after, and no longer expires.
+    pub approved_ms: Option<Millis>,
+    pub veto_weight: Weight,
+    pub veto_needed: Weight,
 }
 
 /// One page, in the order of [`Id::stamp`].

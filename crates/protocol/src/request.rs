@@ -24,8 +24,8 @@ pub enum Request {
     Order(Arc<SignedOrder>),
     /// `Committee`: the live epoch.
     Committee { committee: Name },
-    /// `Chain`: up to `limit` links, from epoch `from`.
-    Chain { committee: Name, from: EpochNumber, limit: u32 },
+    /// `Chain`: up to `limit` links, from epoch `from`. With `times`, it says when each was activated.
+    Chain { committee: Name, from: EpochNumber, limit: u32, times: bool },
     /// `Decision` or `Proposal`, once it has ended or `wait_ms` have passed.
     Item { committee: Name, subject: Subject, id: Id, wait_ms: u32 },
     /// `Certificate`: a decision's request and signed votes so far, with a receipt.

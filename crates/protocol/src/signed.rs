@@ -177,6 +177,9 @@ pub enum Choice {
     Reject = 2,
     /// Only for the opener or proposer.
     Withdraw = 3,
+    /// Only on a proposal that has to wait, by a voter of the epoch that it would replace. It
+    /// counts apart from that key's approval or rejection, so an approver can still veto.
+    Veto = 4,
 }
 
 /// One key's final word on a decision or proposal.

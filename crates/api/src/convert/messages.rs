@@ -4,7 +4,7 @@ use super::{Malformed, Wire};
 use crate::pb;
 use quorate_crypto::Hash;
 use quorate_protocol::fleet::{Charter, Node, Order, RosterHistory, RosterReceipt, SignedOrder};
-use quorate_protocol::proof::{Certificate, Chain};
+use quorate_protocol::proof::{Certificate, Chain, TimeReceipt};
 use quorate_protocol::reply::*;
 use quorate_protocol::*;
 
@@ -115,8 +115,8 @@ type SignedProposal = Signed<Proposal>;
 
 enumerations! {
     Subject { Decision, Proposal }
-    Choice { Approve, Reject, Withdraw }
-    Outcome { Open, Approved, Rejected, Withdrawn, Expired, Executed, Stale, Interrupted }
+    Choice { Approve, Reject, Withdraw, Veto }
+    Outcome { Open, Approved, Rejected, Withdrawn, Expired, Executed, Stale, Interrupted, Vetoed }
     GapCause { Retention, Loss, Restart }
 }
 
@@ -130,7 +130,11 @@ structs! {
     SignedProposal { body, signature }
     Endorsement { key, signature }
     Member { name, key, weight, may_open }
-    Config { members, threshold, rotation_threshold, max_life_ms, frozen }
+    Config { members, threshold, rotation_threshold, max_life_ms, frozen, safeguards }
+    Safeguards { rotation_delay_ms, veto_threshold, recovery }
+    RecoveryQuorum { guardians, threshold, delay_ms }
+    Guardian { name, key }
+    Wait { approved_ms, vetoes }
     Node { id, key, peer_address, client_address, zone }
     SignedOrder { order, epoch_hash, deadline_ms, approvals }
     Charter { nonce, shards, replicas, limits, fleet, nodes, retention_ms }
@@ -142,8 +146,10 @@ structs! {
     CommitteeView { epoch, generation }
     Cast { voter, key, choice }
     DecisionView { committee, id, epoch_hash, tally, opener, opened_ms, deadline_ms, votes }
-    ProposalView { id, proposal, outcome, tally, votes }
-    Chain { links, receipt, live }
+    ProposalView { id, proposal, outcome, tally, votes, lock }
+    LockView { recovery, delay_ms, approved_ms, veto_weight, veto_needed }
+    Chain { links, receipt, live, time_receipts }
+    TimeReceipt { first, last, receipt }
     Certificate { open, epoch, opened_ms, outcome, approvals, rejections, withdrawal, receipt }
     Items { decisions, proposals, next, cursor, gaps }
     Gap { from_ms, until_ms, cause }
@@ -170,7 +176,7 @@ oneofs! {
     Request in request {
         Vote, Open, Propose, Found, Order;
         Committee { committee }
-        Chain { committee, from, limit }
+        Chain { committee, from, limit, times }
         Item { committee, subject, id, wait_ms }
         Certificate { committee, id }
         Pending { topic, after, limit }
@@ -186,8 +192,8 @@ oneofs! {
         Inbox { key, shard }
     }
     Link in link {;
-        Genesis { epoch, founders }
-        Rotation { proposal, approvals }
+        Genesis { epoch, founders, activated_ms }
+        Rotation { proposal, approvals, wait, activated_ms }
     }
     Order in order {;
         ChangeRoster { from_version, put, remove }
@@ -229,6 +235,7 @@ oneofs! {
         PastRetention {}
         OrderRefused { reason }
         Unauthenticated { reason }
+        AlreadyApproved {}
     }
     Unknown in unknown {;
         Busy {}

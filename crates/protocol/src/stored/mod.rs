@@ -8,6 +8,7 @@
 //!
 //! A field names its version: `#[serde(with = "V1")]`.
 
+mod grown;
 mod v1;
 mod v2;
 
@@ -107,6 +108,30 @@ macro_rules! layouts {
     };
 }
 pub use layouts;
+
+/// For a type whose JSON leaves out absent fields, which postcard could not read back: between
+/// nodes it travels as it is stored. Its derives must have `#[serde(remote = "Self")]`.
+macro_rules! in_json_or_stored_layout {
+    ($type:ty) => {
+        impl serde::Serialize for $type {
+            fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                match to.is_human_readable() {
+                    true => Self::serialize(self, to),
+                    false => $crate::stored::V2::serialize(self, to),
+                }
+            }
+        }
+        impl<'de> serde::Deserialize<'de> for $type {
+            fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+                match from.is_human_readable() {
+                    true => Self::deserialize(from),
+                    false => $crate::stored::V2::deserialize(from),
+                }
+            }
+        }
+    };
+}
+pub(crate) use in_json_or_stored_layout;
 
 macro_rules! pointers {
     ($($pointer:ident),*) => {$(

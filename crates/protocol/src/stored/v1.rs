@@ -12,7 +12,6 @@ use std::sync::Arc;
 layouts! {
     every version:
     crate::Member => Member,
-    crate::Config => Config,
     crate::Quorum => Quorum,
     crate::Terms => Terms,
     crate::Open => Open,
@@ -23,7 +22,6 @@ layouts! {
     crate::Choice => Choice,
     crate::Vote => Vote,
     crate::Endorsement => Endorsement,
-    crate::Link => Link,
     reply::Outcome => Outcome,
     fleet::Node => Node,
     fleet::Plan => Plan,
@@ -61,17 +59,6 @@ struct Member {
     key: PublicKey,
     weight: u16,
     may_open: bool,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "crate::Config")]
-struct Config {
-    #[serde(with = "V1")]
-    members: Vec<crate::Member>,
-    threshold: u32,
-    rotation_threshold: u32,
-    max_life_ms: u64,
-    frozen: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -152,6 +139,8 @@ enum Choice {
     Approve,
     Reject,
     Withdraw,
+    /// Since version 2.
+    Veto,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -176,23 +165,6 @@ struct Endorsement {
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "crate::Link", rename_all = "snake_case")]
-enum Link {
-    Genesis {
-        #[serde(with = "V1")]
-        epoch: Arc<crate::Epoch>,
-        #[serde(with = "V1")]
-        founders: Vec<crate::Endorsement>,
-    },
-    Rotation {
-        #[serde(with = "V1")]
-        proposal: crate::Signed<crate::Proposal>,
-        #[serde(with = "V1")]
-        approvals: Vec<crate::Endorsement>,
-    },
-}
-
-#[derive(Serialize, Deserialize)]
 #[serde(remote = "reply::Outcome")]
 enum Outcome {
     Open,
@@ -204,6 +176,8 @@ enum Outcome {
     Stale,
     /// Since version 2.
     Interrupted,
+    /// Since version 2.
+    Vetoed,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,15 +1,26 @@
 //! The layouts that this release added or changed. Types that are not here have those of version 1.
 
 use super::{V2, layouts};
-use crate::{fleet, reply};
+use crate::{fleet, proof, reply};
 use quorate_crypto::Hash;
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 layouts! {
     version 2:
     reply::Gap => Gap,
     reply::GapCause => GapCause,
     fleet::Roster => Roster,
+    proof::Chain => Chain,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "proof::Chain")]
+struct Chain {
+    links: Vec<Arc<crate::Link>>,
+    receipt: proof::Receipt,
+    live: u64,
+    time_receipts: Vec<proof::TimeReceipt>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,0 +1,145 @@
+//! Configurations and links, which have gained optional fields since release 0.1.0.
+//!
+//! A value without them must keep its bytes, which ledgers have digested. So the new fields hang on
+//! further cases of a tag that was already there.
+
+use super::{Read, V1, Write, layouts};
+use crate::{Endorsement, Epoch, Member, Name, Proposal, Signed};
+use quorate_crypto::PublicKey;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::sync::Arc;
+
+layouts! {
+    every version:
+    crate::Safeguards => Safeguards,
+    crate::RecoveryQuorum => RecoveryQuorum,
+    crate::Guardian => Guardian,
+    crate::Wait => Wait,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Config {
+    #[serde(with = "V1")]
+    members: Vec<Member>,
+    threshold: u32,
+    rotation_threshold: u32,
+    max_life_ms: u64,
+    rest: Rest,
+}
+
+/// Version 1 had the flag `frozen` here, whose bytes are those of the first two cases.
+#[derive(Serialize, Deserialize)]
+enum Rest {
+    Plain,
+    Frozen,
+    Safeguarded(bool, #[serde(with = "V1")] crate::Safeguards),
+}
+
+impl<const N: u8> Write<N> for crate::Config {
+    fn write<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Self { members, threshold, rotation_threshold, max_life_ms, frozen, safeguards } =
+            self.clone();
+        let rest = match (safeguards, frozen) {
+            (None, false) => Rest::Plain,
+            (None, true) => Rest::Frozen,
+            (Some(safeguards), _) => Rest::Safeguarded(frozen, safeguards),
+        };
+        Config { members, threshold, rotation_threshold, max_life_ms, rest }.serialize(to)
+    }
+}
+
+impl<const N: u8> Read<N> for crate::Config {
+    fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let Config { members, threshold, rotation_threshold, max_life_ms, rest } =
+            Config::deserialize(from)?;
+        let (frozen, safeguards) = match rest {
+            Rest::Plain => (false, None),
+            Rest::Frozen => (true, None),
+            Rest::Safeguarded(frozen, safeguards) => (frozen, Some(safeguards)),
+        };
+        Ok(Self { members, threshold, rotation_threshold, max_life_ms, frozen, safeguards })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Genesis(#[serde(with = "V1")] Arc<Epoch>, #[serde(with = "V1")] Vec<Endorsement>);
+
+#[derive(Serialize, Deserialize)]
+struct Rotation(#[serde(with = "V1")] Signed<Proposal>, #[serde(with = "V1")] Vec<Endorsement>);
+
+/// Version 1 had the first two cases.
+#[derive(Serialize, Deserialize)]
+enum Link {
+    Genesis(Genesis),
+    Rotation(Rotation),
+    DatedGenesis(Genesis, u64),
+    DatedRotation(Rotation, Option<u64>, #[serde(with = "V1")] Option<crate::Wait>),
+}
+
+impl<const N: u8> Write<N> for crate::Link {
+    fn write<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match self.clone() {
+            Self::Genesis { epoch, founders, activated_ms: None } => {
+                Link::Genesis(Genesis(epoch, founders))
+            }
+            Self::Genesis { epoch, founders, activated_ms: Some(at) } => {
+                Link::DatedGenesis(Genesis(epoch, founders), at)
+            }
+            Self::Rotation { proposal, approvals, wait: None, activated_ms: None } => {
+                Link::Rotation(Rotation(proposal, approvals))
+            }
+            Self::Rotation { proposal, approvals, wait, activated_ms } => {
+                Link::DatedRotation(Rotation(proposal, approvals), activated_ms, wait)
+            }
+        }
+        .serialize(to)
+    }
+}
+
+impl<const N: u8> Read<N> for crate::Link {
+    fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Ok(match Link::deserialize(from)? {
+            Link::Genesis(Genesis(epoch, founders)) => Self::genesis(epoch, founders),
+            Link::Rotation(Rotation(proposal, approvals)) => Self::rotation(proposal, approvals),
+            Link::DatedGenesis(Genesis(epoch, founders), at) => {
+                Self::Genesis { epoch, founders, activated_ms: Some(at) }
+            }
+            Link::DatedRotation(Rotation(proposal, approvals), activated_ms, wait) => {
+                Self::Rotation { proposal, approvals, wait, activated_ms }
+            }
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "crate::Safeguards")]
+struct Safeguards {
+    rotation_delay_ms: u64,
+    veto_threshold: u32,
+    #[serde(with = "V1")]
+    recovery: Option<crate::RecoveryQuorum>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "crate::RecoveryQuorum")]
+struct RecoveryQuorum {
+    #[serde(with = "V1")]
+    guardians: Vec<crate::Guardian>,
+    threshold: u32,
+    delay_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "crate::Guardian")]
+struct Guardian {
+    name: Name,
+    key: PublicKey,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "crate::Wait")]
+struct Wait {
+    approved_ms: u64,
+    #[serde(with = "V1")]
+    vetoes: Vec<Endorsement>,
+}
