@@ -115,7 +115,7 @@ impl Story {
             }),
             order(Order::WriteOff { nodes: vec![0] }),
             Request::Committee { committee },
-            Request::Chain { committee, from: 1, limit },
+            Request::Chain { committee, from: 1, limit, times: false },
             Request::Item { committee, subject: Subject::Proposal, id: rotation, wait_ms: 1 },
             Request::Item { committee, subject: Subject::Decision, id: pending, wait_ms: 1 },
             Request::Certificate { committee, id: approved },
@@ -250,7 +250,7 @@ fn sign_again(request: &mut Request) -> Option<()> {
         }
         Request::Propose(it) => it.signature = secret(&it.body.proposer)?.sign(&it.body.message()),
         Request::Found(link) => {
-            if let Link::Genesis { epoch, founders } = Arc::make_mut(link) {
+            if let Link::Genesis { epoch, founders, .. } = Arc::make_mut(link) {
                 endorse(founders, &epoch.founding_message())?;
             }
         }

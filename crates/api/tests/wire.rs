@@ -6,7 +6,7 @@ use prost::Message;
 use quorate_api::*;
 use quorate_crypto::{Hash, PublicKey, Signature};
 use quorate_protocol::fleet::{Charter, Node, Order, RosterHistory, RosterReceipt, SignedOrder};
-use quorate_protocol::proof::{Certificate, Chain};
+use quorate_protocol::proof::{Certificate, Chain, TimeReceipt};
 use quorate_protocol::reply::*;
 use quorate_protocol::*;
 use rand::distr::{Distribution, StandardUniform};
@@ -59,12 +59,12 @@ impl Samples {
         self.one_of(&[Subject::Decision, Subject::Proposal])
     }
     fn choice(&self) -> Choice {
-        self.one_of(&[Choice::Approve, Choice::Reject, Choice::Withdraw])
+        self.one_of(&[Choice::Approve, Choice::Reject, Choice::Withdraw, Choice::Veto])
     }
 
     fn outcome(&self) -> Outcome {
         use Outcome::*;
-        self.one_of(&[Open, Approved, Rejected, Withdrawn, Expired, Executed, Stale])
+        self.one_of(&[Open, Approved, Rejected, Withdrawn, Expired, Executed, Stale, Vetoed])
     }
 
     fn key(&self) -> PublicKey {
@@ -88,7 +88,11 @@ impl Samples {
             may_open: true,
         });
         members.push(Member { may_open: self.any(), ..Member::voter(self.name(), self.key()) });
-        let config = Config { frozen: self.any(), ..Config::new(members, 1) };
+        let guardians = vec![Guardian { name: self.name(), key: self.key() }];
+        let recovery = self.maybe(RecoveryQuorum { guardians, threshold: 1, delay_ms: 9000 });
+        let safeguards =
+            self.maybe(Safeguards { rotation_delay_ms: 5000, veto_threshold: 1, recovery });
+        let config = Config { frozen: self.any(), safeguards, ..Config::new(members, 1) };
         let first = Epoch::first(self.hash(), self.name(), config.clone()).unwrap();
         Arc::new(if self.any() { first } else { first.successor(config).unwrap() })
     }
@@ -118,10 +122,14 @@ impl Samples {
     }
 
     fn link(&self) -> Arc<Link> {
-        let signers = self.some(Self::endorsement);
+        let (signers, activated_ms) = (self.some(Self::endorsement), self.maybe(self.any()));
+        let wait =
+            self.maybe(Wait { approved_ms: self.any(), vetoes: self.some(Self::endorsement) });
         Arc::new(match self.any() {
-            true => Link::Genesis { epoch: self.epoch(), founders: signers },
-            false => Link::Rotation { proposal: self.proposal(), approvals: signers },
+            true => Link::Genesis { epoch: self.epoch(), founders: signers, activated_ms },
+            false => {
+                Link::Rotation { proposal: self.proposal(), approvals: signers, wait, activated_ms }
+            }
         })
     }
 
@@ -173,7 +181,7 @@ impl Samples {
             order(Order::WriteOff { nodes: nodes() }),
             order(Order::Rebuild { shard, lineage, replicas: nodes() }),
             Request::Committee { committee },
-            Request::Chain { committee, from: self.any(), limit },
+            Request::Chain { committee, from: self.any(), limit, times: self.any() },
             Request::Item { committee, subject, id, wait_ms },
             Request::Certificate { committee, id },
             Request::Pending { topic, after: self.maybe(id), limit },
@@ -201,7 +209,14 @@ impl Samples {
         let [old_weight, old_needed, new_weight, new_needed, consents_missing] = self.any();
         let tally = JointTally { old_weight, old_needed, new_weight, new_needed, consents_missing };
         let (id, proposal, outcome) = (self.id(), self.proposal(), self.outcome());
-        ProposalView { id, proposal, outcome, tally, votes: self.casts() }
+        let lock = self.maybe(LockView {
+            recovery: self.any(),
+            delay_ms: self.any(),
+            approved_ms: self.maybe(self.any()),
+            veto_weight: self.any(),
+            veto_needed: self.any(),
+        });
+        ProposalView { id, proposal, outcome, tally, votes: self.casts(), lock }
     }
 
     fn event(&self) -> Event {
@@ -286,7 +301,19 @@ impl Samples {
             Reply::Committee(CommitteeView { epoch: self.epoch(), generation: self.any() }),
             Reply::Decision(self.decision_view().into()),
             Reply::Proposal(self.proposal_view().into()),
-            Reply::Chain(Chain { links: self.some(Self::link), receipt, live: self.any() }.into()),
+            Reply::Chain(
+                Chain {
+                    links: self.some(Self::link),
+                    receipt,
+                    live: self.any(),
+                    time_receipts: self.some(|it| TimeReceipt {
+                        first: it.any(),
+                        last: it.any(),
+                        receipt,
+                    }),
+                }
+                .into(),
+            ),
             Reply::Certificate(certificate.into()),
             Reply::Items(
                 Items {

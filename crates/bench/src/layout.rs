@@ -115,7 +115,7 @@ impl Layout {
             signature: key.sign(&message),
         };
         let founders = members.iter().map(|&member| endorse(self.key(member))).collect();
-        Link::Genesis { epoch: Arc::new(epoch), founders }
+        Link::genesis(Arc::new(epoch), founders)
     }
 }
 

@@ -156,7 +156,7 @@ impl Client {
         from: EpochNumber,
         limit: u32,
     ) -> Result<Chain, Failure> {
-        ask!(self, Request::Chain { committee, from, limit }, Reply::Chain(page) => *page)
+        ask!(self, Request::Chain { committee, from, limit, times: false }, Reply::Chain(page) => *page)
     }
 
     pub async fn open(&self, open: Signed<Open>) -> Result<Opened, Failure> {

@@ -41,11 +41,26 @@ impl Client {
         committee: Name,
         trusted: Option<&Epoch>,
     ) -> Result<Chain, ChainError> {
+        self.verified_chain(committee, trusted, false).await
+    }
+
+    /// The whole [chain](Client::chain), with the time at which each epoch was activated.
+    pub async fn chain_with_times(&self, committee: Name) -> Result<Chain, ChainError> {
+        self.verified_chain(committee, None, true).await
+    }
+
+    async fn verified_chain(
+        &self,
+        committee: Name,
+        trusted: Option<&Epoch>,
+        times: bool,
+    ) -> Result<Chain, ChainError> {
         let fetch = |from| {
             let client = self.clone();
-            tokio::spawn(async move { client.chain_page(committee, from, MAX_PAGE).await })
+            let request = Request::Chain { committee, from, limit: MAX_PAGE, times };
+            tokio::spawn(async move { ask!(client, request, Reply::Chain(page) => *page) })
         };
-        let mut links = Vec::new();
+        let (mut links, mut time_receipts) = (Vec::new(), Vec::new());
         let mut from = trusted.map_or(1, |epoch| epoch.number().saturating_add(1));
         let (mut parent, mut fetching) = (None::<Arc<Epoch>>, fetch(from));
         loop {
@@ -60,9 +75,10 @@ impl Client {
             let trust = self.trust_for(&page.receipt).await?;
             parent = Some(page.verify(&trust, parent.as_deref().or(trusted))?);
             links.extend(page.links);
+            time_receipts.extend(page.time_receipts);
             match next {
                 Some(next) => fetching = next,
-                None => return Ok(Chain { links, ..page }),
+                None => return Ok(Chain { links, time_receipts, ..page }),
             }
         }
     }

@@ -176,6 +176,7 @@ pub fn refusal(refusal: &Refusal, limits: &Limits) -> Answer {
         Refusal::CursorExpired => To::CursorExpired,
         Refusal::PastRetention => To::PastRetention,
         Refusal::Invalid { .. }
+        | Refusal::AlreadyApproved
         | Refusal::OrderRefused { .. }
         | Refusal::Unauthenticated { .. } => return unexpected(),
     })
@@ -206,6 +207,7 @@ fn choice(choice: Choice) -> record::Choice {
         Choice::Approve => record::Choice::Approve,
         Choice::Reject => record::Choice::Reject,
         Choice::Withdraw => record::Choice::Withdraw,
+        Choice::Veto => unimplemented!("no load casts a veto"),
     }
 }
 
@@ -220,5 +222,6 @@ fn outcome(outcome: Outcome) -> record::Outcome {
         Outcome::Executed => To::Executed,
         Outcome::Stale => To::Stale,
         Outcome::Interrupted => To::Interrupted,
+        Outcome::Vetoed => unimplemented!("no load casts a veto"),
     }
 }

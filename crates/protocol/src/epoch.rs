@@ -2,7 +2,10 @@
 
 use crate::canonical::Canonical;
 use crate::reply::Outcome;
-use crate::{DEFAULT_MAX_LIFE_MS, Guardian, MAX_EXACT_NUMBER, MAX_MEMBERS, Millis, Name, RecoveryQuorum, Safeguards};
+use crate::{
+    DEFAULT_MAX_LIFE_MS, Guardian, MAX_EXACT_NUMBER, MAX_MEMBERS, Millis, Name, RecoveryQuorum,
+    Safeguards,
+};
 use quorate_crypto::{Hash, PublicKey};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -98,16 +101,17 @@ impl Config {
     pub(crate) fn write(&self, to: Canonical) -> Canonical {
         // A second flag beside `frozen` leaves the bytes of an epoch without safeguards as they were.
         let flags = u8::from(self.frozen) | u8::from(self.safeguards.is_some()) << 1;
-        let to = to.list(&self.members, |to, member| {
-            to.text(member.name.as_str())
-                .key(&member.key)
-                .number(member.weight)
-                .number(member.may_open)
-        })
-        .number(self.threshold)
-        .number(self.rotation_threshold)
-        .number(self.max_life_ms)
-        .number(flags);
+        let to = to
+            .list(&self.members, |to, member| {
+                to.text(member.name.as_str())
+                    .key(&member.key)
+                    .number(member.weight)
+                    .number(member.may_open)
+            })
+            .number(self.threshold)
+            .number(self.rotation_threshold)
+            .number(self.max_life_ms)
+            .number(flags);
         self.safeguards.iter().fold(to, |to, safeguards| safeguards.write(to))
     }
 
@@ -174,7 +178,9 @@ pub enum EpochError {
     NothingToVeto,
     #[error("a delay is at most 365 days")]
     LongDelay,
-    #[error("recovery threshold {threshold} must be from 1 to the number of guardians, which is {guardians} and may be {MAX_MEMBERS} at most")]
+    #[error(
+        "recovery threshold {threshold} must be from 1 to the number of guardians, which is {guardians} and may be {MAX_MEMBERS} at most"
+    )]
     RecoveryThreshold { threshold: Weight, guardians: usize },
     #[error("the recovery delay must be above zero, and at least the rotation delay")]
     QuickRecovery,

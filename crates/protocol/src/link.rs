@@ -152,7 +152,8 @@ impl Link {
             Self::Rotation { proposal, approvals, wait, .. } => {
                 let (body, id) = (&proposal.body, proposal.body.id());
                 let forged = |votes: &[Endorsement], choice| {
-                    let vote = Vote::message_for(Subject::Proposal, &body.next.parent(), &id, choice);
+                    let vote =
+                        Vote::message_for(Subject::Proposal, &body.next.parent(), &id, choice);
                     Endorsement::first_forged(votes, &vote, verifier)
                 };
                 Endorsement::first_forged(&[proposal.endorsement()], &body.message(), verifier)

@@ -106,7 +106,8 @@ impl TimeReceipt {
     }
 }
 
-/// Consecutive links of one committee.
+/// Consecutive links of one committee. Pages join by appending `links` and `time_receipts`, and
+/// keeping the last `receipt`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(remote = "Self", deny_unknown_fields)]
 #[schemars(rename = "Chain")]
@@ -161,13 +162,6 @@ impl Chain {
             links = links.into_iter().map(|link| link.dated(None)).collect();
         }
         Ok(Self { links, receipt, live, time_receipts })
-    }
-
-    /// Joins the next page to this one.
-    pub fn append(&mut self, page: Self) {
-        self.links.extend(page.links);
-        self.time_receipts.extend(page.time_receipts);
-        (self.receipt, self.live) = (page.receipt, page.live);
     }
 
     /// The links are consecutive.

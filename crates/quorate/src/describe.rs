@@ -112,6 +112,7 @@ pub fn verb(choice: Choice) -> &'static str {
         Choice::Approve => "approve",
         Choice::Reject => "reject",
         Choice::Withdraw => "withdraw",
+        Choice::Veto => "veto",
     }
 }
 

@@ -127,7 +127,10 @@ fn the_ledgers_hold_the_same_chains_and_fleet() {
         let Reply::Committee(live) = node.ask(Request::Committee { committee }) else { panic!() };
         assert_eq!(&live.epoch, chain.links[epochs - 1].epoch());
         assert!(!(0..=generation).contains(&live.generation), "a restart begins an unused one");
-        assert_eq!(node.ask(Request::Chain { committee, from: 1, limit: 9 }), Reply::Chain(chain));
+        assert_eq!(
+            node.ask(Request::Chain { committee, from: 1, limit: 9, times: false }),
+            Reply::Chain(chain)
+        );
     }
 
     let Reply::Network(fleet) = node.ask(Request::Network) else { panic!() };

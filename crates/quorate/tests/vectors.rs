@@ -109,7 +109,7 @@ fn epochs() -> [Epoch; 3] {
 
 fn genesis(epoch: &Epoch, founders: &[&str]) -> Link {
     let founders = endorse(founders, &epoch.founding_message());
-    Link::Genesis { epoch: epoch.clone().into(), founders }
+    Link::genesis(epoch.clone().into(), founders)
 }
 
 fn proposal(next: &Epoch, proposer: &str) -> Signed<Proposal> {
@@ -125,12 +125,13 @@ fn rotation_from(parent: Hash, next: &Epoch, proposer: &str, approvers: &[&str])
     let proposal = proposal(next, proposer);
     let message =
         Vote::message_for(Subject::Proposal, &parent, &proposal.body.id(), Choice::Approve);
-    Link::Rotation { proposal, approvals: endorse(approvers, &message) }
+    Link::rotation(proposal, endorse(approvers, &message))
 }
 
 fn chain(links: &[&Link], node: &str) -> Chain {
     let last = links.last().unwrap().epoch();
     Chain {
+        time_receipts: Vec::new(),
         links: links.iter().map(|&link| Arc::new(link.clone())).collect(),
         receipt: Endorsement::new(&key(node), &Chain::receipt_message(last)),
         live: last.number(),

@@ -109,7 +109,7 @@ impl Load {
         let old_item = self.items.iter().choose(&mut world.rng).map(|(id, about)| (*id, *about));
         let limit = pick(&mut world.rng, &[2, 7, 1000]);
         let request = match (world.rng.random_range(0..12), old_item) {
-            (0, _) => Request::Chain { committee, from: 1, limit: 1000 },
+            (0, _) => Request::Chain { committee, from: 1, limit: 1000, times: false },
             (1, _) => {
                 let key = world.rng.random_bool(0.3).then(|| anyone(world));
                 Request::Committees { key, after: None, limit: 100 }

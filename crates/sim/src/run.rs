@@ -216,7 +216,7 @@ impl Run {
             });
         }
         for committee in Vec::from_iter(self.load.committees.keys().copied()) {
-            self.send(Request::Chain { committee, from: 1, limit: 1000 });
+            self.send(Request::Chain { committee, from: 1, limit: 1000, times: false });
             self.send(Request::History { committee, after: None, limit: 1000 });
         }
         self.drain("give back what it acknowledged");

@@ -111,7 +111,8 @@ impl Aged {
                 && self.script.world.scenario.retention_ms.is_some();
             assert!(has_aged || matches!(reply, Ok(Reply::Certificate(_))), "{id}: {reply:?}");
         }
-        let chain = Request::Chain { committee: self.script.name, from: 1, limit: 100 };
+        let chain =
+            Request::Chain { committee: self.script.name, from: 1, limit: 100, times: false };
         let Ok(Reply::Chain(chain)) = self.script.insist(0, chain) else { panic!("no chain") };
         assert_eq!(chain.links.len() as u64, self.script.epoch.number());
     }

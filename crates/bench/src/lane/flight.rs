@@ -186,9 +186,12 @@ impl Lane<'_> {
             | Task::ReadToOpen { committee, .. } => {
                 Request::Committee { committee: layout.name(committee) }
             }
-            Task::Chain(committee) => {
-                Request::Chain { committee: layout.name(committee), from: 1, limit: MAX_PAGE }
-            }
+            Task::Chain(committee) => Request::Chain {
+                committee: layout.name(committee),
+                from: 1,
+                limit: MAX_PAGE,
+                times: false,
+            },
             Task::List(committee, list) => self.build_list(committee, list),
             Task::StartWatch(committee) => Request::Pending {
                 topic: Topic::Committee(layout.name(committee)),

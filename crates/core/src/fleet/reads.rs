@@ -7,8 +7,11 @@ use quorate_protocol::fleet::{Charter, RosterHistory, RosterReceipt};
 use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::proof::Chain;
 use quorate_protocol::reply::{CommitteeView, Committees};
-use quorate_protocol::{Answer, MAX_PAGE_SEATS, Name, Refusal, Reply, Request, ShardId, Unknown};
+use quorate_protocol::{
+    Answer, Link, MAX_PAGE_SEATS, Name, Refusal, Reply, Request, ShardId, Unknown,
+};
 use quorate_witness::View;
+use std::sync::Arc;
 
 pub(super) fn answer(
     host: &Host,
@@ -47,14 +50,15 @@ pub(super) fn answer(
             Refusal::NoSuchCommittee.into()
         }));
     };
-    let Request::Chain { from, limit, .. } = *request else {
+    let Request::Chain { from, limit, times, .. } = *request else {
         return Ok(Ok(Reply::Committee(CommitteeView { epoch, generation: view.generation() })));
     };
     let first = from.max(1);
     let links = view.links(&committee, first, first.saturating_add(u64::from(limit) - 1))?;
     let link =
         |number: u64| links.get((number - first) as usize).cloned().ok_or(Unknown::Busy.into());
-    let chain = Chain::page(first, limit, epoch.number(), link, |message| host.receipt(message));
+    let chain =
+        Chain::page(first, limit, times, epoch.number(), link, |message| host.receipt(message));
     Ok(chain.map(|chain| Reply::Chain(Box::new(chain))))
 }
 
@@ -74,6 +78,9 @@ pub(super) fn roster_history(host: &Host) -> Result<RosterHistory, Stop> {
     let last_epoch = orders.last().map(|order| order.epoch_hash);
     let last_needed = fleet.iter().position(|link| Some(link.epoch().hash()) == last_epoch);
     fleet.truncate(last_needed.map_or(0, |at| at + 1));
+    // No receipt here vouches for a time, so only a link that is invalid without one keeps it.
+    let undated = |link: Arc<Link>| if link.wait().is_some() { link } else { link.dated(None) };
+    let fleet = fleet.into_iter().map(undated).collect();
 
     let mut history = RosterHistory { charter, fleet, orders, receipts };
     let version = history.version();
@@ -105,7 +112,7 @@ fn list(
             break;
         }
         if let Some(epoch) =
-            view.epoch(&name)?.filter(|epoch| key.is_none_or(|key| epoch.member(key).is_some()))
+            view.epoch(&name)?.filter(|epoch| key.is_none_or(|key| epoch.holds(key)))
         {
             seats += epoch.members().len();
             page.epochs.push(epoch);

@@ -158,9 +158,8 @@ async fn history(session: &Session, committee: Name, out: Option<PathBuf>) -> Re
             std::iter::once(None).chain(chain.links.iter().map(|link| Some(&**link.epoch())));
         let row = |(link, parent): (&Arc<Link>, Option<&Epoch>)| {
             let epoch = &**link.epoch();
-            let (Link::Genesis { founders: signers, .. }
-            | Link::Rotation { approvals: signers, .. }) = &**link;
-            let signers = signers
+            let signers = link
+                .signers()
                 .iter()
                 .map(|by| describe::holder(&by.key, [epoch].into_iter().chain(parent)));
             [

@@ -11,7 +11,7 @@ use crate::terminal;
 use anyhow::Result;
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Gap, Outcome, ProposalView};
-use quorate_protocol::{Choice, Epoch, JointTally, Member, Millis, Name, Refusal, Subject};
+use quorate_protocol::{Choice, Epoch, Member, Millis, Name, Refusal, Subject, Succession};
 use serde_json::json;
 use std::sync::Arc;
 
@@ -156,7 +156,7 @@ fn awaited<'a>(view: &'a ProposalView, parent: &'a Epoch) -> impl Iterator<Item 
     let added = next.members().iter().filter(|member| parent.member(&member.key).is_none());
     parent.members().iter().chain(added).filter(move |member| {
         view.outcome == Outcome::Open
-            && JointTally::has_a_say(parent, next, &member.key)
+            && Succession::of(parent, &view.proposal.body).has_a_say(&member.key)
             && view.votes.iter().all(|cast| cast.key != member.key)
     })
 }

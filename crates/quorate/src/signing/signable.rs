@@ -12,8 +12,8 @@ use quorate_crypto::PublicKey;
 use quorate_keys::Signer;
 use quorate_protocol::fleet::{Order, SignedOrder};
 use quorate_protocol::{
-    Choice, Endorsement, Epoch, Id, JointTally, Link, Millis, Name, Open, Payload, Proposal,
-    Refusal, Request, Signed, Subject, Terms, Vote,
+    Choice, Endorsement, Epoch, Id, Link, Millis, Name, Open, Payload, Proposal, Refusal, Request,
+    Signed, Subject, Succession, Terms, Vote,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -131,7 +131,7 @@ impl Signable {
                 (proposal.body.proposer == *key, Refusal::NotTheAuthor)
             }
             Act::VoteOnProposal { proposal, .. } => (
-                JointTally::has_a_say(&self.epoch, &proposal.body.next, key),
+                Succession::of(&self.epoch, &proposal.body).has_a_say(key),
                 Refusal::NotAVoter { epoch },
             ),
             _ => (self.epoch.weight_of(key) > 0, Refusal::NotAVoter { epoch }),
@@ -256,7 +256,7 @@ impl Signable {
         match &self.act {
             Act::Found => {
                 let (epoch, founders) = (self.epoch.clone(), self.signatures.clone());
-                vec![Request::Found(Link::Genesis { epoch, founders }.into())]
+                vec![Request::Found(Link::genesis(epoch, founders).into())]
             }
             Act::Open { terms, payload } => each(&|by| {
                 let body = self.open(by.key, terms, payload);

@@ -70,7 +70,7 @@ impl Fleet {
     }
 
     fn chain(&mut self, committee: Name, limit: u32) -> Chain {
-        let reply = self.ask(Request::Chain { committee, from: 1, limit });
+        let reply = self.ask(Request::Chain { committee, from: 1, limit, times: false });
         let Reply::Chain(chain) = reply else { panic!() };
         chain.verify(&self.trust(), None).unwrap();
         *chain

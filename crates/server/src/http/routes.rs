@@ -30,10 +30,11 @@ fn committees(table: Table) -> Table {
             limit: limit.0,
         })
         .get::<_, LiveEpoch>(read, |Named { committee }| Request::Committee { committee })
-        .get::<_, Chain>(chain, |ChainPage { committee, from, limit }| Request::Chain {
+        .get::<_, Chain>(chain, |ChainPage { committee, from, limit, times }| Request::Chain {
             committee,
             from: from.map_or(1, NonZeroU64::get),
             limit: limit.0,
+            times,
         })
 }
 
@@ -187,6 +188,8 @@ parameters! {
         committee: Name,
         /// The default is the genesis.
         from: Option<NonZeroU64>,
+        /// Also say when each epoch was activated, under a receipt.
+        #[serde(default)] times: bool,
         #[serde(default)] limit: Limit,
     }
     ItemsPage { committee: Name, after: Option<Id>, #[serde(default)] limit: Limit }

@@ -192,7 +192,10 @@ fn serve_chain(cluster: &Cluster, links: Vec<Arc<Link>>, receipt_seed: u8) {
         let page: Vec<_> = links.iter().skip(*from as usize - 1).take(2).cloned().collect();
         let receipt =
             Endorsement::new(&key(receipt_seed), &Chain::receipt_message(page.last()?.epoch()));
-        Some(Ok(Reply::Chain(Chain { links: page, receipt, live: links.len() as u64 }.into())))
+        Some(Ok(Reply::Chain(
+            Chain { links: page, receipt, live: links.len() as u64, time_receipts: Vec::new() }
+                .into(),
+        )))
     });
 }
 
@@ -212,8 +215,7 @@ async fn a_chain_is_joined_from_pages_and_verified() {
     // A stranger's receipt, with a history of its own making to back it.
     serve_chain(&cluster, links.clone(), 99);
     assert_eq!(client.chain(treasury(), None).await, Err(ProofError::OtherCharter.into()));
-    links[2] =
-        Link::Rotation { proposal: proposal(links[1].epoch()), approvals: Vec::new() }.into();
+    links[2] = Link::rotation(proposal(links[1].epoch()), Vec::new()).into();
     serve_chain(&cluster, links, 100);
     let unapproved = ProofError::Link(3, LinkError::NotApproved);
     assert_eq!(client.chain(treasury(), None).await, Err(unapproved.into()));

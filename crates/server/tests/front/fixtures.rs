@@ -45,7 +45,7 @@ pub fn rotation(parent: &Epoch) -> Link {
     let proposal = proposal(parent);
     let vote = Vote::sign(Subject::Proposal, parent, proposal.body.id(), Choice::Approve, &key(1));
     let approvals = vec![Endorsement { key: vote.voter, signature: vote.signature }];
-    Link::Rotation { proposal, approvals }
+    Link::rotation(proposal, approvals)
 }
 
 pub fn read() -> Request {

@@ -42,7 +42,10 @@ async fn each_route_makes_its_request() {
             format!("committees?key={key}&limit=5"),
             Request::Committees { key: Some(key), after: None, limit: 5 },
         ),
-        ("committees/treasury/chain".into(), Request::Chain { committee, from: 1, limit: 100 }),
+        (
+            "committees/treasury/chain".into(),
+            Request::Chain { committee, from: 1, limit: 100, times: false },
+        ),
         (format!("committees/treasury/decisions/{id}?wait_ms=9"), item(Subject::Decision, 9)),
         (format!("committees/treasury/proposals/{id}"), item(Subject::Proposal, 0)),
         (

@@ -72,8 +72,8 @@ impl ShardState {
             Request::Committee { committee } => {
                 self.live(*committee).map(|live| Some(self.committee_reply(live)))
             }
-            Request::Chain { committee, from, limit } => {
-                self.answer_chain(*committee, *from, *limit, past)
+            Request::Chain { committee, from, limit, times } => {
+                self.answer_chain(*committee, *from, *limit, *times, past)
             }
             Request::Pending { topic, after, limit } => {
                 self.pending(topic, *after, *limit).map(Some)
@@ -262,6 +262,7 @@ impl ShardState {
         committee: Name,
         from: EpochNumber,
         limit: u32,
+        times: bool,
         past: &impl ArchiveReader,
     ) -> Standing {
         let live = self.live(committee)?.number();
@@ -275,7 +276,7 @@ impl ShardState {
         };
         let mut witnessed = ReadAhead::new(past, committee);
         let link = |number| at_the_gate(number).map_or_else(|| witnessed.link(number), Ok);
-        Ok(Some(Reply::Chain(Box::new(Chain::page(from, limit, live, link, |message| {
+        Ok(Some(Reply::Chain(Box::new(Chain::page(from, limit, times, live, link, |message| {
             past.receipt(message)
         })?))))
     }

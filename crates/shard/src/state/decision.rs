@@ -222,6 +222,7 @@ impl ShardState {
             Choice::Approve => decision.approvals += Weight::from(weight),
             Choice::Reject => decision.rejections += Weight::from(weight),
             Choice::Withdraw => return self.end_decision(at, Outcome::Withdrawn),
+            Choice::Veto => unreachable!("admission refuses a veto on a decision"),
         }
         match decision.quorum.judge(decision.approvals, decision.rejections) {
             Outcome::Open => {}

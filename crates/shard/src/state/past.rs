@@ -162,7 +162,9 @@ impl ShardState {
         past: &impl ArchiveReader,
     ) -> Result<Option<ProposalState>, Failure> {
         let link = past.link(committee, number)?;
-        let Some(Link::Rotation { proposal, approvals }) = link.as_deref() else { return Ok(None) };
+        let Some(Link::Rotation { proposal, approvals, .. }) = link.as_deref() else {
+            return Ok(None);
+        };
         if proposal.body.id() != *id {
             return Ok(None);
         }
@@ -249,6 +251,7 @@ impl Found<'_> {
                     Choice::Approve => certificate.approvals.push(by),
                     Choice::Reject => certificate.rejections.push(by),
                     Choice::Withdraw => certificate.withdrawal = Some(by),
+                    Choice::Veto => {}
                 }
             }
         }

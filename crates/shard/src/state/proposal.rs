@@ -6,7 +6,7 @@ use quorate_protocol::ledger::Record;
 use quorate_protocol::reply::{Cast, Change, Outcome, ProposalView};
 use quorate_protocol::{
     Choice, Endorsement, Epoch, Id, JointTally, Link, Millis, Name, Proposal, Refusal, Signed,
-    Subject, Vote,
+    Subject, Succession, Vote,
 };
 use std::sync::Arc;
 
@@ -35,12 +35,18 @@ impl ProposalState {
     }
 
     fn tally(&self) -> JointTally {
-        JointTally::of(&self.parent, self.next(), |key| self.chose(key, Choice::Approve))
+        let approvals = self.votes.iter().filter(|(choice, _)| *choice == Choice::Approve);
+        self.succession().tally(approvals.map(|(_, by)| &by.key))
+    }
+
+    fn succession(&self) -> Succession<'_> {
+        Succession::of(&self.parent, &self.proposal.body)
     }
 
     /// Whether it would pass if everyone who has not rejected it approved.
     fn is_within_reach(&self) -> bool {
-        JointTally::of(&self.parent, self.next(), |key| !self.chose(key, Choice::Reject)).passes()
+        let keys = self.parent.keys().chain(self.next().keys());
+        self.succession().tally(keys.filter(|key| !self.chose(key, Choice::Reject))).passes()
     }
 
     pub fn view(&self) -> ProposalView {
@@ -55,6 +61,7 @@ impl ProposalState {
             outcome: self.outcome,
             tally: self.tally(),
             votes,
+            lock: None,
         }
     }
 
@@ -73,7 +80,7 @@ impl ProposalState {
             if *key != self.proposal.body.proposer {
                 return Err(Refusal::NotTheAuthor);
             }
-        } else if !JointTally::has_a_say(&self.parent, self.next(), key) {
+        } else if !self.succession().has_a_say(key) {
             return Err(Refusal::NotAVoter { epoch: self.parent.number() });
         } else if let Some(choice) =
             [Choice::Approve, Choice::Reject].into_iter().find(|it| self.chose(key, *it))
@@ -169,7 +176,7 @@ impl ShardState {
                 self.end_proposal(serial, Outcome::Rejected)
             }
             Choice::Withdraw => self.end_proposal(serial, Outcome::Withdrawn),
-            Choice::Approve | Choice::Reject => {}
+            Choice::Approve | Choice::Reject | Choice::Veto => {}
         }
     }
 
@@ -182,8 +189,7 @@ impl ShardState {
             .iter()
             .filter(|(choice, _)| *choice == Choice::Approve)
             .map(|(_, by)| *by);
-        let link =
-            Link::Rotation { proposal: rotation.proposal.clone(), approvals: approvals.collect() };
+        let link = Link::rotation(rotation.proposal.clone(), approvals.collect());
         let (slot, now) = (rotation.slot, self.saved.time_ms);
         self.extend_chain(slot, Arc::new(link));
         self.committee_mut(slot).rotations.record(now);

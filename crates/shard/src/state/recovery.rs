@@ -105,7 +105,7 @@ impl ShardState {
         if self.saved.roster.is_some() && self.slot_of(Name::fleet()).is_err() {
             let slot = self.slot_for(Name::fleet());
             let epoch = self.fleet_genesis.clone();
-            self.extend_chain(slot, Arc::new(Link::Genesis { epoch, founders: Vec::new() }));
+            self.extend_chain(slot, Arc::new(Link::genesis(epoch, Vec::new())));
         }
     }
 

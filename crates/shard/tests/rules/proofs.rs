@@ -62,7 +62,7 @@ fn a_fully_signed_stale_proposal_is_not_a_chain() {
     };
     let message = Vote::message_for(Subject::Proposal, &first.hash(), &item.id, Choice::Approve);
     let approvals = "bc".chars().map(|by| Endorsement::new(key(by), &message)).collect();
-    let fork = Link::Rotation { proposal: *proposal, approvals };
+    let fork = Link::rotation(*proposal, approvals);
     assert_eq!(fork.check(Some(&first), &VERIFIER), Ok(()));
     chain.receipt = Receipt::new(key('b'), &Chain::receipt_message(fork.epoch()));
     chain.links.splice(1.., [Arc::new(fork)]);

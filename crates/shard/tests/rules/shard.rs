@@ -312,7 +312,7 @@ impl Shard {
 
     pub fn chain(&mut self) -> Chain {
         let Ok(Reply::Chain(chain)) =
-            self.run(Request::Chain { committee: self.name, from: 1, limit: 1000 })
+            self.run(Request::Chain { committee: self.name, from: 1, limit: 1000, times: false })
         else {
             panic!("no chain")
         };

@@ -45,8 +45,10 @@ fn a_reported_epoch_outlives_seven_of_fifteen_and_the_shard_is_rebuilt() {
     assert_eq!(script.insist(survivors[7], vote), Err(Refusal::Interrupted));
     script.rotate(survivors[7]);
     script.decide(survivors[7]);
-    let chain =
-        script.insist(survivors[7], Request::Chain { committee: script.name, from: 1, limit: 9 });
+    let chain = script.insist(
+        survivors[7],
+        Request::Chain { committee: script.name, from: 1, limit: 9, times: false },
+    );
     assert!(matches!(chain, Ok(Reply::Chain(chain)) if chain.links.len() == 3));
 
     script.start(&lost[..1]);

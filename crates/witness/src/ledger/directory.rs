@@ -69,8 +69,8 @@ impl Directory {
         let chain = self.chains.entry(epoch.committee());
         let chain = chain.or_insert(Chain { founded_at: position, newest });
         chain.newest = newest;
-        for member in epoch.members() {
-            self.enrolments.entry((tag(&member.key), chain.founded_at)).or_insert(position);
+        for key in epoch.keys() {
+            self.enrolments.entry((tag(key), chain.founded_at)).or_insert(position);
         }
     }
 

@@ -44,7 +44,7 @@ pub fn link(committee: Name, parent: Option<&Epoch>, member: u64) -> Record {
         Some(parent) => parent.successor(config(member)),
         None => Epoch::first(Hash::ZERO, committee, config(member)),
     };
-    Record::Link(Arc::new(Link::Genesis { epoch: Arc::new(epoch.unwrap()), founders: Vec::new() }))
+    Record::Link(Arc::new(Link::genesis(Arc::new(epoch.unwrap()), Vec::new())))
 }
 
 pub fn signed(order: Order) -> SignedOrder {
