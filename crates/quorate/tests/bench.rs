@@ -130,7 +130,7 @@ fn everything_is_drawn_and_no_answer_is_wrong_after_rot_and_a_rollback() {
 }
 
 #[test]
-#[ignore = "needs faketime"]
+#[cfg(feature = "outside-tools")]
 fn one_wrong_clock_changes_nothing_and_a_shard_outlives_most_being_wrong() {
     alone(|dir| {
         let run = |script| {
