@@ -267,7 +267,8 @@ struct EntryId {
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "ledger::Record")]
 enum Record {
-    Link(#[serde(with = "V1")] Arc<crate::Link>),
+    /// Its own form in postcard is the stored one.
+    Link(Arc<crate::Link>),
     Placement(#[serde(with = "V1")] ledger::Placement),
     Generation(u16),
     Witnesses(u64),
