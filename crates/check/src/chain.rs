@@ -11,7 +11,7 @@ pub(crate) struct Chain {
     pub epochs: BTreeMap<u64, Arc<Epoch>>,
     /// Each rise of the highest number reported, with its time. Both columns ascend.
     pub reported: Vec<(u64, Micros)>,
-    /// For each number, when the last read that showed it as live was sent.
+    /// For each number, when the last read that showed it as live, or open that captured it, was sent.
     pub read_live: BTreeMap<u64, Micros>,
     is_void: bool,
 }
@@ -43,9 +43,14 @@ impl Chain {
         let floor = self.reported_by(sent);
         require!(number >= floor, P1, "shows epoch {number} after epoch {floor} was reported");
         self.report(number, at);
+        self.note_live(number, sent);
+        Ok(())
+    }
+
+    /// `number` was live at some time after `sent`, which other lanes must agree with.
+    pub fn note_live(&mut self, number: u64, sent: Micros) {
         let last_sent = self.read_live.entry(number).or_default();
         *last_sent = sent.max(*last_sent);
-        Ok(())
     }
 
     /// The epoch at `number`, if it is known; it must have this hash.

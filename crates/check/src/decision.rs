@@ -1,5 +1,6 @@
 //! One decision: which epoch it captured, and whether that epoch alone judges it.
 
+use crate::ballots::Ballots;
 use crate::chain::Chain;
 use crate::item::{Item, check_withdrawal};
 use crate::moment::Moment;
@@ -13,15 +14,14 @@ pub(crate) struct Decision {
     pub item: Item,
     pub captured: Option<Arc<Epoch>>,
     total_weight: u32,
-    /// Votes sent before any answer showed the captured epoch, which says what they weigh.
+    /// Votes sent before any answer showed the captured epoch, which says what they weigh. If
+    /// it may yet turn out to have captured another, every vote stays here.
     early: Vec<(Vote, Micros)>,
     final_tally: Option<Tally>,
     /// What the votes sent by then could have made of it, when it was first seen interrupted.
     possible_when_interrupted: Option<[bool; 2]>,
     /// It expired, though enough votes had been sent. They may be in the log of a cut-off leader.
     expired_with_stray_votes: bool,
-    /// A rollback of the fleet has brought back another opening of it, so nothing known of it holds.
-    pub has_reopened: bool,
 }
 
 impl Decision {
@@ -34,7 +34,6 @@ impl Decision {
             final_tally: None,
             possible_when_interrupted: None,
             expired_with_stray_votes: false,
-            has_reopened: false,
         }
     }
 
@@ -48,14 +47,43 @@ impl Decision {
         }
     }
 
-    /// An answer speaks of another epoch than the one that it captured.
-    fn note_other_epoch(&mut self, moment: &Moment) {
-        self.has_reopened |=
-            self.item.had_stray_send && moment.upset_since(Upset::FleetLoss, moment.sent);
+    /// A rollback of the whole fleet can bring back an open that was overwritten, and that captured
+    /// another epoch. If this answer shows one, the decision is judged afresh, by that epoch.
+    pub fn follow_stray_open(&mut self, ask: Ask, answer: &Answer) {
+        let Some(first) = self.captured.as_ref().filter(|_| self.item.may_have_a_stray_send())
+        else {
+            return;
+        };
+        let is_another = match (ask, answer) {
+            (_, Answer::Opened { epoch, .. } | Answer::Decision { epoch, .. }) => {
+                *epoch != first.hash
+            }
+            (
+                Ask::Vote(_, vote),
+                Answer::Voted(_) | Answer::Refused(Refusal::DecisionEnded(_)),
+            ) => !self.item.is_signed_for_it(vote),
+            (
+                _,
+                Answer::Refused(Refusal::NotAVoter { epoch } | Refusal::WrongEpoch { epoch }),
+            ) => *epoch != first.number,
+            _ => false,
+        };
+        if is_another {
+            let item = &mut self.item;
+            (item.outcome, item.judged_by, item.ballots) = (None, None, Ballots::default());
+            (self.captured, self.expired_with_stray_votes) = (None, false);
+        }
     }
 
     pub fn handle_voting(&mut self, vote: Vote, at: Micros) {
-        let Some(captured) = &self.captured else { return self.early.push((vote, at)) };
+        if self.captured.is_none() || self.item.may_have_a_stray_send() {
+            self.early.push((vote, at));
+        }
+        self.weigh(vote);
+    }
+
+    fn weigh(&mut self, vote: Vote) {
+        let Some(captured) = &self.captured else { return };
         let (voter, choice) = vote.cast;
         let weight = captured.weight_of(voter);
         let has_a_say =
@@ -66,11 +94,8 @@ impl Decision {
     }
 
     /// An answer names `epoch` as the one captured.
-    pub fn capture(&mut self, epoch: Arc<Epoch>, chain: &Chain, moment: &Moment) -> Checked {
+    pub fn capture(&mut self, epoch: Arc<Epoch>, chain: &mut Chain, moment: &Moment) -> Checked {
         let number = epoch.number;
-        if self.captured.as_ref().is_some_and(|first| first.hash != epoch.hash) {
-            self.note_other_epoch(moment);
-        }
         if let Some(first) = &self.captured {
             require!(first.hash == epoch.hash, F, "it captured epoch {} before", first.number);
             return Ok(());
@@ -78,6 +103,7 @@ impl Decision {
         // Any send may be the one that took effect, so only the first bounds the capture.
         let floor = chain.reported_by(self.item.first_sent);
         require!(number >= floor, P5, "it captured epoch {number} after {floor} was reported");
+        chain.note_live(number, self.item.first_sent);
         require!(epoch.lets_open(self.item.terms.author), P5, "epoch {number} bars its opener");
         require!(!epoch.frozen, P5, "it captured epoch {number}, which is frozen");
         self.item.check_life(epoch.max_life, moment)?;
@@ -85,9 +111,9 @@ impl Decision {
         self.item.judged_by = Some(epoch.hash);
         self.item.ballots.make_room(epoch.members.len());
         self.captured = Some(epoch);
-        std::mem::take(&mut self.early)
-            .into_iter()
-            .for_each(|(vote, at)| self.handle_voting(vote, at));
+        for (vote, at) in std::mem::take(&mut self.early) {
+            self.handle_voting(vote, at);
+        }
         Ok(())
     }
 
@@ -98,16 +124,6 @@ impl Decision {
         moment: &Moment,
         chain: &Chain,
     ) -> Checked {
-        if let Answer::Voted(Tally { epoch, .. })
-        | Answer::Refused(
-            Refusal::DecisionEnded(Tally { epoch, .. })
-            | Refusal::NotAVoter { epoch }
-            | Refusal::WrongEpoch { epoch },
-        ) = *answer
-            && self.captured.as_ref().is_some_and(|first| first.number != epoch)
-        {
-            self.note_other_epoch(moment);
-        }
         match (ask, answer) {
             (Ask::Vote(_, vote), &Answer::Voted(tally)) => {
                 let is_for_it = self.item.is_signed_for_it(vote);

@@ -31,14 +31,14 @@ impl Generations {
     pub fn show(&mut self, claim: Claim, since: Micros, moment: &Moment) -> Checked {
         for &(other, then) in self.0.iter().filter(|(other, _)| claim.contradicts(*other)) {
             require!(
-                moment.any_upset_since(since.min(then)),
+                moment.may_have_new_generation(since.min(then)),
                 Durability,
                 "the generation {claim:?} and {other:?}, though most of the shard ran throughout"
             );
         }
         let any_known = self.0.iter().any(|(known, _)| matches!(known, Claim::Is(_)));
         require!(
-            matches!(claim, Claim::Is(_)) || any_known || moment.any_upset_since(0),
+            matches!(claim, Claim::Is(_)) || any_known || moment.may_have_new_generation(0),
             Durability,
             "it is interrupted, though most of the shard ran throughout"
         );

@@ -17,7 +17,7 @@ pub(crate) struct Item {
     barred: bool,
     /// When it was refused for good or first shown, another send of it had no answer. That one may
     /// be in the log of a cut-off leader, which a rollback of the fleet can bring back.
-    pub had_stray_send: bool,
+    had_stray_send: bool,
     /// When an answer first showed that it exists.
     pub accepted_at: Option<Micros>,
     /// The one way in which it ended. An interruption only says that this is not known.
@@ -57,6 +57,11 @@ impl Item {
 
     pub fn send(&mut self) {
         self.sends.add();
+    }
+
+    /// Whether some send that got no answer may have been logged, and then overwritten.
+    pub fn may_have_a_stray_send(&self) -> bool {
+        self.had_stray_send || self.accepted_at.is_none() && self.sends.several_stand()
     }
 
     pub fn may_exist(&self) -> bool {
@@ -100,7 +105,7 @@ impl Item {
     pub fn show(&mut self, outcome: Outcome, moment: &Moment) -> Checked {
         require!(self.may_exist(), R, "it was refused, yet it exists");
         require!(!self.held.is_gone, F, "it was interrupted, yet it exists");
-        self.had_stray_send |= self.accepted_at.is_none() && self.sends.several_stand();
+        self.had_stray_send = self.may_have_a_stray_send();
         self.accepted_at.get_or_insert(moment.at);
         // A winner that was lost can still be read for a while, from its link.
         if outcome != Outcome::Executed || !self.may_be_lost(moment) {
@@ -139,17 +144,17 @@ impl Item {
 
     /// Whether it may have ended otherwise than by approvals and rejections.
     pub fn may_have_lapsed(&self, moment: &Moment) -> bool {
-        let was_upset = moment.any_upset_since(self.first_sent);
+        let restarted = moment.restarted_since(self.first_sent);
         self.may_be_withdrawn()
-            || self.may_have_expired(if was_upset { moment.header.expiry_lease } else { 0 }, moment)
+            || self.may_have_expired(if restarted { moment.header.expiry_lease } else { 0 }, moment)
             || self.may_be_lost(moment)
     }
 
-    /// The price of promise F: an upset may interrupt an item in place of an end that a rollback
+    /// The price of promise F: a restart may interrupt an item in place of an end that a rollback
     /// could have undone. `may_have_failed` says that there may have been one besides a lapse.
     pub fn check_interruption(&self, may_have_failed: bool, moment: &Moment) -> Checked {
-        let was_upset = moment.any_upset_since(self.first_sent);
-        require!(was_upset, Durability, "it is interrupted, though most of its shard ran on");
+        let restarted = moment.restarted_since(self.first_sent);
+        require!(restarted, Durability, "it is interrupted, though most of its shard ran on");
         let would_end = may_have_failed || self.may_have_lapsed(moment);
         require!(would_end, Durability, "it is interrupted while it could still be decided");
         Ok(())
@@ -167,7 +172,7 @@ impl Item {
     pub fn check_life(&self, max_life: Micros, moment: &Moment) -> Checked {
         let first_chance = moment.first_chance(&self.terms, max_life);
         let in_time = moment.may_have_reached(first_chance, self.first_sent)
-            || moment.may_misjudge_time(self.first_sent);
+            || moment.upset_since(Upset::SplitClocks, self.first_sent);
         require!(in_time, Justification, "it was accepted with a deadline too far ahead");
         Ok(())
     }

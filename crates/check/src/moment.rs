@@ -71,11 +71,14 @@ impl Moment<'_> {
         holds(kind) || kind == Upset::Loss && holds(Upset::FleetLoss)
     }
 
-    /// Only these upsets change a shard's generation.
-    pub fn any_upset_since(&self, time: Micros) -> bool {
-        [Upset::Restart, Upset::Loss, Upset::Clocks]
-            .into_iter()
-            .any(|kind| self.upset_since(kind, time))
+    /// Whether most of the shard has restarted, with or without its disks.
+    pub fn restarted_since(&self, time: Micros) -> bool {
+        self.upset_since(Upset::Restart, time) || self.upset_since(Upset::Loss, time)
+    }
+
+    /// A shard begins a generation when most of it has restarted, and when it sets its time back.
+    pub fn may_have_new_generation(&self, since: Micros) -> bool {
+        self.restarted_since(since) || self.upset_since(Upset::Clocks, since)
     }
 
     /// Whether this answer may come from a part of the log that has since been lost.
@@ -97,12 +100,13 @@ impl Moment<'_> {
     }
 
     /// Whether an unknown id may look like one that was dropped. The service knows no more of it than
-    /// its `submit_by`, and a stale proposal may be dropped before its own has passed.
+    /// its `submit_by`. A stale proposal may be dropped before its own has passed, and so may any
+    /// item of an old generation.
     pub fn may_seem_dropped(&self, submit_by: Micros) -> bool {
         let reaching = self.horizons.partition_point(|&(latest, _)| latest < submit_by);
         self.may_have_dropped(submit_by)
             || self.horizons.get(reaching).is_some_and(|&(_, at)| self.may_have_dropped(at))
-            || self.retention.is_some() && self.upset_since(Upset::Clocks, 0)
+            || self.may_have_dropped(0) && self.may_have_new_generation(0)
     }
 
     /// The earliest time at which `terms` may be accepted, in an epoch that allows `max_life`.
@@ -113,12 +117,7 @@ impl Moment<'_> {
 
     /// Whether the shard may have taken `time` to lie ahead while it answered.
     pub fn may_precede(&self, time: Micros) -> bool {
-        self.earliest_reading(self.sent) < time || self.may_misjudge_time(self.sent)
-    }
-
-    /// Whether the shard may have been without a majority of right clocks since `time`.
-    pub fn may_misjudge_time(&self, time: Micros) -> bool {
-        self.upset_since(Upset::Clocks, time) || self.upset_since(Upset::SplitClocks, time)
+        self.earliest_reading(self.sent) < time || self.upset_since(Upset::Clocks, self.sent)
     }
 
     /// The least that a shard with right clocks can take the time to be at `time`.

@@ -102,7 +102,7 @@ fn compare(views: &[(&Header, &Chain)], skew: Micros) -> Checked {
             require!(
                 number >= floor,
                 P1,
-                "a read sent at {:.3} shows epoch {number}, after another client saw epoch {floor}",
+                "a request sent at {:.3} shows epoch {number}, after another client saw epoch {floor}",
                 sent as f64 / 1e6
             );
         }

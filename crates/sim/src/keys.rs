@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock, OnceLock};
 
-const OPERATORS: usize = 64;
+const OPERATORS: usize = 148;
 /// These operators hold P-256 keys, and all others Ed25519.
-pub(crate) const P256_OPERATORS: Range<usize> = 60..OPERATORS;
+pub(crate) const P256_OPERATORS: Range<usize> = 144..OPERATORS;
 
 pub(crate) static VERIFIER: LazyLock<Arc<BulkVerifier>> = LazyLock::new(Arc::default);
 

@@ -7,7 +7,7 @@ use crate::{World, configs, pick};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{Items, Outcome};
 use quorate_protocol::{
-    Answer, Choice, Cursor, Epoch, Failure, Generation, Id, Link, Member, Millis, Name, Nonce,
+    Answer, Choice, Cursor, Epoch, Failure, Generation, Id, Link, MAX_PAYLOAD_BYTES, MAX_SUBMIT_WINDOW_MS, Member, Millis, Name, Nonce,
     Open, Payload, Proposal, Refusal, Reply, Request, Subject, Terms, Topic, Vote,
 };
 use rand::Rng;
@@ -17,6 +17,10 @@ use std::sync::Arc;
 
 /// The life of what is asked for once the faults have ended.
 const CALM_LIFE_MS: Millis = 60_000;
+
+/// With some of these, a request is submitted by the last moment allowed, or just after.
+const LONG_LIVES_MS: &[Millis] =
+    &[20_000, 3_600_000, MAX_SUBMIT_WINDOW_MS, MAX_SUBMIT_WINDOW_MS + 4000];
 
 pub(crate) struct Load {
     pub client: Client,
@@ -101,6 +105,9 @@ impl Load {
             0..7 => _ = self.open(world, committee),
             7..11 => _ = self.propose(world, committee),
             11 => self.resend(world, 0, 1),
+            12 if world.rng.random_bool(0.5) => {
+                (0..world.scenario.burst).for_each(|_| _ = self.open(world, committee))
+            }
             _ => self.read(world, committee),
         }
     }
@@ -138,6 +145,15 @@ impl Load {
         }
     }
 
+    /// Sends every open and proposal again, and some votes. None may run a second time.
+    pub fn resend_all(&mut self, world: &mut World) {
+        for request in &self.signed {
+            if !matches!(request, Request::Vote(_)) || world.rng.random_bool(0.1) {
+                self.client.send(world, 200, request.clone());
+            }
+        }
+    }
+
     fn send_signed(&mut self, world: &mut World, within_ms: u64, request: Request) {
         if !self.is_calm && world.rng.random_bool(0.1) {
             self.client.send(world, 6000, request.clone());
@@ -152,12 +168,16 @@ impl Load {
         world: &mut World,
         committee: Name,
         now: Millis,
+        may_last: bool,
     ) -> Option<(Arc<Epoch>, Terms)> {
         let (newest, generation) = self.committees[&committee].known.clone()?;
         let lags = !self.is_calm && newest.number() > 1 && world.rng.random_bool(0.15);
         let epoch = if lags { self.epochs[&newest.parent()].clone() } else { newest };
         let life_ms = match self.is_calm {
             true => CALM_LIFE_MS.min(epoch.config().max_life_ms / 2),
+            false if may_last && world.rng.random_bool(world.scenario.long_windows) => {
+                pick(&mut world.rng, LONG_LIVES_MS)
+            }
             false => world.rng.random_range(200..6000),
         };
         let submit_by_ms = now + if world.rng.random() { life_ms } else { life_ms / 4 };
@@ -182,9 +202,10 @@ impl Load {
         let node = world.rng.random_range(world.ids());
         let shares_clock = !self.is_calm && world.rng.random_bool(0.3);
         let now = if shares_clock { world.clocks(node).wall_ms } else { world.time_of_day() };
-        let (epoch, terms) = self.draw_basis(world, committee, now)?;
+        let (epoch, terms) = self.draw_basis(world, committee, now, true)?;
         let opener = self.draw_author(world, &epoch, |member| member.may_open);
-        let payload = Payload(vec![7; world.rng.random_range(0..600)].into());
+        let most_bytes = if world.rng.random_bool(0.005) { MAX_PAYLOAD_BYTES } else { 600 };
+        let payload = Payload(vec![7; world.rng.random_range(0..=most_bytes)].into());
         let open = Open { committee, genesis: epoch.genesis(), opener, terms, payload };
         let id = open.id();
         self.items.insert(id, (committee, Subject::Decision));
@@ -197,7 +218,9 @@ impl Load {
     }
 
     pub fn propose(&mut self, world: &mut World, committee: Name) -> Option<Id> {
-        let (epoch, terms) = self.draw_basis(world, committee, world.time_of_day())?;
+        // Two proposals that last would keep their author from ever proposing again.
+        let may_last = world.scenario.limits.proposals_per_member > 2;
+        let (epoch, terms) = self.draw_basis(world, committee, world.time_of_day(), may_last)?;
         let proposer = self.draw_author(world, &epoch, |member| member.weight > 0);
         let config =
             if self.is_calm { configs::plain() } else { configs::changed(world, epoch.config()) };

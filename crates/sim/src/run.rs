@@ -6,8 +6,8 @@ use crate::orders::sign;
 use crate::{Scenario, Summary, World};
 use quorate_observer::Upset;
 use quorate_protocol::fleet::Order;
-use quorate_protocol::reply::{FleetView, Outcome};
-use quorate_protocol::{Reply, Request, Subject};
+use quorate_protocol::reply::{FleetView, NetworkView, Outcome};
+use quorate_protocol::{NodeId, Reply, Request, Subject};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
@@ -96,9 +96,9 @@ impl Run {
 
     /// Does what the runbook says for nodes that are gone.
     fn recover(&mut self) {
-        let gone: Vec<_> = self.faults.destroyed.iter().copied().collect();
         let deadline = self.world.now() + PATIENCE_MS;
-        while !gone.is_empty() {
+        while !self.faults.destroyed.is_empty() {
+            let gone: Vec<_> = self.faults.destroyed.iter().copied().collect();
             let network = self.await_fleet("report", |fleet| fleet.order_epoch.is_some()).network;
             // A node may show an old roster, which lacks nodes that are gone.
             let is_current = network.roster_version >= self.load.orders.roster.version();
@@ -119,6 +119,12 @@ impl Run {
                     .collect()
             } else if self.is_serving() {
                 break;
+            } else if self.world.now() + PATIENCE_MS / 2 > deadline
+                && let Some(node) = self.removed_holdout(&network)
+            {
+                self.load.client.summary.add("runs", "removed_nodes_switched_off", 1);
+                self.faults.switch_off(&mut self.world, node);
+                continue;
             } else {
                 assert!(
                     self.world.now() < deadline,
@@ -135,6 +141,15 @@ impl Run {
             }
             (0..50).for_each(|_| self.tick());
         }
+    }
+
+    /// A removed node that a shard has not left, which has also lost a replica. No survey hears
+    /// from it, so the shard cannot be known as lost until it is written off.
+    fn removed_holdout(&self, network: &NetworkView) -> Option<NodeId> {
+        let is_gone = |id: &NodeId| self.faults.destroyed.contains(id);
+        let bereft = network.shards.iter().filter(|it| it.replicas.iter().any(is_gone));
+        let mut replicas = bereft.flat_map(|it| &it.replicas).copied();
+        replicas.find(|id| self.load.client.removed.contains(id) && !is_gone(id))
     }
 
     fn send(&mut self, request: Request) {
@@ -207,8 +222,13 @@ impl Run {
         }
     }
 
-    /// Everything that was ever signed is read back.
+    /// Everything that was ever signed is sent again and read back, often from the archive.
     fn prove_memory(&mut self) {
+        if self.world.rng.random() {
+            (0..3000 / TICK_MS).for_each(|_| self.tick());
+        }
+        self.load.resend_all(&mut self.world);
+        self.drain("answer old requests");
         for (id, (committee, subject)) in self.load.items.clone() {
             self.send(match subject {
                 Subject::Decision => Request::Certificate { committee, id },

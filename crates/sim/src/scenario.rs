@@ -59,6 +59,10 @@ pub struct Scenario {
     pub most_members: usize,
     /// How many of those who may be members hold P-256 keys.
     pub p256_keys: usize,
+    /// The share of requests that may be submitted for minutes or hours, long after they have ended.
+    pub long_windows: f64,
+    /// How many decisions are now and then opened at once.
+    pub burst: usize,
     pub duration_ms: u64,
     pub fault_every_ms: u64,
 }
@@ -86,6 +90,8 @@ impl Scenario {
             committees: 1,
             most_members: 4,
             p256_keys: 0,
+            long_windows: 0.0,
+            burst: 0,
             duration_ms: 0,
             fault_every_ms: 1000,
         }
@@ -95,11 +101,6 @@ impl Scenario {
         use Losses::*;
         let losses =
             pick(rng, &[OfAShard, OfAShard, OfAShard, OfTheFleet, OfTheFleet, OfEverything]);
-        let losses = match std::env::var("L").as_deref() {
-            Ok("E") => OfEverything,
-            Ok("F") => OfTheFleet,
-            _ => losses,
-        }; // TEMP
         let sizes: &[_] = match losses {
             OfAShard => &[(3, 3), (4, 3), (5, 5), (5, 5), (6, 3), (7, 5), (10, 5)],
             OfTheFleet => &[(5, 3), (7, 3), (7, 3), (9, 3), (11, 5)],
@@ -118,6 +119,11 @@ impl Scenario {
         calm.limits.open_per_member = pick(rng, &[2, 100_000, 100_000]);
         calm.limits.proposals_per_member = pick(rng, &[2, 256, 256]);
         let gives_orders = losses != OfEverything && rng.random_bool(0.4);
+        // Seats past 32 and past 64 are stored otherwise. Such committees cost ten runs each.
+        let most_members = match rng.random_bool(0.02) {
+            true => pick(rng, &[70, 140]),
+            false => pick(rng, &[2, 4, 4, 4, 4, 4, 7, 7, 12, 31]),
+        };
         Self {
             losses,
             rots: losses == OfAShard && rng.random_bool(0.3),
@@ -131,8 +137,10 @@ impl Scenario {
             delayed: pick(rng, &[0.0, 0.02, 0.2]),
             down_ms: pick(rng, &[300, 2500]),
             committees: rng.random_range(1..=3),
-            most_members: pick(rng, &[2, 4, 4, 4, 4, 4, 7, 7, 12, 31]),
+            most_members,
             p256_keys: pick(rng, &[0, 0, 0, 0, 1, 2]),
+            long_windows: pick(rng, &[0.0, 0.1, 0.5]),
+            burst: if most_members <= 4 && rng.random_bool(0.06) { 150 } else { 0 },
             duration_ms: rng.random_range(5000..15_000),
             fault_every_ms: pick(rng, &[200, 600, 1500]),
             ..calm

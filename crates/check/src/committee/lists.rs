@@ -92,7 +92,7 @@ fn check_gap(gap: &Gap, moment: &Moment) -> Checked {
         _ if !moment.header.is_whole => true,
         Cause::Retention => moment.retention.is_some(),
         Cause::Loss => moment.upset_since(Upset::Loss, 0),
-        Cause::Restart => moment.any_upset_since(0),
+        Cause::Restart => moment.may_have_new_generation(0),
     };
     require!(has_cause, List, "nothing has happened to cause {gap:?}");
     Ok(())
@@ -102,7 +102,7 @@ fn check_gap(gap: &Gap, moment: &Moment) -> Checked {
 fn may_lie_in(gap: &Gap, item: &Item, moment: &Moment) -> bool {
     let opened_by = item.accepted_at.unwrap_or(moment.at).saturating_add(moment.header.clock_error);
     let is_covered = gap.from <= opened_by && gap.until >= moment.earliest_reading(item.first_sent)
-        || moment.may_misjudge_time(item.first_sent);
+        || moment.upset_since(Upset::Clocks, item.first_sent);
     let is_lost = item.may_be_lost(moment) && (item.held.since.is_none() || moment.is_shaky());
     is_covered && (is_lost || item.may_be_dropped(moment))
 }

@@ -145,8 +145,7 @@ impl Committee {
         self.shake_item(item, moment);
         let checked = judge(self);
         self.shake_item(item, moment);
-        let has_reopened = self.decisions.get(&item).is_some_and(|it| it.has_reopened);
-        if has_reopened { Ok(()) } else { checked }
+        checked
     }
 
     fn shake_item(&mut self, item: ItemId, moment: &Moment) {
@@ -155,6 +154,11 @@ impl Committee {
     }
 
     fn handle_item(&mut self, item: ItemId, ask: Ask, answer: &Answer, moment: &Moment) -> Checked {
+        if moment.upset_since(Upset::FleetLoss, moment.sent)
+            && let Some(decision) = self.decisions.get_mut(&item)
+        {
+            decision.follow_stray_open(ask, answer);
+        }
         let captured = match (ask, answer) {
             (_, &(Answer::Opened { epoch, tally } | Answer::Decision { epoch, tally, .. })) => {
                 Some(self.resolve(tally.epoch, epoch, moment.at)?)
@@ -171,7 +175,7 @@ impl Committee {
             _ => None,
         };
         if let Some(decision) = self.decisions.get_mut(&item) {
-            captured.map_or(Ok(()), |epoch| decision.capture(epoch, &self.chain, moment))?;
+            captured.map_or(Ok(()), |epoch| decision.capture(epoch, &mut self.chain, moment))?;
             decision.handle_answer(ask, answer, moment, &self.chain)?;
         } else if let Some(proposal) = self.proposals.get_mut(&item) {
             proposal.handle_answer(ask, answer, moment, &mut self.chain)?;

@@ -152,6 +152,18 @@ fn p1_holds_between_machines_as_far_as_their_clocks_allow() {
 }
 
 #[test]
+fn p5_holds_between_machines() {
+    let violations = |origin_unix_us| {
+        let mut guest = reader(live(first()));
+        guest.wait(5).open("", 99, terms(1), opened(&first(), Open, 0));
+        let guest = guest.check(Header { origin_unix_us, ..part() });
+        judge(vec![honest().check(header()), guest], 0).violations
+    };
+    let reported = *honest().step("read").0;
+    assert_eq!((violations(0), violations(reported - 7 * SECOND)), (0, 1));
+}
+
+#[test]
 fn p2_a_read_mixes_two_epochs() {
     let mixed = Epoch { threshold: first().threshold, ..second() };
     honest().with("read", live(mixed.clone())).breaks(Promise::P2);
@@ -188,7 +200,8 @@ fn p3_two_machines_see_different_chains() {
 #[test]
 fn two_machines_that_number_members_otherwise_see_one_chain() {
     let renumbered = reader(live(epoch(2, &[7, 8, 9], 3, 3)));
-    let verdict = judge(vec![honest().check(header()), renumbered.check(part())], 0);
+    let after_the_rotation = Header { origin_unix_us: honest().now, ..part() };
+    let verdict = judge(vec![honest().check(header()), renumbered.check(after_the_rotation)], 0);
     assert_eq!(verdict.violations, 0, "{verdict}");
 }
 

@@ -78,6 +78,9 @@ fn a_restart_interrupts_only_in_place_of_an_expiry_or_a_withdrawal() {
     pending().upset(Restart).vote("", ITEM, withdraw(1), voted(&one(), Interrupted, 1)).passes();
     pending().upset(Restart).read(ITEM, interrupted.clone()).breaks_as(Durability, "could still");
     pending().wait(999).read(ITEM, interrupted.clone()).breaks_as(Durability, "ran on");
+    for kind in [Clocks, SplitClocks] {
+        pending().upset(kind).wait(999).read(ITEM, interrupted.clone()).breaks(Durability);
+    }
 
     let mut opened_since = Story::founded(&one());
     opened_since.upset(Restart).open("", ITEM, terms(1), opened(&one(), Open, 0));
@@ -88,6 +91,22 @@ fn a_restart_interrupts_only_in_place_of_an_expiry_or_a_withdrawal() {
 fn only_wrong_clocks_excuse_an_early_expiry() {
     pending().upset(Clocks).read(ITEM, shown(Expired, &[1])).passes();
     pending().upset(Loss).read(ITEM, shown(Expired, &[1])).breaks_as(Justification, "early");
+}
+
+#[test]
+fn split_clocks_excuse_only_a_deadline_that_is_accepted_too_far_ahead() {
+    let split = || {
+        let mut story = pending().upset(SplitClocks).clone();
+        story.steps.retain(|(name, _)| *name != "over");
+        story
+    };
+    let far = Terms { deadline: 9000 * SECOND, ..terms(1) };
+    split().open("", 11, far, opened(&one(), Open, 0)).passes();
+    pending().open("", 11, far, opened(&one(), Open, 0)).breaks_as(Justification, "too far");
+    split().open("", 11, terms(1), Refused(Refusal::TooFarAhead)).breaks(Justification);
+    split().open("", 11, terms(1), Refused(Refusal::TooLate)).breaks(Justification);
+    split().read(ITEM, shown(Expired, &[1])).breaks_as(Justification, "early");
+    split().ask("", Ask::Committee, at_generation(9)).breaks(Durability);
 }
 
 #[test]
@@ -194,4 +213,19 @@ fn a_loss_of_the_fleet_may_cut_chains_and_undo_a_withdrawal_but_no_other_end() {
     cut_short().upset(Loss).vote("", ITEM, approve(2), voted(&one(), Approved, 2)).breaks(F);
     approved().upset(FleetLoss).wait(999).read(ITEM, shown(Expired, &[1])).breaks(F);
     approved().upset(FleetLoss).read(ITEM, Refused(Refusal::NoSuchItem)).breaks(Durability);
+}
+
+#[test]
+fn only_a_loss_of_the_fleet_brings_back_an_overwritten_open_and_its_epoch_then_judges_it() {
+    let restored = |sends, kind| {
+        let mut story = Story::founded(&one());
+        (0..sends).for_each(|_| _ = story.add(Fact::Opening { item: ITEM, terms: terms(1) }));
+        story.rotate(0, &two(), &[1, 2]).ask("", Ask::Submit(ITEM), opened(&two(), Open, 0));
+        story.upset(kind).steps.retain(|(name, _)| *name != "over");
+        story.read(ITEM, shown(Open, &[])).clone()
+    };
+    restored(1, FleetLoss).breaks_as(F, "captured");
+    restored(2, Loss).breaks_as(F, "captured");
+    restored(2, FleetLoss).vote("", ITEM, approve(1), voted(&one(), Open, 1)).passes();
+    restored(2, FleetLoss).vote("", ITEM, approve(1), voted(&one(), Approved, 1)).breaks(P4);
 }

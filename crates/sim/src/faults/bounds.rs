@@ -92,10 +92,11 @@ impl Bounds {
             let restart =
                 (among(&self.restarted) > 0 && is_most(&unsure)).then_some(Upset::Restart);
             let loss = is_most(&self.lost).then_some(Upset::Loss);
-            let has_wrong_clock = world
-                .ids()
-                .any(|id| is_host(&&id) && world.machines[id as usize].clock_error_ms != 0);
-            let is_split = has_wrong_clock && (!world.is_whole() || world.now() < self.split_until);
+            // One clock can be half of a quorum only in a shard of three.
+            let is_fast = |id| is_host(&&id) && world.machines[id as usize].clock_error_ms > 0;
+            let is_split = world.scenario.replicas == 3
+                && world.ids().any(is_fast)
+                && world.now() < self.split_until;
             let upsets = restart
                 .into_iter()
                 .chain(loss)

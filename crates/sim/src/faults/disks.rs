@@ -108,6 +108,12 @@ impl Faults {
         }
     }
 
+    /// What an operator does before writing off a node that still runs.
+    pub fn switch_off(&mut self, world: &mut World, id: NodeId) {
+        self.bounds.count(id, true);
+        self.take_disk(world, id, &Fate::Destroyed);
+    }
+
     fn take_disk(&mut self, world: &mut World, id: NodeId, fate: &Fate) {
         world.kill(id);
         if self.doomed.remove(&id) {
