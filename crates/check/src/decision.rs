@@ -58,14 +58,12 @@ impl Decision {
             (_, Answer::Opened { epoch, .. } | Answer::Decision { epoch, .. }) => {
                 *epoch != first.hash
             }
-            (
-                Ask::Vote(_, vote),
-                Answer::Voted(_) | Answer::Refused(Refusal::DecisionEnded(_)),
-            ) => !self.item.is_signed_for_it(vote),
-            (
-                _,
-                Answer::Refused(Refusal::NotAVoter { epoch } | Refusal::WrongEpoch { epoch }),
-            ) => *epoch != first.number,
+            (Ask::Vote(_, vote), Answer::Voted(_) | Answer::Refused(Refusal::DecisionEnded(_))) => {
+                !self.item.is_signed_for_it(vote)
+            }
+            (_, Answer::Refused(Refusal::NotAVoter { epoch } | Refusal::WrongEpoch { epoch })) => {
+                *epoch != first.number
+            }
             _ => false,
         };
         if is_another {

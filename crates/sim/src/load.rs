@@ -7,8 +7,9 @@ use crate::{World, configs, pick};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{Items, Outcome};
 use quorate_protocol::{
-    Answer, Choice, Cursor, Epoch, Failure, Generation, Id, Link, MAX_PAYLOAD_BYTES, MAX_SUBMIT_WINDOW_MS, Member, Millis, Name, Nonce,
-    Open, Payload, Proposal, Refusal, Reply, Request, Subject, Terms, Topic, Vote,
+    Answer, Choice, Cursor, Epoch, Failure, Generation, Id, Link, MAX_PAYLOAD_BYTES,
+    MAX_SUBMIT_WINDOW_MS, Member, Millis, Name, Nonce, Open, Payload, Proposal, Refusal, Reply,
+    Request, Subject, Terms, Topic, Vote,
 };
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};

@@ -147,7 +147,7 @@ impl Committee {
             // An event tells the past, so later news does not contradict it.
             let past = Moment { sent: 0, ..*moment };
             if let Some(decision) = this.decisions.get_mut(&id) {
-                decision.capture(epoch.clone(), &this.chain, &past)?;
+                decision.capture(epoch.clone(), &mut this.chain, &past)?;
             }
             if let Some(watch) = watch {
                 require!(this.concerns(id, watch), Watch, "{event:?} is not in this inbox");
