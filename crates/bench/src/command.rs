@@ -1,5 +1,6 @@
 //! `quorate bench`.
 
+use crate::deal::deal;
 use crate::faults::{FaultKind, Injector, Scripted};
 use crate::lane::{Cues, Plan};
 use crate::layout::Layout;
@@ -10,6 +11,7 @@ use crate::target::Target;
 use crate::{Micros, SECOND, Workload, micros, seconds};
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, value_parser};
+use quorate_client::Options;
 use quorate_cluster::LocalOptions;
 use quorate_observer::{Network, Upset};
 use serde::Deserialize;
@@ -61,12 +63,21 @@ pub struct Args {
     /// Replace the workload's duration; the warm-up is cut to half of it at most
     #[arg(long, value_name = "SECONDS")]
     duration: Option<f64>,
+    /// Replace the workload's ttl_ms. From 60 on, requests have the clients' usual minute to be submitted
+    #[arg(long, value_name = "SECONDS")]
+    ttl: Option<u16>,
     /// Committees are named this, then their number
     #[arg(long, default_value = "c")]
     prefix: String,
     /// Lanes of the generator, each with two more threads, for its sockets and its checker [default: one for each 15,000 decisions a second]
     #[arg(long, value_parser = value_parser!(u16).range(1..=1024))]
     threads: Option<u16>,
+    /// Signed requests a second that a lane sends to one shard's leader before it uses the other replicas too
+    #[arg(long, value_name = "RATE", default_value_t = Options::default().spread_above_per_s)]
+    spread_above: u32,
+    /// Wait this long after the read-back before the last look at the nodes' memory
+    #[arg(long, default_value_t = 0, value_name = "SECONDS")]
+    settle: u16,
     /// Inject faults of these kinds at random, into a cluster on this machine
     #[arg(long, value_delimiter = ',', value_name = "KIND,...")]
     faults: Vec<FaultKind>,
@@ -185,6 +196,7 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
         workload: file.file_name().unwrap_or_default().to_string_lossy().into(),
         seed: workload.seed,
         scale: args.scale,
+        ttl_ms: workload.ttl_ms,
         duration_s: workload.duration_s,
         warmup_s: workload.warmup_s,
         nodes: network.nodes.len(),
@@ -194,7 +206,7 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
     };
     let read_back = if injector.is_some() { READ_BACK_UNDER_FAULTS } else { READ_BACK };
     let expected = workload.mean_rate() * workload.duration_s / f64::from(part.1);
-    let lanes = deal(&layout, setting.shards, part, args.threads(workload, part.1)?);
+    let lanes = deal(&layout, &network, part, args.threads(workload, part.1)?);
     let observed = Network {
         trust: target.file.trust(),
         shards: setting.shards,
@@ -217,6 +229,7 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
         patience: u64::from(args.patience) * SECOND,
         shed: args.shed,
         read_back_share: (read_back / expected).min(1.0),
+        spread_above_per_s: args.spread_above,
         retention_ms: network
             .retention_ms
             .into_iter()
@@ -226,9 +239,16 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
         cues,
     };
     let (threads, start_unix_us) = (lanes.len(), args.start_at.map(micros));
-    let session =
-        Session { plan: &plan, target: &target, clock: &clock, header, lanes, start_unix_us };
-    let Results { measures, verdict, usage, mut faults } =
+    let session = Session {
+        plan: &plan,
+        target: &target,
+        clock: &clock,
+        header,
+        lanes,
+        start_unix_us,
+        settle: u64::from(args.settle) * SECOND,
+    };
+    let Results { measures, verdict, usage, mut faults, elections } =
         session.run(injector.as_mut(), history)?;
     faults.crashes.extend(target.crashes()?);
     if measures.total(Count::Unanswered) > 0 {
@@ -246,20 +266,8 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
         verdict,
         usage,
         faults,
+        elections,
     })
-}
-
-/// Deals out this part's committees to its lanes. Neighbours share a shard, so each lane talks to
-/// few nodes, in large batches.
-fn deal(layout: &Layout, shards: u32, (part, parts): (u32, u32), threads: usize) -> Vec<Vec<u32>> {
-    fn share(all: &[u32], index: usize, of: usize) -> &[u32] {
-        &all[all.len() * index / of..all.len() * (index + 1) / of]
-    }
-    let mut committees: Vec<_> = (0..layout.workload.committees).collect();
-    committees.sort_by_cached_key(|&committee| layout.name(committee).shard(shards));
-    let ours = share(&committees, part as usize, parts as usize);
-    let threads = threads.min(ours.len()).max(1);
-    (0..threads).map(|lane| share(ours, lane, threads).to_vec()).collect()
 }
 
 /// Says which replicas are not at work, since a scratch cluster is about to be removed.
@@ -283,11 +291,14 @@ impl Args {
         let mut workload = Workload::load(file)?;
         workload.scale(self.scale);
         workload.seed = self.seed.unwrap_or(workload.seed);
+        workload.ttl_ms = self.ttl.map_or(workload.ttl_ms, |ttl| u32::from(ttl) * 1000);
         if let Some(duration) = self.duration {
             workload.duration_s = duration;
             workload.warmup_s = workload.warmup_s.min(duration / 2.0);
         }
-        workload.check().context("the workload cannot run with this --scale or --duration")?;
+        workload
+            .check()
+            .context("the workload cannot run with this --scale, --duration or --ttl")?;
         let late = self.fault_at.iter().any(|step| step.at_s >= workload.duration_s);
         ensure!(!late, "--fault-at names a time after the workload's {} s", workload.duration_s);
         Ok(workload)

@@ -32,6 +32,7 @@ pub fn drive(lane: &mut Lane, plan: &Plan, file: &ClusterFile, clock: &Clock) ->
         // The lane bounds what is in flight.
         max_pending: usize::MAX,
         retry_busy_opens: !plan.shed,
+        spread_above_per_s: plan.spread_above_per_s,
         ..Options::default()
     };
     let (requests, mut answers) = Client::new(file, options)?.bulk();
@@ -55,6 +56,7 @@ pub fn drive(lane: &mut Lane, plan: &Plan, file: &ClusterFile, clock: &Clock) ->
         if now >= next_tick {
             lane.advance()?;
             requests.submit(lane.take_submissions());
+            lane.note_departure(clock.now());
             next_tick = (now + 1).next_multiple_of(MILLISECOND);
         }
     }

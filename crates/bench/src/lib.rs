@@ -3,13 +3,14 @@
 //! Committees are independent, so they are dealt out to *lanes*. A lane has its own timer wheel,
 //! histograms, client and checker, on three threads; lanes share nothing on the request path. Every lane,
 //! on every machine, draws the same stream of arrivals from the seed and keeps those of its own
-//! committees, so the load does not depend on how it is split.
+//! committees, so the load does not depend on how it is split. Lanes take turns at a very busy one.
 //!
 //! The loop is open. A request has a time at which it is due, and its wait runs from then, so a slow
 //! generator shows as a slow service, never as a fast one.
 
 mod announcements;
 mod command;
+mod deal;
 mod draw;
 mod driver;
 mod faults;

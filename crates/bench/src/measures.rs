@@ -117,8 +117,16 @@ impl Ends {
 pub struct Second {
     pub offered: u64,
     pub finished: u64,
-    /// Of every kind, for what was due in this second.
-    pub waits: Waits,
+    /// For what was due in this second.
+    pub waits: [Waits; Kind::ALL.len()],
+}
+
+impl Second {
+    pub fn all_waits(&self) -> Waits {
+        let mut all = Waits::default();
+        self.waits.iter().for_each(|waits| all.merge(waits));
+        all
+    }
 }
 
 /// What is counted besides waits and outcomes.
@@ -152,7 +160,7 @@ pub struct Measures {
     storm_windows: Vec<Range<Micros>>,
     pub waits: [Waits; Kind::ALL.len()],
     pub storm_waits: [Waits; Kind::ALL.len()],
-    /// How long after it was due a request was handed to the client.
+    /// How long after it was due a request had been signed and handed to the client.
     pub lag: Waits,
     pub seconds: Vec<Second>,
     pub counts: BTreeMap<Count, u64>,
@@ -197,7 +205,7 @@ impl Measures {
     }
 
     pub fn wait(&mut self, kind: Kind, due: Micros, wait: Micros) {
-        self.second(due).waits.add(wait, 1);
+        self.second(due).waits[kind as usize].add(wait, 1);
         if due >= self.window.start {
             self.waits[kind as usize].add(wait, 1);
         }
@@ -222,7 +230,7 @@ impl Measures {
             let ours = self.second(second * SECOND);
             ours.offered += theirs.offered;
             ours.finished += theirs.finished;
-            ours.waits.merge(&theirs.waits);
+            ours.waits.iter_mut().zip(&theirs.waits).for_each(|(a, b)| a.merge(b));
         }
         other.counts.into_iter().for_each(|(count, more)| self.count(count, more));
         self.decisions.merge(&other.decisions);

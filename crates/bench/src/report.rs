@@ -2,8 +2,8 @@
 
 use crate::faults::{FaultLog, Step};
 use crate::measures::{Count, Ends, Kind, Measures, Waits};
-use crate::seconds;
 use crate::usage::Usage;
+use crate::{SECOND, seconds};
 use anyhow::{Result, ensure};
 use quorate_check::Verdict;
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 /// Of the `raw` section.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 /// What was run. Parts of one run agree on it.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -19,6 +19,7 @@ pub struct Setting {
     pub workload: String,
     pub seed: i64,
     pub scale: f64,
+    pub ttl_ms: u32,
     pub duration_s: f64,
     pub warmup_s: f64,
     pub nodes: usize,
@@ -40,6 +41,7 @@ pub struct Raw {
     pub verdict: Verdict,
     pub usage: Usage,
     pub faults: FaultLog,
+    pub elections: Option<u64>,
 }
 
 impl Raw {
@@ -51,6 +53,7 @@ impl Raw {
         self.threads += other.threads;
         self.measures.merge(other.measures);
         self.verdict.merge(other.verdict);
+        self.elections = self.elections.max(other.elections);
         self.usage.merge(other.usage);
         self.faults.steps.extend(other.faults.steps);
         self.faults.crashes.extend(other.faults.crashes);
@@ -72,11 +75,17 @@ pub struct Report<'a> {
     node_cores: f64,
     nodes_measured: usize,
     max_node_rss_mib: Option<f64>,
+    last_node_rss_mib: Option<f64>,
+    disk_bytes_per_decision: Option<f64>,
     p50_ms: ByKind<f64>,
     p99_ms: ByKind<f64>,
     max_ms: ByKind<f64>,
+    /// The worst p99 of any one second after the warm-up.
+    worst_p99_ms: ByKind<f64>,
     measured: ByKind<u64>,
     storm_p99_ms: Option<ByKind<f64>>,
+    opens_refused: u64,
+    elections: Option<u64>,
     decisions: Decisions,
     proposals: Proposals,
     rounds: Vec<Rounds>,
@@ -139,6 +148,7 @@ struct Generator {
     threads: usize,
     cores: f64,
     rss_mib: f64,
+    lag_p50_ms: f64,
     lag_p99_ms: f64,
     lag_max_ms: f64,
 }
@@ -149,6 +159,7 @@ struct Timeline {
     offered: Vec<u64>,
     decisions: Vec<u64>,
     p99_ms: Vec<f64>,
+    p99_ms_by_kind: ByKind<Vec<f64>>,
     max_ms: Vec<f64>,
 }
 
@@ -181,6 +192,10 @@ impl<'a> From<&'a Raw> for Report<'a> {
         let Ends { passed: approved, rejected, .. } = measures.decisions;
         let stormed = measures.storm_waits.iter().any(|waits| waits.count() > 0);
         let each_second = || measures.seconds.iter();
+        let p99s = |kind| each_second().map(move |it| it.waits[kind as usize].quantile_ms(0.99));
+        let warmup = measures.window.start.div_ceil(SECOND) as usize;
+        let worst = |kind| (kind, p99s(kind).skip(warmup).fold(0.0, f64::max));
+        let written: u64 = usage.nodes.values().map(|node| node.written_bytes).sum();
         Self {
             setting,
             start_unix_s: raw.start_unix_s,
@@ -190,6 +205,16 @@ impl<'a> From<&'a Raw> for Report<'a> {
             node_cores: tidy(node_cpu_s / window_s),
             nodes_measured: usage.nodes.len(),
             max_node_rss_mib: usage.nodes.values().map(|it| tidy(it.rss_mib)).reduce(f64::max),
+            last_node_rss_mib: usage
+                .nodes
+                .values()
+                .map(|it| tidy(it.last_rss_mib))
+                .reduce(f64::max),
+            disk_bytes_per_decision: (written > 0 && finished > 0.0)
+                .then(|| (written as f64 / finished).round()),
+            worst_p99_ms: Kind::ALL.map(worst).into(),
+            opens_refused: measures.decisions.refused,
+            elections: raw.elections,
             p50_ms: quantile(&measures.waits, 0.5),
             p99_ms: quantile(&measures.waits, 0.99),
             max_ms: quantile(&measures.waits, 1.0),
@@ -213,14 +238,16 @@ impl<'a> From<&'a Raw> for Report<'a> {
                 threads: raw.threads,
                 cores: tidy(usage.generator.cpu_s / window_s),
                 rss_mib: tidy(usage.generator.rss_mib),
+                lag_p50_ms: measures.lag.quantile_ms(0.5),
                 lag_p99_ms: measures.lag.quantile_ms(0.99),
                 lag_max_ms: measures.lag.quantile_ms(1.0),
             },
             timeline: Timeline {
                 offered: each_second().map(|second| second.offered).collect(),
                 decisions: each_second().map(|second| second.finished).collect(),
-                p99_ms: each_second().map(|second| second.waits.quantile_ms(0.99)).collect(),
-                max_ms: each_second().map(|second| second.waits.quantile_ms(1.0)).collect(),
+                p99_ms: each_second().map(|second| second.all_waits().quantile_ms(0.99)).collect(),
+                p99_ms_by_kind: Kind::ALL.map(|kind| (kind, p99s(kind).collect())).into(),
+                max_ms: each_second().map(|second| second.all_waits().quantile_ms(1.0)).collect(),
             },
             raw: (raw.covers.len() < setting.parts as usize).then_some(raw),
         }
@@ -276,6 +303,7 @@ impl fmt::Display for Report<'_> {
         for crash in self.crashes {
             writeln!(f, "CRASH       {crash}")?;
         }
+        self.elections.iter().try_for_each(|count| writeln!(f, "elections   {count}"))?;
         writeln!(f, "faults      {}\nunanswered  {}", self.faults_injected, self.unanswered)?;
         write!(f, "check       {}", self.verdict)
     }
@@ -283,7 +311,12 @@ impl fmt::Display for Report<'_> {
 
 impl Report<'_> {
     fn write_waits(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let columns = [("p50", &self.p50_ms), ("p99", &self.p99_ms), ("max", &self.max_ms)];
+        let columns = [
+            ("p50", &self.p50_ms),
+            ("p99", &self.p99_ms),
+            ("worst p99", &self.worst_p99_ms),
+            ("max", &self.max_ms),
+        ];
         let storm = self.storm_p99_ms.as_ref().map(|column| ("storm p99", column));
         let columns: Vec<_> = columns.into_iter().chain(storm).collect();
         write!(f, "{:10}{:>12}", "wait, ms", "count")?;

@@ -1,5 +1,6 @@
 //! One run: the lanes, the faults, the meter and the history file, kept in step.
 
+use crate::deal::Hand;
 use crate::driver::drive;
 use crate::faults::{FaultLog, Injector};
 use crate::lane::{Lane, Plan, Recorder};
@@ -11,6 +12,8 @@ use anyhow::{Context, Result, bail, ensure};
 use quorate_check::file::{Chunk, Writer};
 use quorate_check::record::Header;
 use quorate_check::{Verdict, judge};
+use quorate_protocol::ShardId;
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread::{self, ScopedJoinHandle};
@@ -19,6 +22,7 @@ use std::{fs::File, io::BufWriter, io::IsTerminal};
 
 /// Chunks of history that may wait for the disk before the lanes do.
 const HISTORY_BACKLOG: usize = 8192;
+const SURVEY_PATIENCE: Duration = Duration::from_secs(5);
 const POLL: Micros = 10 * MILLISECOND;
 
 /// A steady clock, and the wall time at which it read zero.
@@ -48,9 +52,10 @@ pub struct Session<'a> {
     pub target: &'a Target,
     pub clock: &'a Clock,
     pub header: Header,
-    /// The committees of each lane.
-    pub lanes: Vec<Vec<u32>>,
+    pub lanes: Vec<Hand>,
     pub start_unix_us: Option<u64>,
+    /// How long the nodes rest before the last sample.
+    pub settle: Micros,
 }
 
 pub struct Results {
@@ -58,6 +63,8 @@ pub struct Results {
     pub verdict: Verdict,
     pub usage: Usage,
     pub faults: FaultLog,
+    /// None if the fleet was not asked, or did not answer.
+    pub elections: Option<u64>,
 }
 
 impl Session<'_> {
@@ -69,10 +76,10 @@ impl Session<'_> {
             let writer = history.map(|file| scope.spawn(|| self.guard(self.write(file, backlog))));
             let lanes: Vec<_> = (0..)
                 .zip(&self.lanes)
-                .map(|(number, committees)| {
+                .map(|(number, hand)| {
                     let recorder = Recorder::new(number, self.header.clone(), chunks.clone());
                     scope.spawn(move || {
-                        let mut lane = Lane::new(self.plan, number, committees, recorder);
+                        let mut lane = Lane::new(self.plan, number, hand, recorder);
                         self.guard(drive(&mut lane, self.plan, &self.target.file, self.clock))?;
                         anyhow::Ok(lane.finish())
                     })
@@ -82,7 +89,9 @@ impl Session<'_> {
 
             let workload = &self.plan.layout.workload;
             tell_terminal(format!("founding {} committees", workload.committees));
-            let start = self.guard(self.await_start())?;
+            self.await_founding();
+            let terms_before = self.terms();
+            let start = self.guard(self.set_start())?;
             tell_terminal(format!("playing for {} s, then reading back", workload.duration_s));
             let faults = scope.spawn(move || {
                 let log = injector.map(|it| self.guard(it.run(self.plan, self.clock, start)));
@@ -100,7 +109,13 @@ impl Session<'_> {
             let faults = join(faults)?.unwrap_or_default();
             writer.map(join).transpose()?;
             ensure!(!cues.abort.load(SeqCst), "interrupted");
-            Ok(Results { measures, verdict: judge(findings, 0), usage, faults })
+            let elections = terms_before.zip(self.terms()).map(|(before, after)| {
+                let rise = |(shard, term): (&ShardId, &u64)| {
+                    Some(term.saturating_sub(*before.get(shard)?))
+                };
+                after.iter().filter_map(rise).sum()
+            });
+            Ok(Results { measures, verdict: judge(findings, 0), usage, faults, elections })
         })
     }
 
@@ -118,13 +133,28 @@ impl Session<'_> {
         write().context("cannot write the history")
     }
 
-    /// Sets time 0 once every committee exists.
-    fn await_start(&self) -> Result<Micros> {
+    /// The highest term of each shard. One machine asks for all.
+    fn terms(&self) -> Option<BTreeMap<ShardId, u64>> {
+        let asks = self.plan.part.0 == 0 && !self.plan.cues.abort.load(SeqCst);
+        let fleet = asks.then(|| self.target.fleet(SURVEY_PATIENCE))?.ok()?;
+        let mut terms = BTreeMap::new();
+        for replica in fleet.reports.iter().flat_map(|report| &report.replicas) {
+            let term = terms.entry(replica.shard).or_default();
+            *term = replica.term.max(*term);
+        }
+        Some(terms)
+    }
+
+    fn await_founding(&self) {
         let cues = &self.plan.cues;
         while cues.ready.load(SeqCst) < self.lanes.len() && !cues.abort.load(SeqCst) {
             self.clock.nap(Micros::MAX);
         }
-        let now = self.clock.now();
+    }
+
+    /// Sets time 0 of the workload.
+    fn set_start(&self) -> Result<Micros> {
+        let (cues, now) = (&self.plan.cues, self.clock.now());
         let start = match self.start_unix_us.map(|it| it.saturating_sub(self.clock.origin_unix_us))
         {
             None => (now + 50 * MILLISECOND).next_multiple_of(MILLISECOND),
@@ -150,6 +180,11 @@ impl Session<'_> {
             }
             self.clock.nap(next);
         }
+        let rested = self.clock.now() + self.settle;
+        while self.clock.now() < rested && !self.plan.cues.abort.load(SeqCst) {
+            self.clock.nap(rested);
+        }
+        meter.sample(local, false);
         meter.usage
     }
 }

@@ -1,4 +1,4 @@
-//! CPU time and memory of the nodes on this machine, and of the generator.
+//! CPU time, memory and disk writes of the nodes on this machine, and of the generator.
 
 use quorate_cluster::LocalCluster;
 use quorate_protocol::NodeId;
@@ -12,6 +12,9 @@ pub struct Use {
     pub cpu_s: f64,
     /// The most seen at any sample.
     pub rss_mib: f64,
+    pub last_rss_mib: f64,
+    /// Over the same time as `cpu_s`.
+    pub written_bytes: u64,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -33,7 +36,8 @@ impl Usage {
 #[derive(Default)]
 pub struct Meter {
     system: System,
-    cpu_ms: HashMap<Pid, u64>,
+    /// CPU time and bytes written, at the last sample.
+    totals: HashMap<Pid, (u64, u64)>,
     pub usage: Usage,
 }
 
@@ -46,7 +50,11 @@ impl Meter {
             .chain([(None, std::process::id())])
             .map(|(owner, pid)| (owner, Pid::from_u32(pid)))
             .unzip();
-        let wanted = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
+        let wanted = ProcessRefreshKind::nothing()
+            .without_tasks()
+            .with_cpu()
+            .with_memory()
+            .with_disk_usage();
         self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), true, wanted);
         for (owner, pid) in owners.into_iter().zip(pids) {
             let Some(process) = self.system.process(pid) else { continue };
@@ -55,11 +63,15 @@ impl Meter {
                 None => &mut self.usage.generator,
             };
             let cpu_ms = process.accumulated_cpu_time();
-            let before_ms = self.cpu_ms.insert(pid, cpu_ms).unwrap_or(0);
+            let written = process.disk_usage().total_written_bytes;
+            let (before_ms, written_before) =
+                self.totals.insert(pid, (cpu_ms, written)).unwrap_or_default();
             if counts {
                 used.cpu_s += cpu_ms.saturating_sub(before_ms) as f64 / 1e3;
+                used.written_bytes += written.saturating_sub(written_before);
             }
-            used.rss_mib = used.rss_mib.max(process.memory() as f64 / f64::from(1 << 20));
+            used.last_rss_mib = process.memory() as f64 / f64::from(1 << 20);
+            used.rss_mib = used.rss_mib.max(used.last_rss_mib);
         }
     }
 }

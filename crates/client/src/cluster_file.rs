@@ -145,7 +145,7 @@ impl ClusterFile {
     }
 
     /// The first, if there are several, as in a node's file while its token is being changed.
-    pub(crate) fn read_token(&self) -> Result<Option<String>, ConfigError> {
+    pub fn read_token(&self) -> Result<Option<String>, ConfigError> {
         let token = match (&self.token, &self.token_file) {
             (Some(_), Some(_)) => return Err(ConfigError::TwoTokens),
             (_, Some(path)) => Some(quorate_keys::read_text(self.directory.join(path))?),
@@ -155,7 +155,7 @@ impl ClusterFile {
     }
 
     /// `None` if the cluster has no TLS.
-    pub(crate) fn read_authorities(&self) -> Result<Option<RootCertStore>, ConfigError> {
+    pub fn read_authorities(&self) -> Result<Option<RootCertStore>, ConfigError> {
         let mut roots = RootCertStore::empty();
         let source = match &self.ca_file {
             Some(path) => {

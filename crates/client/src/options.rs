@@ -9,8 +9,8 @@ pub struct Options {
     pub deadline: Duration,
     /// How long a request waits for others to share its batch.
     pub linger: Duration,
-    /// How long a node may make no progress before its requests go elsewhere. Opening a connection
-    /// must fit in it, so raise it where a round trip takes over 100 ms.
+    /// How long a node may make no progress before its requests go elsewhere, on top of twice the
+    /// time that its answers have been taking. A new connection gets three times as long.
     pub patience: Duration,
     /// Send to this node, for as long as it answers, and not to each shard's leader.
     pub via: Option<NodeId>,
@@ -18,8 +18,8 @@ pub struct Options {
     pub max_pending: usize,
     /// If false, an open that a node sheds ends as `Busy` at once.
     pub retry_busy_opens: bool,
-    /// Signed requests a second above which a leader that gets more than its share of them is
-    /// relieved by the other replicas, which check the signatures and forward.
+    /// Signed requests a second for one shard, above which a leader that gets more than its share
+    /// is relieved by the other replicas, which check the signatures and forward.
     pub spread_above_per_s: u32,
 }
 
@@ -28,11 +28,11 @@ impl Default for Options {
         Self {
             deadline: Duration::from_secs(10),
             linger: Duration::ZERO,
-            patience: Duration::from_millis(600),
+            patience: Duration::from_millis(200),
             via: None,
             max_pending: 512 * 1024,
             retry_busy_opens: true,
-            spread_above_per_s: 10_000,
+            spread_above_per_s: 200_000,
         }
     }
 }

@@ -74,6 +74,23 @@ fn smoke_runs_clean_and_removes_its_cluster() {
 }
 
 #[test]
+fn lanes_take_turns_at_one_rotating_committee() {
+    alone(|dir| {
+        let workload = "duration_s = 4\ncommittees = 1\nsize = [[5, 5, 1]]\noperators = 50\n\
+            phases = [[1, 300]]\nvote_delay_ms = [[1, 100, 1]]\nrotations_per_min = 300\n\
+            reads_per_s = 50\nremoved_share = 0.2\nduplicate_share = 0.05";
+        std::fs::write(dir.join("one.toml"), workload).unwrap();
+        let play =
+            |lanes| clean(dir, &format!("one.toml --nodes 3 --replicas 3 --threads {lanes}"));
+        let (alone, shared) = (play(1), play(3));
+        assert_eq!(shared["timeline"]["offered"][1], alone["timeline"]["offered"][1]);
+        assert_eq!(shared["generator"]["threads"], 3);
+        assert!(shared["proposals"]["executed"].as_u64() > Some(0), "{shared}");
+        assert!(shared["decisions"]["approved"].as_u64() > Some(1000), "{shared}");
+    });
+}
+
+#[test]
 fn each_pile_up_has_one_winner() {
     alone(|dir| {
         let report = clean(dir, "@pileup.toml --nodes 5 --scale 0.2");
@@ -97,6 +114,7 @@ fn killing_two_nodes_and_then_all_loses_nothing() {
         let report =
             clean(dir, &format!("@smoke.toml --nodes 5 --duration 10 --fault-at {script}"));
         assert_eq!(report["faults_injected"], 3);
+        assert!(report["elections"].as_u64() > Some(0), "{}", report["elections"]);
         assert!(report["counts"]["generations"].as_u64() > Some(0), "{}", report["counts"]);
     });
 }

@@ -29,19 +29,20 @@ impl Lane<'_> {
     }
 
     fn start_read_back(&mut self) {
-        let (nodes, rng) = (&self.nodes, &mut self.rng);
+        let nodes = &self.nodes;
         for &committee in self.committees.keys() {
-            let some = nodes.choose_multiple(rng, NODES_PER_COMMITTEE);
+            let some = nodes.choose_multiple(&mut self.rng, NODES_PER_COMMITTEE);
             self.backlog.extend(some.map(|&node| (Task::Committee(committee), Some(node))));
         }
         let mut longest: Vec<_> = self.committees.iter().collect();
         longest.sort_by_key(|&(number, it)| (std::cmp::Reverse(it.chain.len()), number));
         let longest = longest.into_iter().take(PROOFS).map(|(&number, _)| number);
         let chains = longest.clone().map(Task::Chain);
-        let lists = longest.filter(|_| self.plan.layout.workload.list_share > 0.0);
-        let histories = lists.map(|number| Task::List(number, List::ReadBack));
+        let lists = longest
+            .filter(|&it| self.plan.layout.workload.list_share > 0.0 && self.knows_every_item(it));
+        let histories: Vec<_> = lists.map(|number| Task::List(number, List::ReadBack)).collect();
 
-        let items = self.items.iter();
+        let (items, rng) = (self.items.iter(), &mut self.rng);
         let decisions =
             items.clone().filter(|(_, it)| it.accepted && it.subject() == Subject::Decision);
         let certificates =

@@ -1,11 +1,12 @@
 //! What a lane knows of each of its committees, how it founds them, and how it watches a few.
 
+use super::guest::Guest;
 use super::item::Slot;
 use super::lists::Walks;
 use super::{Lane, Stage, Task};
 use crate::Micros;
 use crate::draw::Rule;
-use crate::layout::Operator;
+use crate::layout::{Layout, Operator};
 use crate::measures::Count;
 use anyhow::{Result, bail, ensure};
 use quorate_crypto::Hash;
@@ -40,9 +41,17 @@ pub struct Committee {
     pub cursor: Option<Cursor>,
     /// The member whose inbox its watch follows.
     pub inbox: Option<Operator>,
+    /// Present unless this lane is its home.
+    pub guest: Option<Guest>,
 }
 
 impl Seating {
+    /// For an epoch that this lane did not propose.
+    pub fn of(layout: &Layout, epoch: Arc<Epoch>) -> Self {
+        let members = epoch.members().iter().map(|it| layout.operator(&it.name, &it.key)).collect();
+        Self { epoch, members, rule: layout.workload.threshold }
+    }
+
     /// Any of the members that `fit`, as the first seat always does.
     pub fn draw(&self, rng: &mut impl Rng, fit: impl Fn(&Member) -> bool) -> Operator {
         let members = self.epoch.members();
@@ -106,25 +115,27 @@ impl Lane<'_> {
 
     fn begin(&mut self, number: u32, CommitteeView { epoch, .. }: CommitteeView) -> Result<()> {
         let layout = &self.plan.layout;
-        let members: Vec<_> =
-            epoch.members().iter().map(|it| layout.operator(&it.name, &it.key)).collect();
+        let seating = Seating::of(layout, epoch);
+        let Seating { epoch, members, .. } = &seating;
         ensure!(
             !members.contains(&Operator::MAX)
                 && members.len() <= layout.workload.size.most() as usize,
             "{} has members that this workload did not seat; choose other names with --prefix",
             epoch.committee()
         );
-        self.observer.begin(self.now, &epoch);
+        let is_home = self.owned[number as usize];
+        if is_home {
+            self.observer.begin(self.now, epoch);
+        }
         let shard = epoch.committee().shard(self.plan.network.shards);
         let ranking = self.schedule.ranking();
         let watched = WATCHED_PLACES.iter().find(|(place, _)| ranking.get(*place) == Some(&number));
-        if watched.is_some() && !self.plan.shed {
+        if watched.is_some() && !self.plan.shed && self.knows_every_item(number) {
             self.backlog.push_back((Task::StartWatch(number), None));
         }
         let inbox = watched.is_some_and(|&(_, inbox)| inbox).then(|| members[0]);
-        let chain = vec![Rc::new(Seating { epoch, members, rule: layout.workload.threshold })];
         let committee = Committee {
-            chain,
+            chain: vec![Rc::new(seating)],
             candidates: Vec::new(),
             shard,
             thawing_until: 0,
@@ -132,6 +143,7 @@ impl Lane<'_> {
             latest: None,
             cursor: None,
             inbox,
+            guest: (!is_home).then(Guest::default),
         };
         self.committees.insert(number, committee);
         Ok(())
@@ -141,6 +153,9 @@ impl Lane<'_> {
     pub(super) fn learn_from(&mut self, number: u32, view: &CommitteeView, sent: Micros) {
         if let Some(committee) = self.committees.get_mut(&number) {
             committee.learn(view.epoch.number(), view.epoch.hash());
+            if committee.guest.is_some() {
+                self.follow(number, &view.epoch);
+            }
         }
         let shard = view.epoch.committee().shard(self.plan.network.shards);
         // Generations have no order, so only the later read can be believed.

@@ -37,6 +37,8 @@ pub enum Task {
         probe: bool,
     },
     Chain(u32),
+    /// Read the epochs that another lane has added.
+    CatchUp(u32),
     List(u32, List),
     StartWatch(u32),
     Poll {
@@ -64,7 +66,7 @@ impl Task {
 }
 
 pub struct Flight {
-    task: Task,
+    pub task: Task,
     due: Micros,
     sent: Micros,
     observed: Sent,
@@ -105,6 +107,21 @@ impl Lane<'_> {
         self.measures.wait(kind, due - self.start, self.now - due);
     }
 
+    /// The answer has come, though it cannot be acted on yet.
+    pub(super) fn end_wait(&mut self, tag: usize) {
+        if let Some(kind) = self.flights[tag].kind.take() {
+            self.measure(kind, self.flights[tag].due);
+        }
+    }
+
+    /// What was last taken to be sent has been handed to the client.
+    pub fn note_departure(&mut self, now: Micros) {
+        for alike in self.leaving.chunk_by(Micros::eq) {
+            self.measures.lag.add(now.saturating_sub(alike[0]), alike.len() as u64);
+        }
+        self.leaving.clear();
+    }
+
     /// Builds and signs what is waiting to be sent.
     pub fn take_submissions(&mut self) -> Vec<Submission> {
         let mut submissions = Vec::with_capacity(self.outbox.len());
@@ -113,7 +130,7 @@ impl Lane<'_> {
             let Flight { task, due, sent, kind, via, .. } = self.flights[tag];
             self.flights[tag].sent = self.now;
             if sent == 0 && kind.is_some() {
-                self.measures.lag.add(self.now - due, 1);
+                self.leaving.push(due);
                 signatures += u64::from(kind != Some(Kind::Read));
             }
             let request = self.build(task);
@@ -192,6 +209,10 @@ impl Lane<'_> {
                 limit: MAX_PAGE,
                 times: false,
             },
+            Task::CatchUp(committee) => {
+                let from = self.committees[&committee].known().epoch.number() + 1;
+                Request::Chain { committee: layout.name(committee), from, limit: MAX_PAGE, times: false }
+            }
             Task::List(committee, list) => self.build_list(committee, list),
             Task::StartWatch(committee) => Request::Pending {
                 topic: Topic::Committee(layout.name(committee)),
@@ -215,10 +236,12 @@ impl Lane<'_> {
 
     pub fn handle_answers(&mut self, answers: Vec<Finished>) -> Result<()> {
         self.warm(answers.iter().filter_map(|it| self.flights[it.tag as usize].task.slot()));
-        answers.into_iter().try_for_each(|finished| self.handle_answer(finished))
+        answers.into_iter().try_for_each(|finished| {
+            self.screen(finished).map_or(Ok(()), |finished| self.handle_answer(finished))
+        })
     }
 
-    fn handle_answer(&mut self, finished: Finished) -> Result<()> {
+    pub(super) fn handle_answer(&mut self, finished: Finished) -> Result<()> {
         let Finished { tag, answer, attempts, .. } = finished;
         if attempts > 1 {
             self.measures.count(Count::Retries, u64::from(attempts) - 1);
@@ -252,6 +275,9 @@ impl Lane<'_> {
             (Task::Found(_) | Task::Begin(_), _) => return self.handle_founding(task, done),
             (Task::Roster { last }, Ok(Reply::Network(view))) => self.handle_roster(view, last),
             (Task::Roster { .. }, _) => bail!("cannot read the roster: the answer is {done:?}"),
+            (Task::CatchUp(committee), _) => {
+                self.handle_catch_up(committee, flight.sent, done.as_ref().ok())?
+            }
             _ => self.handle_done(flight, &done),
         }
         Ok(())

@@ -8,6 +8,7 @@ mod audit;
 mod committee;
 mod decision;
 mod flight;
+mod guest;
 mod item;
 mod lists;
 mod news;
@@ -17,6 +18,7 @@ mod round;
 pub use recorder::Recorder;
 
 use crate::announcements::{Announcement, Announcements};
+use crate::deal::{Hand, Turn};
 use crate::layout::Layout;
 use crate::measures::{Count, Kind, Measures};
 use crate::schedule::{Arrival, Schedule, What};
@@ -58,6 +60,7 @@ pub struct Plan {
     pub shed: bool,
     /// The share of decisions and proposals that are read back.
     pub read_back_share: f64,
+    pub spread_above_per_s: u32,
     pub retention_ms: Option<Millis>,
     /// Told in advance when the deciding vote of a rotation is due.
     pub rotations: SyncSender<(ShardId, Micros)>,
@@ -113,7 +116,9 @@ pub struct Lane<'a> {
     roster_due: Micros,
     /// Each shard's generation, and when the read that showed it was sent.
     generations: Vec<(Generation, Micros)>,
+    /// Whether it is the home of each committee.
     owned: Vec<bool>,
+    turns: Vec<Option<Turn>>,
     committees: HashMap<u32, Committee>,
     items: Slab<Item>,
     next_serial: u64,
@@ -123,6 +128,8 @@ pub struct Lane<'a> {
     /// Flights that are long polls of a watch.
     polls: usize,
     outbox: Vec<usize>,
+    /// When each of the workload's requests that were last taken to be sent was due.
+    leaving: Vec<Micros>,
     backlog: VecDeque<(Task, Option<NodeId>)>,
     observer: Observer,
     upsets_heard: usize,
@@ -131,10 +138,12 @@ pub struct Lane<'a> {
 }
 
 impl<'a> Lane<'a> {
-    pub fn new(plan: &'a Plan, number: u16, committees: &[u32], recorder: Recorder) -> Self {
+    pub fn new(plan: &'a Plan, number: u16, hand: &Hand, recorder: Recorder) -> Self {
         let workload = &plan.layout.workload;
         let mut owned = vec![false; workload.committees as usize];
-        committees.iter().for_each(|&committee| owned[committee as usize] = true);
+        hand.homes.iter().for_each(|&committee| owned[committee as usize] = true);
+        let guests = hand.turns.keys().filter(|&&committee| !owned[committee as usize]);
+        let backlog = hand.homes.iter().chain(guests).map(|&it| (Task::Found(it), None)).collect();
         let mut observer = Observer::new(plan.network.clone(), plan.origin_unix_us);
         observer.retention(plan.retention_ms);
         Self {
@@ -151,6 +160,7 @@ impl<'a> Lane<'a> {
             roster_due: 0,
             generations: vec![(0, 0); plan.network.shards as usize],
             owned,
+            turns: (0..workload.committees).map(|it| hand.turns.get(&it).copied()).collect(),
             committees: HashMap::default(),
             items: Slab::new(),
             next_serial: 0,
@@ -158,7 +168,8 @@ impl<'a> Lane<'a> {
             flights: Slab::new(),
             polls: 0,
             outbox: Vec::new(),
-            backlog: committees.iter().map(|&committee| (Task::Found(committee), None)).collect(),
+            leaving: Vec::new(),
+            backlog,
             observer,
             upsets_heard: 0,
             recorder,
@@ -260,6 +271,10 @@ impl<'a> Lane<'a> {
             What::Read(number) if parts > 1 && number % (2 * SHARED_READS) == 0 => {
                 self.is_first && number / (2 * SHARED_READS) % u64::from(parts) == u64::from(part)
             }
+            What::Decision => {
+                let turn = self.turns[committee as usize].as_mut();
+                turn.map_or(self.owned[committee as usize], Turn::take)
+            }
             _ => self.owned[committee as usize],
         };
         if !mine {
@@ -270,7 +285,7 @@ impl<'a> Lane<'a> {
         }
         let due = self.start + due;
         let is_list = matches!(what, What::Read(_))
-            && self.owned[committee as usize]
+            && self.knows_every_item(committee)
             && self.chance(self.plan.layout.workload.list_share);
         match what {
             _ if self.flights.len() >= MAX_IN_FLIGHT => self.measures.count(Count::Unanswered, 1),
@@ -283,6 +298,11 @@ impl<'a> Lane<'a> {
             }
             What::Round(round) => self.start_round(committee, round, due),
         }
+    }
+
+    /// Only then can its lists and events be judged.
+    fn knows_every_item(&self, committee: u32) -> bool {
+        self.owned[committee as usize] && self.turns[committee as usize].is_none()
     }
 
     fn handle_timer(&mut self, due: Micros, timer: Timer) {

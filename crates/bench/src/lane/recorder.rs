@@ -1,6 +1,4 @@
 //! Hands a lane's records to a thread of their own, which checks them and encodes them for the file.
-//!
-//! One committee cannot be split between lanes, so a hot one needs all of its lane's thread.
 
 use quorate_check::file::Chunk;
 use quorate_check::record::{Header, Record};

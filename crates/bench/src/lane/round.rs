@@ -33,7 +33,11 @@ impl Lane<'_> {
         let (now, until) = (self.now, self.now + self.life(1));
         let is_playing = now < self.start + self.measures.window.end;
         let state = self.committee(committee);
-        if is_playing && state.known().epoch.number() == epoch && state.thawing_until < now {
+        if is_playing
+            && state.guest.is_none()
+            && state.known().epoch.number() == epoch
+            && state.thawing_until < now
+        {
             state.thawing_until = until;
             self.start_round(committee, Round { proposals: 1, rule: None, voted_down: false }, now);
         }

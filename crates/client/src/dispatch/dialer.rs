@@ -47,13 +47,12 @@ pub(super) enum Extent {
 
 #[derive(Clone)]
 pub(super) struct Dialer {
-    tls: Option<TlsConnector>,
     file: Arc<ClusterFile>,
 }
 
 impl Dialer {
     pub fn new(file: &ClusterFile) -> Result<Self, ConfigError> {
-        let tls = file.read_authorities()?.map(connector);
+        file.read_authorities()?;
         metadata(file)?;
         let has_port = |address: &str| {
             let authority = address.parse::<tonic::codegen::http::uri::Authority>();
@@ -62,7 +61,7 @@ impl Dialer {
         match file.nodes.iter().find(|node| !has_port(&node.address)) {
             Some(node) => Err(ConfigError::Address(node.id)),
             None if file.nodes.is_empty() => Err(ConfigError::NoNodes),
-            None => Ok(Self { tls, file: Arc::new(file.clone()) }),
+            None => Ok(Self { file: Arc::new(file.clone()) }),
         }
     }
 
@@ -94,9 +93,9 @@ impl Dialer {
         extent: &mut Extent,
         deliver: impl Fn(ResponseBatch),
     ) -> Result<Infallible, BoxError> {
-        // The token is read for each stream, so that a running client follows a change of it.
+        // Both files are read for each stream, so that a running client follows a change of them.
         let metadata = metadata(&self.file)?;
-        let channel = connect(address, self.tls).await?;
+        let channel = connect(address, self.file.read_authorities()?.map(connector)).await?;
         let mut client = QuorateClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
         let requests = stream::poll_fn(move |cx| batches.poll_recv(cx));
         let call = tonic::Request::from_parts(metadata, Extensions::new(), requests);

@@ -1,9 +1,8 @@
-//! The jobs that are out on one stream, and whether its node is getting anywhere with them.
-//!
-//! Time here is counted in ticks, so a client that was itself stalled blames no node for it.
+//! The jobs that are out on one stream.
 
+use super::Job;
 use super::dialer::{Dialer, News};
-use super::{Job, TICK};
+use super::vigil::{Condition, Owed, Vigil};
 use bytes::Bytes;
 use quorate_api::pb::{RequestBatch, TaggedRequest};
 use quorate_protocol::NodeId;
@@ -15,13 +14,6 @@ use tokio::{task::AbortHandle, time::Instant};
 /// A batch leaves as soon as it has this many bytes or requests.
 const BATCH_BYTES: usize = 256 << 10;
 const BATCH_REQUESTS: usize = 2048;
-/// Silent ticks after which a node with unanswered requests is asked for a sign of life.
-const PROBE_TICKS: u32 = 4;
-/// Ticks after which a stream with nothing to do is closed. A node would close it after 60 s.
-const IDLE_TICKS: u32 = (30_000 / TICK.as_millis()) as u32;
-/// Times that a job leaves a node that is alive but makes no progress. After that it stays for the
-/// node's own answer, which says what is wrong.
-const MAX_MOVES: u32 = 2;
 
 pub(super) struct Link {
     pub serial: u64,
@@ -34,21 +26,7 @@ pub(super) struct Link {
     prompt_jobs: usize,
     unsent: Vec<TaggedRequest>,
     unsent_bytes: usize,
-    heard: bool,
-    /// Ticks, with requests unanswered, since the node sent anything.
-    silent: u32,
-    /// Ticks, with prompt jobs out, since the node got an answer from any shard.
-    fruitless: u32,
-    idle: u32,
-}
-
-pub(super) enum Condition {
-    Fine,
-    /// Paused, or cut off from this client.
-    Silent,
-    /// Alive, but perhaps cut off from its peers.
-    Fruitless,
-    Idle,
+    pub vigil: Vigil,
 }
 
 impl Link {
@@ -69,10 +47,7 @@ impl Link {
             prompt_jobs: 0,
             unsent: Vec::new(),
             unsent_bytes: 0,
-            heard: false,
-            silent: 0,
-            fruitless: 0,
-            idle: 0,
+            vigil: Vigil::default(),
         };
         link.send(Vec::new());
         link
@@ -92,7 +67,7 @@ impl Link {
         self.first_deadline =
             Some(self.first_deadline.map_or(job.deadline, |it| it.min(job.deadline)));
         self.prompt_jobs += usize::from(job.is_prompt());
-        self.idle = 0;
+        self.vigil.note_sent(self.jobs.vacant_key(), job.is_prompt());
         self.unsent_bytes += request.len();
         self.unsent.push(TaggedRequest { tag: self.jobs.insert(Some(job)) as u32, request });
         if self.unsent_bytes >= BATCH_BYTES || self.unsent.len() >= BATCH_REQUESTS {
@@ -115,16 +90,9 @@ impl Link {
         let _ = self.batches.send(RequestBatch { requests });
     }
 
-    pub fn note_heard(&mut self) {
-        (self.heard, self.silent) = (true, 0);
-    }
-
-    pub fn note_progress(&mut self) {
-        self.fruitless = 0;
-    }
-
     /// The job that `tag` answers, unless it has left.
     pub fn take(&mut self, tag: u32) -> Option<Job> {
+        self.vigil.note_answered(tag as usize);
         let job = self.jobs.try_remove(tag as usize)??;
         self.prompt_jobs -= usize::from(job.is_prompt());
         Some(job)
@@ -133,11 +101,6 @@ impl Link {
     pub fn take_expired(&mut self, now: Instant) -> Vec<Job> {
         let due = self.first_deadline.is_some_and(|first| first <= now);
         if due { self.take_if(|job| job.deadline <= now) } else { Vec::new() }
-    }
-
-    pub fn take_movable(&mut self) -> Vec<Job> {
-        self.fruitless = 0;
-        self.take_if(|job| job.shard.is_some() && job.stalls < MAX_MOVES)
     }
 
     pub fn take_if(&mut self, leaves: impl Fn(&Job) -> bool) -> Vec<Job> {
@@ -154,29 +117,13 @@ impl Link {
 
     /// `patience` is in ticks.
     pub fn tick(&mut self, patience: u32) -> Condition {
-        let count = |ticks: u32, running: bool| if running { ticks.saturating_add(1) } else { 0 };
-        self.silent = count(self.silent, !self.jobs.is_empty() || !self.heard);
-        self.fruitless = count(self.fruitless, self.prompt_jobs > 0);
-        self.idle = count(self.idle, self.jobs.is_empty());
-        if self.silent == PROBE_TICKS.min(patience / 2).max(1) {
+        let owed = Owed { any: !self.jobs.is_empty(), prompt: self.prompt_jobs > 0 };
+        let stalls = || self.jobs.iter().filter_map(|(_, job)| Some(job.as_ref()?.stalls)).min();
+        let condition = self.vigil.tick(patience, owed, stalls);
+        if self.vigil.wants_probe(patience) {
             self.send(Vec::new());
         }
-        if self.silent > patience && self.silent > patience.saturating_mul(self.allowance()) {
-            Condition::Silent
-        } else if self.fruitless > patience {
-            Condition::Fruitless
-        } else if self.idle > IDLE_TICKS {
-            Condition::Idle
-        } else {
-            Condition::Fine
-        }
-    }
-
-    /// Jobs that stall wherever they go may be large, or the network slow. They get ever longer.
-    fn allowance(&self) -> u32 {
-        const MOST_DOUBLINGS: u32 = 4;
-        let stalls = self.staying().map(|job| job.stalls).min().unwrap_or(MOST_DOUBLINGS);
-        1 << stalls.saturating_sub(1).min(MOST_DOUBLINGS)
+        condition
     }
 }
 

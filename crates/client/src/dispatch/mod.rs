@@ -7,7 +7,8 @@
 //! - is silent for `patience` even to an empty batch, as a paused node is;
 //! - answers that but nothing that needs a shard, as a node cut off from its peers does.
 //!
-//! A node that is merely slow keeps making progress, so overload causes no resending.
+//! A node that is merely slow keeps making progress, so overload causes no resending. Patience grows
+//! with the time that a node's answers take, so neither does a slow link.
 
 mod backlog;
 mod dialer;
@@ -15,6 +16,7 @@ mod doubts;
 mod job;
 mod link;
 mod routes;
+mod vigil;
 
 use crate::{ClusterFile, ConfigError, Options};
 use backlog::Backlog;
@@ -22,7 +24,7 @@ use bytes::BytesMut;
 use dialer::{Broken, Dialer, Extent, News};
 use doubts::Doubts;
 use foldhash::HashMap;
-use link::{Condition, Link};
+use link::Link;
 use quorate_api::{Wire, encode_request, pb};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::{
@@ -33,11 +35,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{collections::BTreeMap, mem, pin::pin, sync::Arc, time::Duration};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep_until};
+use vigil::Condition;
 
 pub(crate) use job::{Job, Sink};
 
 /// How often links are looked over.
-const TICK: Duration = Duration::from_millis(50);
+const TICK: Duration = Duration::from_millis(20);
 const LONG_TURN: Duration = Duration::from_millis(1);
 /// How long a map is used when nothing speaks against it. A small fleet's is cheap to read, and all
 /// of its nodes can be replaced within seconds.
@@ -46,8 +49,12 @@ const SHORTEST_MAP_LIFE: Duration = Duration::from_secs(1);
 const LONGEST_MAP_LIFE: Duration = Duration::from_secs(20);
 /// How long requests go on using a map that something speaks against.
 const DOUBTED_MAP_LIFE: Duration = Duration::from_millis(500);
+const MAP_DEADLINE: Duration = Duration::from_secs(2);
 /// Nodes that must turn a request away for its token before it is given up.
 const MOST_DENIALS: u32 = 8;
+/// Times that a job leaves a node whose stream is still open. After that it stays for the node's own
+/// answer, which says what is wrong.
+const MAX_MOVES: u32 = 2;
 /// Requests are encoded into shared buffers of this size.
 const ENCODING_BYTES: usize = 64 << 10;
 
@@ -222,7 +229,7 @@ impl Dispatcher {
             Ok(batch) => batch.responses,
             Err(broken) => return self.close(node, broken, false),
         };
-        link.note_heard();
+        link.vigil.note_heard();
         self.routes.mark_up(node, self.now);
         let before = link.len();
         let answered: Vec<_> =
@@ -233,7 +240,7 @@ impl Dispatcher {
             progress |= self.handle_response(node, job, wire);
         }
         if progress && let Some(link) = self.links.get_mut(&node) {
-            link.note_progress();
+            link.vigil.note_progress();
         }
     }
 
@@ -394,13 +401,7 @@ impl Dispatcher {
             && self.map_asked.is_none_or(|asked| asked + DOUBTED_MAP_LIFE <= self.now);
         if is_sending && is_doubted || self.map_due().is_some_and(|due| due <= self.now) {
             self.map_asked = Some(self.now);
-            self.attempt(Job::new(
-                Request::Network,
-                None,
-                Sink::Nobody,
-                self.now,
-                self.options.patience,
-            ));
+            self.attempt(Job::new(Request::Network, None, Sink::Nobody, self.now, MAP_DEADLINE));
         }
     }
 
@@ -425,8 +426,9 @@ impl Dispatcher {
                 Condition::Fine => {}
                 Condition::Idle => drop(self.links.remove(&node)),
                 Condition::Fruitless => self.evacuate(node),
-                Condition::Silent => {
-                    let reason = format!("node {node} at {} is silent", self.routes.address(node));
+                Condition::Silent => self.leave(node),
+                Condition::Gone => {
+                    let reason = self.silence(node);
                     self.close(node, Broken { reason, extent: Extent::Open }, true);
                 }
             }
@@ -437,13 +439,31 @@ impl Dispatcher {
         self.tick_at = (!self.links.is_empty()).then(|| self.now + TICK);
     }
 
+    fn silence(&self, node: NodeId) -> String {
+        format!("node {node} at {} is silent", self.routes.address(node))
+    }
+
+    /// Sends a silent node's jobs elsewhere, but keeps its stream, in case it was only slow.
+    fn leave(&mut self, node: NodeId) {
+        self.routes.mark_down(node, self.now);
+        self.map_doubted = true;
+        let why = Unknown::Disconnected { reason: self.silence(node) };
+        for job in self.link(node).take_if(|job| job.stalls < MAX_MOVES) {
+            self.move_on(job, why.clone());
+        }
+    }
+
+    fn move_on(&mut self, mut job: Job, why: Unknown) {
+        job.stalls += 1;
+        self.backlog.settle(&job, Some(&why));
+        self.doubt(&mut job);
+        self.retry(job, why);
+    }
+
     fn evacuate(&mut self, node: NodeId) {
-        for mut job in self.link(node).take_movable() {
-            job.stalls += 1;
+        for job in self.link(node).take_if(|job| job.shard.is_some() && job.stalls < MAX_MOVES) {
             self.routes.doubt(node, job.shard, self.now);
-            self.backlog.settle(&job, Some(&Unknown::TimedOut));
-            self.doubt(&mut job);
-            self.retry(job, Unknown::TimedOut);
+            self.move_on(job, Unknown::TimedOut);
         }
     }
 }

@@ -23,7 +23,7 @@ pub(super) struct Routes {
     home: Option<NodeId>,
     /// Nodes that are down, and that a request would have gone to.
     missed: Vec<NodeId>,
-    /// The `load` below which a leader is never relieved.
+    /// The `load` of a shard below which its leader is never relieved.
     spread_above: u32,
     /// Counts ticks.
     period: u64,
@@ -37,9 +37,24 @@ struct Node {
     suspect_until: Option<Instant>,
     /// It has left the roster, so its peers may cut it off at any moment.
     retired: bool,
-    /// Signed requests sent to it, halved at each tick since `period`.
-    load: u32,
+    load: Load,
+}
+
+/// A count of signed requests, halved at each tick since `period`.
+#[derive(Default)]
+struct Load {
+    count: u32,
     period: u64,
+}
+
+impl Load {
+    fn at(&self, period: u64) -> u32 {
+        self.count >> (period - self.period).min(31)
+    }
+
+    fn add(&mut self, period: u64) {
+        *self = Self { count: self.at(period).saturating_add(1), period };
+    }
 }
 
 struct Down {
@@ -52,13 +67,11 @@ struct Down {
 struct Shard {
     /// The likeliest leader first.
     replicas: Vec<NodeId>,
+    /// What went straight to its leader.
+    load: Load,
 }
 
 impl Node {
-    fn load(&self, period: u64) -> u32 {
-        self.load >> (period - self.period).min(31)
-    }
-
     fn is_sound(&self, now: Instant) -> bool {
         self.down.is_none() && !self.retired && self.suspect_until.is_none_or(|until| until <= now)
     }
@@ -150,7 +163,9 @@ impl Routes {
 
     /// Notes who leads a shard. Returns false if the map does not know that it is a replica.
     pub fn learn_leader(&mut self, shard: ShardId, leader: NodeId) -> bool {
-        let Some(Shard { replicas }) = self.shards.get_mut(shard as usize) else { return false };
+        let Some(Shard { replicas, .. }) = self.shards.get_mut(shard as usize) else {
+            return false;
+        };
         let place = replicas.iter().position(|id| *id == leader);
         place.inspect(|place| replicas.swap(0, *place)).is_some()
     }
@@ -213,7 +228,7 @@ impl Routes {
         if job.is_signed()
             && let Some(node) = self.nodes.get_mut(&chosen)
         {
-            (node.load, node.period) = (node.load(self.period).saturating_add(1), self.period);
+            node.load.add(self.period);
         }
         chosen
     }
@@ -233,21 +248,30 @@ impl Routes {
         let count = self.shards.get(shard)?.replicas.len();
         let first_up = (0..count).find(|place| self.is_up(self.shards[shard].replicas[*place]))?;
         let leader = self.shards[shard].replicas[first_up];
-        let load = self.nodes[&leader].load(self.period);
-        if !job.is_signed() || load <= self.spread_above {
+        if !job.is_signed() {
             return Some(leader);
         }
+        let is_hot = self.shards[shard].load.at(self.period) > self.spread_above;
+        let chosen = if is_hot { self.relief(shard, leader, now) } else { leader };
+        if chosen == leader {
+            self.shards[shard].load.add(self.period);
+        }
+        Some(chosen)
+    }
+
+    fn relief(&mut self, shard: usize, leader: NodeId, now: Instant) -> NodeId {
+        let load = self.nodes[&leader].load.at(self.period);
         let (mut total, mut sound, mut lightest) = (0, 0, (load, leader));
-        for place in 0..count {
+        for place in 0..self.shards[shard].replicas.len() {
             let id = self.shards[shard].replicas[place];
             if self.is_up(id) && (id == leader || self.nodes[&id].is_sound(now)) {
-                let load = self.nodes[&id].load(self.period);
+                let load = self.nodes[&id].load.at(self.period);
                 (total, sound) = (total + u64::from(load), sound + 1);
                 lightest = lightest.min((load, id));
             }
         }
         // Forwarding costs a hop, so a leader keeps up to one and a half times its share.
-        Some(if 2 * u64::from(load) * sound > 3 * total { lightest.1 } else { leader })
+        if 2 * u64::from(load) * sound > 3 * total { lightest.1 } else { leader }
     }
 
     fn any_node(&mut self, now: Instant) -> NodeId {

@@ -161,7 +161,8 @@ async fn a_backlog_stays_in_the_client_and_leaves_governance_first_and_opens_las
 async fn a_hot_shard_is_spread_over_its_replicas() {
     let cluster = Cluster::of(3).await;
     (0..3).for_each(|id| cluster.script(id, |_| Some(counted(0))));
-    let (sender, mut answers) = cluster.client().await.bulk();
+    let options = Options { spread_above_per_s: 10_000, ..patient() };
+    let (sender, mut answers) = cluster.client_with(options).await.bulk();
     sender.submit(votes(6000));
     gather(&mut answers, 6000).await;
     let seen = cluster.seen();
