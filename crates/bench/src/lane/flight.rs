@@ -211,7 +211,12 @@ impl Lane<'_> {
             },
             Task::CatchUp(committee) => {
                 let from = self.committees[&committee].known().epoch.number() + 1;
-                Request::Chain { committee: layout.name(committee), from, limit: MAX_PAGE, times: false }
+                Request::Chain {
+                    committee: layout.name(committee),
+                    from,
+                    limit: MAX_PAGE,
+                    times: false,
+                }
             }
             Task::List(committee, list) => self.build_list(committee, list),
             Task::StartWatch(committee) => Request::Pending {
