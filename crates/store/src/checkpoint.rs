@@ -3,7 +3,7 @@
 //! Equal frames let any part be read and verified alone, which is how a base is sent to a peer.
 
 use crate::Error;
-use crate::files::{Dir, FRAME_HEADER_BYTES, Name, PREAMBLE_BYTES, checksum, preamble};
+use crate::files::{Dir, FRAME_HEADER_BYTES, Name, PREAMBLE_BYTES, checksum, pieces, preamble};
 use std::{io, ops::Range};
 
 pub const CHUNK_BYTES: u64 = 1 << 20;
@@ -47,7 +47,7 @@ pub fn write(dir: &Dir, number: u64, state: &[u8]) -> io::Result<()> {
     let first = chunks.next().unwrap_or_default();
     for chunk in [first].into_iter().chain(chunks) {
         name.put_frame(&mut buffer, offset, chunk);
-        file.append(offset, &buffer)?;
+        pieces(offset, &buffer).try_for_each(|(offset, piece)| file.append(offset, piece))?;
         offset += buffer.len() as u64;
         buffer.clear();
     }

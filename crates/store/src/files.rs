@@ -21,6 +21,8 @@ const FORMAT: u32 = 2;
 pub const PREAMBLE_BYTES: u64 = 16;
 pub const FRAME_HEADER_BYTES: u64 = 12;
 
+/// Two milliseconds of a disk that takes 125 MiB a second.
+const PIECE_BYTES: usize = 256 << 10;
 /// Longer reads are first checked against the file's size, so a damaged length allocates little.
 const TRUSTED_READ_BYTES: u64 = 1 << 20;
 
@@ -39,6 +41,11 @@ pub fn u64_at(bytes: &[u8], at: usize) -> u64 {
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("the store's types always encode")
+}
+
+/// Cuts a background write into pieces, so that a write of the log never queues behind more than one.
+pub fn pieces(offset: u64, bytes: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
+    (offset..).step_by(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES))
 }
 
 pub fn preamble() -> Vec<u8> {
@@ -77,7 +84,7 @@ impl Name {
         let sum = checksum(payload, (self.number(), start + buffer.len() as u64));
         buffer.extend(u32::try_from(payload.len()).expect("a frame is under 4 GiB").to_le_bytes());
         buffer.extend(sum.to_le_bytes());
-        buffer.extend(payload);
+        buffer.extend_from_slice(payload);
     }
 }
 

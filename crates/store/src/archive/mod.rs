@@ -3,6 +3,7 @@
 //! Runs are never merged. Keys carry a stamp that roughly follows time, so a search skips every
 //! volume and run whose stamps it cannot want. Memory holds one summary per volume.
 
+mod block;
 mod rebuild;
 mod run;
 mod stamps;

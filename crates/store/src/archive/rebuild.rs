@@ -110,11 +110,11 @@ fn salvage(
         return Ok((Run::new(), vec![Gap::whole(stamps)]));
     };
     let (mut run, mut gaps) = (Run::new(), Vec::new());
-    for (at, &(low, offset)) in fences.iter().enumerate() {
-        let high = fences.get(at + 1).map_or([u8::MAX; KEY_BYTES], |(key, _)| *key);
-        match unless_damaged(file.frame(offset))? {
-            Some((block, _)) => run.0.extend(block),
-            None => gaps.push(Gap { stamps: stamps.clone(), low, high }),
+    for (at, fence) in fences.iter().enumerate() {
+        let high = fences.get(at + 1).map_or([u8::MAX; KEY_BYTES], |next| next.key);
+        match unless_damaged(fence.read_block(file))? {
+            Some(block) => run.0.extend(block.0),
+            None => gaps.push(Gap { stamps: stamps.clone(), low: fence.key, high }),
         }
     }
     Ok((run, gaps))

@@ -1,4 +1,4 @@
-//! Records packed into one buffer, as `key length:u32 value`, in memory and on disk alike.
+//! Records packed into one buffer, as `key length:u32 value`. Format 1 stored them so too.
 
 use super::{KEY_BYTES, Key};
 use bytes::Bytes;
@@ -13,6 +13,11 @@ impl Run {
     /// An empty run.
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// An empty run with room for records of that [size](Run::size).
+    pub fn with_capacity(bytes: usize) -> Self {
+        Self(Vec::with_capacity(bytes))
     }
 
     /// Adds a record. This only copies it; the sorting is left to a background job.
@@ -40,6 +45,16 @@ impl Run {
     /// The bytes that the records take.
     pub fn size(&self) -> usize {
         self.0.len()
+    }
+
+    /// The records in key order, with only the first of each key.
+    pub(super) fn sorted(&self) -> Vec<(&Key, &[u8])> {
+        // The first bytes settle nearly every comparison, without a visit to the record.
+        let start = |key: &Key| u128::from_be_bytes(*key.first_chunk().expect("a key is longer"));
+        let mut records: Vec<_> = self.records().map(|record| (start(record.0), record)).collect();
+        records.sort_unstable_by_key(|&(start, (key, value))| (start, key, value.as_ptr()));
+        records.dedup_by_key(|&mut (start, (key, _))| (start, key));
+        records.into_iter().map(|(_, record)| record).collect()
     }
 
     /// The records, in the order they were added.

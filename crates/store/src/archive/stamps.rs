@@ -42,7 +42,10 @@ impl Stamps {
             return Self::default();
         }
         let mut cuts: Vec<usize> = (1..ranges.len()).collect();
-        cuts.sort_unstable_by_key(|&cut| (Reverse(ranges[cut].0 - ranges[cut - 1].1), cut));
+        if cuts.len() >= MAX_RANGES {
+            let narrowness = |&cut: &usize| (Reverse(ranges[cut].0 - ranges[cut - 1].1), cut);
+            cuts.select_nth_unstable_by_key(MAX_RANGES - 1, narrowness);
+        }
         cuts.truncate(MAX_RANGES - 1);
         cuts.extend([0, ranges.len()]);
         cuts.sort_unstable();

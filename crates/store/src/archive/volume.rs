@@ -4,16 +4,21 @@
 //! run = frame(header) frame(fences) frame(block)...
 //! ```
 //!
-//! A block is a few sorted records. The fences are packed like records too: each has a block's first
-//! key, and its offset after the fences. Only the length that the log vouches for is ever read, so a
-//! crash while a run is added leaves nothing to repair.
+//! The fences are packed like a [`Run`]. Each has a block's first key, its offset after the fences,
+//! and a byte that says that the block shares prefixes. In format 1 it did not, and was packed like a
+//! run too. Only the length that the log vouches for is ever read, so a crash while a run is added
+//! leaves nothing to repair.
 
+use super::block::{self, BlockWriter};
 use super::{Key, Run, Search, Stamps, stamp};
 use crate::Error;
-use crate::files::{Dir, FRAME_HEADER_BYTES, Name, OpenFile, PREAMBLE_BYTES, encode, preamble};
+use crate::files::{
+    Dir, FRAME_HEADER_BYTES, Name, OpenFile, PREAMBLE_BYTES, encode, pieces, preamble,
+};
 use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow;
 
+const SHARES_PREFIXES: u8 = 1;
 const BLOCK_BYTES: usize = 16 << 10;
 const MAX_VOLUME_BYTES: u64 = 256 << 20;
 /// Until a volume is full, a search reads the header of each of its runs.
@@ -70,21 +75,19 @@ pub(super) fn add_run(
     run: &Run,
     closing: Closing,
 ) -> Result<Volume, Error> {
-    let mut records: Vec<_> = run.records().collect();
-    records.sort_by_key(|(key, _)| *key);
-    records.dedup_by_key(|(key, _)| *key);
+    let records = run.sorted();
     let stamps = Stamps::covering(records.iter().map(|(key, _)| stamp(key)));
 
     let (mut blocks, mut fences, mut blocks_size) = (Vec::new(), Run::new(), 0u64);
     let mut records = records.into_iter().peekable();
     while let Some((first_key, _)) = records.peek() {
-        fences.push(first_key, &blocks_size.to_le_bytes());
-        let mut block = Run(Vec::with_capacity(2 * BLOCK_BYTES));
-        while let Some((key, value)) = records.next_if(|_| block.size() < BLOCK_BYTES) {
+        fences.push(first_key, &[&blocks_size.to_le_bytes()[..], &[SHARES_PREFIXES]].concat());
+        let mut block = BlockWriter::with_capacity(BLOCK_BYTES * 9 / 8);
+        while let Some((key, value)) = records.next_if(|_| block.bytes.len() < BLOCK_BYTES) {
             block.push(key, value);
         }
-        blocks_size += FRAME_HEADER_BYTES + block.size() as u64;
-        blocks.push(block);
+        blocks_size += FRAME_HEADER_BYTES + block.bytes.len() as u64;
+        blocks.push(block.bytes);
     }
     let size = FRAME_HEADER_BYTES + fences.size() as u64 + blocks_size;
     let header = RunHeader { stamps, size };
@@ -98,8 +101,8 @@ pub(super) fn add_run(
     name.put_frame(&mut buffer, volume.size, &encode(&(&header, index)));
     let fences_offset = end(&buffer);
     buffer.reserve(size as usize);
-    for part in [fences].into_iter().chain(blocks) {
-        name.put_frame(&mut buffer, volume.size, &part.0);
+    for part in [fences.0].into_iter().chain(blocks) {
+        name.put_frame(&mut buffer, volume.size, &part);
     }
 
     let (runs, stamps) = (volume.runs.saturating_add(1), volume.stamps.union(&header.stamps));
@@ -111,8 +114,8 @@ pub(super) fn add_run(
         directory.push((header.stamps, fences_offset));
         name.put_frame(&mut buffer, volume.size, &encode(&directory));
     }
-    file.file.write_at(volume.size, &buffer)?;
-    file.file.sync()?;
+    // Through the page cache, since the newest records are those most read.
+    pieces(volume.size, &buffer).try_for_each(|(offset, piece)| file.overwrite(offset, piece))?;
     let (number, size) = (volume.number, end(&buffer));
     Ok(Volume { number, size, last_index: index, runs, stamps, directory_offset })
 }
@@ -150,12 +153,32 @@ pub(super) fn walk_runs(
     Ok(())
 }
 
-/// The first key and the offset of each block of a run.
-pub(super) fn read_fences(file: &OpenFile, fences_offset: u64) -> Result<Vec<(Key, u64)>, Error> {
+/// Where a block starts.
+pub(super) struct Fence {
+    pub key: Key,
+    offset: u64,
+    shares_prefixes: bool,
+}
+
+impl Fence {
+    pub fn read_block(&self, file: &OpenFile) -> Result<Run, Error> {
+        let (bytes, _) = file.frame(self.offset)?;
+        match self.shares_prefixes {
+            true => block::expand(&bytes).ok_or_else(|| file.unreadable("a block is malformed")),
+            false => Ok(Run(bytes)),
+        }
+    }
+}
+
+pub(super) fn read_fences(file: &OpenFile, fences_offset: u64) -> Result<Vec<Fence>, Error> {
     let (fences, blocks_offset) = file.frame(fences_offset)?;
-    let parse = |(key, offset): (&Key, &[u8])| {
-        let offset = offset.try_into().map_err(|_| file.unreadable("a fence is malformed"))?;
-        Ok((*key, blocks_offset.saturating_add(u64::from_le_bytes(offset))))
+    let parse = |(key, value): (&Key, &[u8])| match value.split_first_chunk() {
+        Some((offset, layout @ ([] | [SHARES_PREFIXES]))) => Ok(Fence {
+            key: *key,
+            offset: blocks_offset.saturating_add(u64::from_le_bytes(*offset)),
+            shares_prefixes: !layout.is_empty(),
+        }),
+        _ => Err(file.unreadable("a fence is malformed")),
     };
     Run(fences).records().map(parse).collect()
 }
@@ -177,8 +200,8 @@ pub fn read_runs(
         if index > after {
             file.file.prefetch(fences_offset, header.size);
             let mut run = Run::new();
-            for (_, block) in read_fences(&file, fences_offset)? {
-                run.0.extend(file.frame(block)?.0);
+            for fence in read_fences(&file, fences_offset)? {
+                run.0.extend(fence.read_block(&file)?.0);
             }
             if visit(index, &run).is_break() {
                 return Ok(ControlFlow::Break(()));
@@ -203,12 +226,12 @@ pub fn search_volume(dir: &Dir, volume: &Volume, search: &mut Search) -> Result<
 
 fn search_run(file: &OpenFile, fences_offset: u64, search: &mut Search) -> Result<(), Error> {
     let fences = read_fences(file, fences_offset)?;
-    let first = fences.partition_point(|(key, _)| *key <= search.low).saturating_sub(1);
-    for &(key, offset) in &fences[first..] {
-        if key > search.high {
+    let first = fences.partition_point(|fence| fence.key <= search.low).saturating_sub(1);
+    for fence in &fences[first..] {
+        if fence.key > search.high {
             break;
         }
-        search.offer_run(&Run(file.frame(offset)?.0));
+        search.offer_run(&fence.read_block(file)?);
     }
     Ok(())
 }

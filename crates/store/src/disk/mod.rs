@@ -46,6 +46,8 @@ pub trait File: Send + Sync {
     /// Like [`File::write_at`], for bytes that end the file and will not be read soon. It may bypass
     /// the page cache, and may pad the file with zeros up to a block boundary.
     fn append(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Hints that the file will grow over these bytes, so that appends need not find space one by one.
+    fn reserve(&self, _offset: u64, _len: u64) {}
     /// Cuts the file to `size` bytes.
     fn truncate(&self, size: u64) -> io::Result<()>;
     /// Drops the file from the page cache, so that the next read of it reaches the medium.

@@ -12,13 +12,42 @@ use std::sync::{Mutex, MutexGuard};
 use std::{fs, io};
 
 const BLOCK: usize = 4096;
+/// A larger buffer is freed after its write, so that one burst does not hold memory for ever.
+const MAX_KEPT_BYTES: usize = 2 << 20;
 
 pub struct RealFile {
     cached: fs::File,
     /// The same file, if its file system offers direct writes.
     direct: Option<fs::File>,
-    /// Where the last append ended, and the bytes of its last, partial block.
-    last_append: Mutex<Option<(u64, Vec<u8>)>>,
+    appender: Mutex<Appender>,
+}
+
+#[derive(Default)]
+struct Appender {
+    /// Where the last append ended, if the buffer starts with its last, partial block.
+    end: Option<u64>,
+    buffer: AlignedBuffer,
+}
+
+#[derive(Default)]
+struct AlignedBuffer {
+    bytes: Vec<u8>,
+    start: usize,
+}
+
+impl AlignedBuffer {
+    /// Growing keeps only the first block.
+    fn first(&mut self, len: usize) -> &mut [u8] {
+        if self.start + len > self.bytes.len() {
+            let mut bytes = vec![0; len + len / 4 + 2 * BLOCK];
+            let start = bytes.as_ptr().addr().wrapping_neg() % BLOCK;
+            if let Some(block) = self.bytes.get(self.start..self.start + BLOCK) {
+                bytes[start..start + BLOCK].copy_from_slice(block);
+            }
+            *self = Self { bytes, start };
+        }
+        &mut self.bytes[self.start..][..len]
+    }
 }
 
 impl RealFile {
@@ -29,11 +58,11 @@ impl RealFile {
 
     pub fn open(path: &Path) -> io::Result<Self> {
         let cached = fs::File::options().read(true).write(true).open(path)?;
-        Ok(Self { cached, direct: open_direct(path)?, last_append: Mutex::default() })
+        Ok(Self { cached, direct: open_direct(path)?, appender: Mutex::default() })
     }
 
-    fn last_append(&self) -> MutexGuard<'_, Option<(u64, Vec<u8>)>> {
-        self.last_append.lock().expect("an append does not panic")
+    fn appender(&self) -> MutexGuard<'_, Appender> {
+        self.appender.lock().expect("an append does not panic")
     }
 }
 
@@ -69,8 +98,8 @@ impl File for RealFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         // A repair writes from another thread, and must not overlap an append to the same block.
-        let mut last_append = self.last_append();
-        *last_append = None;
+        let mut appender = self.appender();
+        appender.end = None;
         self.cached.write_all_at(bytes, offset)
     }
 
@@ -78,27 +107,34 @@ impl File for RealFile {
         let Some(direct) = &self.direct else { return self.write_at(offset, bytes) };
         let repeated = offset as usize % BLOCK;
         let start = offset - repeated as u64;
-        let mut last_append = self.last_append();
-
-        let mut buffer = Vec::<u8>::with_capacity(bytes.len() + 3 * BLOCK);
-        let aligned = buffer.as_ptr().addr().wrapping_neg() % BLOCK;
-        buffer.resize(aligned + repeated, 0);
-        match last_append.take() {
-            Some((end, partial)) if end == offset => buffer[aligned..].copy_from_slice(&partial),
-            _ => self.read_at(start, &mut buffer[aligned..])?,
-        }
-        buffer.extend_from_slice(bytes);
         let len = repeated + bytes.len();
-        let partial = buffer[aligned + len - len % BLOCK..].to_vec();
-        buffer.resize(aligned + len.next_multiple_of(BLOCK), 0);
+        let Appender { end, buffer } = &mut *self.appender();
+        let follows = end.take() == Some(offset);
 
-        direct.write_all_at(&buffer[aligned..], start)?;
-        *last_append = Some((start + len as u64, partial));
+        let blocks = buffer.first(len.next_multiple_of(BLOCK));
+        if !follows {
+            self.read_at(start, &mut blocks[..repeated])?;
+        }
+        blocks[repeated..len].copy_from_slice(bytes);
+        blocks[len..].fill(0);
+        direct.write_all_at(blocks, start)?;
+
+        blocks.copy_within(len - len % BLOCK..len, 0);
+        *end = Some(start + len as u64);
+        if len > MAX_KEPT_BYTES {
+            (*end, *buffer) = Default::default();
+        }
         Ok(())
     }
 
+    #[cfg(target_os = "linux")]
+    fn reserve(&self, offset: u64, len: u64) {
+        // If there is no room, or no such call, the appends find their own.
+        _ = rustix::fs::fallocate(&self.cached, rustix::fs::FallocateFlags::KEEP_SIZE, offset, len);
+    }
+
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.last_append().take();
+        self.appender().end = None;
         self.cached.set_len(size)
     }
 

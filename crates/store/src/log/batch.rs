@@ -9,7 +9,7 @@
 
 use crate::catalog::Change;
 use crate::files::{Name, OpenFile, checksum, encode, u32_at, u64_at};
-use crate::{Error, GroupId, correct, unless_damaged};
+use crate::{Error, GroupId, MAX_ENTRY_BYTES, correct, unless_damaged};
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 4] = b"QRTB";
@@ -72,9 +72,16 @@ impl Batch {
         self.bytes.len() - HEADER_BYTES
     }
 
-    pub fn push_entry(&mut self, group: GroupId, index: u64, entry: &[u8]) -> Location {
-        let offset = self.end();
-        self.bytes.extend_from_slice(entry);
+    pub fn push_entry(
+        &mut self,
+        group: GroupId,
+        index: u64,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> Location {
+        let (offset, start) = (self.end(), self.bytes.len());
+        write(&mut self.bytes);
+        let entry = &self.bytes[start..];
+        assert!(entry.len() <= MAX_ENTRY_BYTES, "an entry of {} bytes is too large", entry.len());
         Location::of(group, index, entry, offset)
     }
 

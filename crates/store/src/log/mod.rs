@@ -31,10 +31,10 @@ use bytes::Bytes;
 use sealed::SealedCache;
 use std::ops::Range;
 use std::sync::Arc;
-use write::{Rollover, encode_head};
+use write::{Rollover, encode_head, reservation};
 
 /// A larger buffer is freed after its write, so that one burst does not hold memory for ever.
-const MAX_SPARE_BYTES: usize = 512 << 10;
+const MAX_SPARE_BYTES: usize = 2 << 20;
 /// After this long without a write, an empty batch is added. Recovery takes a bad last batch for a
 /// torn one and drops it, so the last batch should hold nothing that could be lost that way.
 const CAP_AFTER_MS: u64 = 300;
@@ -136,8 +136,8 @@ impl Log {
         self.changes.push((group, change));
     }
 
-    pub fn stage_entry(&mut self, group: GroupId, index: u64, entry: &[u8]) {
-        let location = self.staged.push_entry(group, index, entry);
+    pub fn stage_entry(&mut self, group: GroupId, index: u64, write: impl FnOnce(&mut Vec<u8>)) {
+        let location = self.staged.push_entry(group, index, write);
         self.stage(group, Change::Append { index, location });
         self.tail_appends += 1;
     }
@@ -174,6 +174,7 @@ impl Log {
             tail: self.tail.as_ref().map(|tail| tail.file.clone()),
             bases: std::mem::take(&mut self.bases),
             aside: self.aside.take(),
+            reserve: reservation(self.staged.offset..self.staged.end(), options.segment_bytes),
             batch: std::mem::replace(&mut self.staged, next),
             rollover,
         }

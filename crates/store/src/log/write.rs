@@ -5,13 +5,21 @@ use crate::catalog::{Extents, Groups};
 use crate::files::{Dir, Name, encode, preamble};
 use crate::{File, aside, checkpoint};
 use bytes::Bytes;
-use std::{io, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 /// The start of a segment: the preamble, and a frame with the catalog's groups.
 pub fn encode_head(segment: u64, groups: &Groups) -> Vec<u8> {
     let mut head = preamble();
     Name::Segment(segment).put_frame(&mut head, 0, &encode(groups));
     head
+}
+
+/// What to reserve when a segment grows over `added`: up to a quarter of its size, once in a while.
+/// A sync that has to find space costs a quarter more CPU.
+pub fn reservation(added: Range<u64>, limit: u64) -> Range<u64> {
+    let step = (added.end / 16).next_power_of_two().clamp(64 << 10, 4 << 20);
+    let is_due = added.start / step != added.end / step;
+    if is_due { added.start..limit.min(added.end + 2 * step) } else { 0..0 }
 }
 
 /// Everything that one write job does. Running it again after a failure is harmless.
@@ -23,6 +31,8 @@ pub struct Write {
     /// Where to keep the store as it is before the batch.
     pub aside: Option<String>,
     pub batch: Batch,
+    /// Space to set aside for later batches.
+    pub reserve: Range<u64>,
     pub rollover: Option<Rollover>,
 }
 
@@ -46,6 +56,9 @@ impl Write {
         for (number, state) in &self.bases {
             checkpoint::write(dir, *number, state)?;
             dir.sync()?;
+        }
+        if !self.reserve.is_empty() {
+            tail.reserve(self.reserve.start, self.reserve.end - self.reserve.start);
         }
         tail.append(offset, bytes)?;
         tail.sync()?;

@@ -13,7 +13,7 @@ use crate::files::{Dir, Name};
 use crate::garbage::Garbage;
 use crate::job::{Outcome, Work};
 use crate::log::Log;
-use crate::{Done, Error, FileSet, GroupId, Job, MAX_ENTRY_BYTES, Scrub, Snapshot, aside};
+use crate::{Done, Error, FileSet, GroupId, Job, Scrub, Snapshot, aside};
 use bytes::Bytes;
 use checkpoints::{Placement, Queued};
 use repairs::{Mending, Repairs};
@@ -76,11 +76,15 @@ impl Store {
     /// Stages an entry. One that is already at `index` is replaced, and all after it are dropped.
     ///
     /// # Panics
-    /// If it would leave a gap or replace a checkpointed entry, or is over [`MAX_ENTRY_BYTES`].
+    /// If it would leave a gap or replace a checkpointed entry, or is over [`crate::MAX_ENTRY_BYTES`].
     pub fn append(&mut self, group: GroupId, index: u64, entry: &[u8]) {
-        assert!(entry.len() <= MAX_ENTRY_BYTES, "an entry of {} bytes is too large", entry.len());
+        self.append_with(group, index, |batch| batch.extend_from_slice(entry));
+    }
+
+    /// Like [`Store::append`], for an entry that `write` adds to the end of the batch, to save a copy.
+    pub fn append_with(&mut self, group: GroupId, index: u64, write: impl FnOnce(&mut Vec<u8>)) {
         self.truncate(group, index);
-        self.log.stage_entry(group, index, entry);
+        self.log.stage_entry(group, index, write);
     }
 
     /// Stages the removal of the entry at `from` and all after it, if there are any.
