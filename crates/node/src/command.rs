@@ -1,5 +1,6 @@
 //! `quorate node`: from a configuration file to a running node, and back to an orderly exit.
 
+use crate::alarm::Alarm;
 use crate::backend::Node;
 use crate::config::{Config, LogFormat, LogLevel, read_charter, read_json};
 use crate::core_loop::{Clock, EventLoop};
@@ -19,6 +20,7 @@ use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 use std::collections::BTreeSet;
 use std::fs::File;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,8 +29,10 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 use tracing::{Level, error, info, warn};
 
-/// With the core thread and three disk lanes, this makes eight threads.
-const MAX_DEFAULT_WORKERS: usize = 4;
+/// One loop cannot keep more threads than this busy.
+const MAX_DEFAULT_THREADS: NonZeroUsize = NonZeroUsize::new(16).unwrap();
+/// How long a helper thread outlives its work.
+const HELPER_KEEP_ALIVE: Duration = Duration::from_secs(1);
 const MAX_PACE_MS: u64 = 50;
 /// How long a stopping node tries to give away what it leads.
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
@@ -61,14 +65,18 @@ pub fn run(args: Args) -> Result<()> {
             args.config.display()
         );
     }
-    let runtime = runtime(&config)?;
-    let core = runtime.block_on(start(&config, &args))?;
-    make_durable(config.paths().into_iter().map(|path| &**path).chain([&*args.config]));
-    if let Some(path) = args.wait_for {
-        let waited = File::open(&path).and_then(|file| file.lock_shared());
-        waited.with_context(|| path.display().to_string())?;
-    }
-    let ended = core.run();
+    let runtime = runtime()?;
+    let ended = runtime.block_on(async {
+        let event_loop = start(&config, &args).await?;
+        let prepare = move || {
+            make_durable(config.paths().into_iter().map(|path| &**path).chain([&*args.config]));
+            let Some(path) = args.wait_for else { return Ok(()) };
+            let waited = File::open(&path).and_then(|file| file.lock_shared());
+            waited.with_context(|| path.display().to_string())
+        };
+        tokio::task::spawn_blocking(prepare).await??;
+        tokio::spawn(event_loop.run()).await?
+    });
     runtime.shutdown_background();
     ended.inspect(|()| info!("stopped"))
 }
@@ -97,17 +105,9 @@ fn allow_many_files() {
     }
 }
 
-fn runtime(config: &Config) -> std::io::Result<Runtime> {
-    let spare_cores = std::thread::available_parallelism()?.get() - 1;
-    let workers = config.threads.map_or(spare_cores.clamp(1, MAX_DEFAULT_WORKERS), usize::from);
-    let mut builder = tokio::runtime::Builder::new_multi_thread();
-    // Blocking threads only look up host names, and read or write a few small files.
-    builder
-        .worker_threads(workers)
-        .max_blocking_threads(2)
-        .thread_name("worker")
-        .enable_all()
-        .build()
+fn runtime() -> std::io::Result<Runtime> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.thread_name("helper").thread_keep_alive(HELPER_KEEP_ALIVE).enable_all().build()
 }
 
 async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
@@ -138,6 +138,8 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
         responder: node.responder.clone(),
     };
     let server = Server::new(listen(&client_address).await?, options, node.clone())?;
+    let (crew, cores) = (server.crew(), std::thread::available_parallelism()?);
+    crew.set_threads(config.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS)));
     let mut others: BTreeSet<_> = known.borrow().admitted.peers.ids().collect();
     others.extend(contacts.iter().map(|contact| contact.id));
     others.retain(|other| *other != id && !known.borrow().admitted.is_out(*other));
@@ -160,7 +162,15 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
     let (version, verifier) = (env!("CARGO_PKG_VERSION"), node.verifier.engine());
     info!(node = id, %network, peer_address, client_address, version, %verifier, "listening");
 
-    Ok(EventLoop { node, settings, disk, transport, clock: Clock::start() })
+    Ok(EventLoop {
+        node,
+        settings,
+        disk,
+        transport,
+        crew,
+        alarm: Alarm::new()?,
+        clock: Clock::start(),
+    })
 }
 
 async fn tell_of_removal(mut known: watch::Receiver<KnownPeers>) {

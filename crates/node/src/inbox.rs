@@ -1,12 +1,12 @@
-//! The one queue into the core thread.
+//! The one queue into the core.
 //!
 //! It has no bound of its own, because each sender has one: the server limits unanswered requests,
 //! frames hold a share of a fixed budget of bytes, and the replica limits its disk jobs.
 
 use quorate_core::{Done, Frame, Ticket};
 use quorate_protocol::{NodeId, Verified};
-use std::sync::{Condvar, Mutex, MutexGuard};
-use std::time::Duration;
+use std::sync::{Mutex, MutexGuard};
+use std::task::{Context, Poll, Waker};
 use tokio::sync::OwnedSemaphorePermit;
 
 pub enum Input {
@@ -27,36 +27,36 @@ pub enum Input {
 #[derive(Default)]
 pub struct Inbox {
     state: Mutex<State>,
-    filled: Condvar,
 }
 
 #[derive(Default)]
 struct State {
     inputs: Vec<Input>,
-    /// Waking a thread is a system call even when nobody waits.
-    waiting: bool,
+    waiter: Option<Waker>,
 }
 
 impl Inbox {
     pub fn push(&self, input: Input) {
         let mut state = self.lock();
         state.inputs.push(input);
-        let wake = std::mem::take(&mut state.waiting);
+        let waiter = state.waiter.take();
         drop(state);
-        if wake {
-            self.filled.notify_one();
-        }
+        waiter.into_iter().for_each(Waker::wake);
     }
 
-    /// Moves everything into `inputs`, first waiting up to `patience` for there to be any.
-    pub fn take(&self, inputs: &mut Vec<Input>, patience: Duration) {
+    pub fn take(&self, inputs: &mut Vec<Input>) {
         let mut state = self.lock();
-        if state.inputs.is_empty() && !patience.is_zero() {
-            state.waiting = true;
-            state = self.filled.wait_timeout(state, patience).expect("no holder panics").0;
-            state.waiting = false;
-        }
+        state.waiter = None;
         inputs.append(&mut state.inputs);
+    }
+
+    pub fn poll_filled(&self, cx: &Context<'_>) -> Poll<()> {
+        let mut state = self.lock();
+        if !state.inputs.is_empty() {
+            return Poll::Ready(());
+        }
+        state.waiter = Some(cx.waker().clone());
+        Poll::Pending
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {

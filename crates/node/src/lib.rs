@@ -2,13 +2,13 @@
 //!
 //! | Threads | Work |
 //! |---|---|
-//! | main | The replica: takes its inputs from the inbox, steps, and hands out what comes back |
-//! | one for each disk lane | Writes and syncs |
-//! | up to four workers | Sockets, TLS, encoding and signature checks, for clients and for peers |
+//! | the loop | Sockets, TLS, signatures, and the core's steps |
+//! | one for each disk lane | Writes, syncs and reads |
+//! | helpers, only while needed | A backlog of signatures, and clients' connections once the loop is busy |
 //!
-//! A wake-up or a packet costs more than the requests in it, so everything crosses between threads
-//! a step's worth at a time.
+//! A wake-up costs more than the requests that it hands over, so work stays on the loop while it fits.
 
+mod alarm;
 mod backend;
 mod command;
 pub mod config;

@@ -5,7 +5,7 @@ use quorate_protocol::Verified;
 /// Says where a response belongs. The backend hands it back unchanged.
 pub type Ticket = u64;
 
-/// The service behind a listener. Its methods run on tokio workers, so none may block.
+/// The service behind a listener. Its methods run among the connections, so none may block.
 pub trait Backend: Send + Sync + 'static {
     /// Takes requests, each of which must be answered exactly once through the `Responder`.
     ///

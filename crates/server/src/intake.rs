@@ -1,9 +1,11 @@
 //! The one path from a decoded request to the backend: shed, verify, submit.
 //!
-//! Signatures are checked on the tokio workers, from one queue for the whole node. So a single
-//! stream can use every worker, lone HTTP requests share a call to the bulk verifier, governance
-//! overtakes a backlog, and the backlog is here, where it can be measured, not in socket buffers.
+//! Signatures are checked from one queue for the whole node. So lone HTTP requests share a call to the
+//! bulk verifier, governance overtakes a backlog, and the backlog is here, where it can be measured,
+//! not in socket buffers. One task checks them among the connections. Only a backlog calls in other
+//! threads, and then a single stream can use them all.
 
+use crate::crew::{Crew, let_others_run};
 use crate::limits::{Class, effort, weight};
 use crate::pace::Pace;
 use crate::responder::Session;
@@ -14,9 +16,16 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{collections::VecDeque, future::poll_fn, ops::Range};
+use tokio::task::spawn_blocking;
 
-/// About a millisecond of work, after which a worker turns to its sockets again.
-const SLICE_EFFORT: usize = 256;
+/// One round of the bulk verifier: from 0.2 to 1.5 ms, by the CPU.
+const SLICE_EFFORT: usize = 128;
+/// A slice with this much effort would keep the connections' thread for too long.
+const HEAVY_EFFORT: usize = 8 * SLICE_EFFORT;
+/// Each further thread is called for this much waiting work.
+const SPILL_AFTER: Duration = Duration::from_millis(1);
+/// The weight of one slice in the estimate of what effort costs.
+const SMOOTHING: f32 = 1.0 / 16.0;
 
 /// A request as a client sent it, or why it could not be read.
 pub(crate) type Decoded = Result<Request, Refusal>;
@@ -26,6 +35,7 @@ pub(crate) struct Intake {
     pub responder: Responder,
     pub limits: ServerLimits,
     pub counters: Counters,
+    crew: Crew,
     node: NodeId,
     verifier: Arc<BulkVerifier>,
     queue: Mutex<Queue>,
@@ -43,8 +53,12 @@ pub(crate) struct Counters {
 struct Queue {
     governance: VecDeque<Slice>,
     others: VecDeque<Slice>,
-    /// Tasks that are draining the queue.
-    checkers: usize,
+    governance_first: bool,
+    has_checker: bool,
+    /// Other threads that are draining the queue.
+    helpers: usize,
+    /// What a full slice has lately taken.
+    slice_time: Duration,
     pace: Pace,
 }
 
@@ -79,22 +93,30 @@ impl Queue {
         self.governance.len() + self.others.len()
     }
 
+    /// The backlog is both the work that waits and how long it has waited, behind a heavy slice.
+    fn helpers_wanted(&self, now: Instant) -> usize {
+        let work = self.slice_time * self.len().saturating_sub(1) as u32;
+        (work.max(self.delay(now) / 2).div_duration_f32(SPILL_AFTER) as usize).min(self.len())
+    }
+
     /// The lanes take turns, so that a flood of proposals cannot stop every vote.
-    fn pop(&mut self, governance_first: bool) -> Option<Slice> {
+    fn pop(&mut self) -> Option<Slice> {
+        self.governance_first = !self.governance_first;
         let mut lanes = [&mut self.others, &mut self.governance];
-        lanes.rotate_left(usize::from(governance_first));
+        lanes.rotate_left(usize::from(self.governance_first));
         lanes.into_iter().find_map(VecDeque::pop_front)
     }
 }
 
 impl Intake {
-    pub fn new(options: &Options, backend: Arc<dyn Backend>) -> Self {
+    pub fn new(options: &Options, backend: Arc<dyn Backend>, crew: Crew) -> Self {
         options.responder.limit_unread(options.limits.reply_bytes as usize);
         Self {
             backend,
             responder: options.responder.clone(),
             limits: options.limits,
             counters: Counters::default(),
+            crew,
             node: options.node,
             verifier: options.verifier.clone(),
             queue: Mutex::default(),
@@ -137,14 +159,17 @@ impl Intake {
                 }
             }
         });
-        let runtime = tokio::runtime::Handle::current();
-        // A second checker wakes a second thread, which pays only if there is a full slice for it.
-        let wanted = queue.len().div_ceil(2).min(runtime.metrics().num_workers());
-        let missing = wanted.saturating_sub(queue.checkers);
-        queue.checkers += missing;
+        let wanted = queue.helpers_wanted(now).min(self.crew.most_helpers());
+        let missing = wanted.saturating_sub(queue.helpers);
+        queue.helpers += missing;
+        let lacks_checker = !std::mem::replace(&mut queue.has_checker, true);
         drop(queue);
+        if lacks_checker {
+            self.crew.spawn(self.clone().check_until_empty());
+        }
         for _ in 0..missing {
-            runtime.spawn(self.clone().check_until_empty());
+            let intake = self.clone();
+            spawn_blocking(move || intake.help_until_empty());
         }
     }
 
@@ -163,28 +188,46 @@ impl Intake {
     }
 
     async fn check_until_empty(self: Arc<Self>) {
-        let mut governance_first = true;
-        while let Some(slice) = self.next_slice(governance_first) {
-            self.check(slice);
-            governance_first = !governance_first;
-            tokio::task::yield_now().await;
+        while let Some(slice) = self.next_slice(|queue| queue.has_checker = false) {
+            if slice.effort < HEAVY_EFFORT {
+                self.check(slice);
+                let_others_run().await;
+            } else {
+                let intake = self.clone();
+                // This fails only when the runtime is shutting down.
+                let _ = spawn_blocking(move || intake.check(slice)).await;
+            }
         }
     }
 
-    fn next_slice(&self, governance_first: bool) -> Option<Slice> {
-        let mut queue = self.queue();
-        let slice = queue.pop(governance_first);
-        queue.checkers -= usize::from(slice.is_none());
-        slice
+    fn help_until_empty(&self) {
+        while let Some(slice) = self.next_slice(|queue| queue.helpers -= 1) {
+            self.check(slice);
+        }
     }
 
-    fn check(&self, Slice { tickets, requests, .. }: Slice) {
+    /// If there is none, `leave` runs under the same lock, so that no slice is left unattended.
+    fn next_slice(&self, leave: impl FnOnce(&mut Queue)) -> Option<Slice> {
+        let mut queue = self.queue();
+        queue.pop().or_else(|| {
+            leave(&mut queue);
+            None
+        })
+    }
+
+    fn check(&self, Slice { tickets, requests, effort, .. }: Slice) {
+        let began = Instant::now();
         let (mut verified, mut refused) = (Vec::with_capacity(tickets.len()), Vec::new());
         for (ticket, verdict) in tickets.into_iter().zip(admit(requests, &self.verifier)) {
             match verdict {
                 Ok(request) => verified.push((ticket, request)),
                 Err(refusal) => refused.push((ticket, self.refuse(refusal))),
             }
+        }
+        if effort >= SLICE_EFFORT {
+            let took = began.elapsed().mul_f32(SLICE_EFFORT as f32 / effort as f32);
+            let mut queue = self.queue();
+            queue.slice_time = queue.slice_time.mul_f32(1.0 - SMOOTHING) + took.mul_f32(SMOOTHING);
         }
         self.responder.respond(refused);
         if !verified.is_empty() {

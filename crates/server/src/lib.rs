@@ -9,11 +9,12 @@
 //! Each gRPC stream or HTTP request is a *session* with a mailbox. `intake` sheds what the node has
 //! no room for, checks the signatures of the rest in slices, and hands them on with tickets that
 //! name their mailboxes. Nothing is allocated, spawned or timed per request, and no mailbox can make
-//! the backend wait.
+//! the backend wait. All of it runs on the [`Crew`].
 
 mod access;
 mod backend;
 mod body;
+mod crew;
 mod grpc;
 mod http;
 mod intake;
@@ -27,6 +28,7 @@ mod ticket;
 
 pub use access::{Credentials, Security, Tls};
 pub use backend::{Backend, Metric, Ticket};
+pub use crew::Crew;
 pub use limits::ServerLimits;
 pub use listener::{Options, Server, SetupError};
 pub use responder::Responder;

@@ -4,12 +4,12 @@ use crate::access::{Credentials, Denial, MIN_TOKEN_CHARS};
 use crate::intake::Intake;
 use crate::metrics::Gauges;
 use crate::room::{Job, Room, Share};
-use crate::{Backend, Responder, Security, ServerLimits, grpc, http};
+use crate::{Backend, Crew, Responder, Security, ServerLimits, grpc, http};
 use axum::http::{Request, header::CONTENT_TYPE};
 use axum::{body::Body, response::Response};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use quorate_crypto::{BulkVerifier, Hash};
 use quorate_protocol::NodeId;
@@ -21,6 +21,7 @@ use std::{convert::Infallible, error::Error, io, net::SocketAddr, pin::pin, time
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tonic::Status;
@@ -81,7 +82,8 @@ pub struct Server {
 /// What all connections share.
 struct Front {
     credentials: Credentials,
-    protocols: Builder<TokioExecutor>,
+    crew: Crew,
+    protocols: Builder<Crew>,
     grpc: tonic::service::Routes,
     http: axum::Router,
     gauges: Arc<Gauges>,
@@ -97,7 +99,8 @@ impl Server {
     ) -> Result<Self, SetupError> {
         let address = listener.local_addr()?;
         let credentials = Credentials::new(&options.security, address, options.network)?;
-        let intake = Arc::new(Intake::new(&options, backend));
+        let crew = Crew::new();
+        let intake = Arc::new(Intake::new(&options, backend, crew.clone()));
         let gauges = Arc::new(Gauges {
             connections: Room::new(options.limits.connections.min(files_for_clients())),
             body_bytes: Room::new(options.limits.body_bytes),
@@ -106,7 +109,8 @@ impl Server {
         });
         let front = Front {
             credentials,
-            protocols: protocols(),
+            protocols: protocols(crew.clone()),
+            crew,
             grpc: grpc::routes(&intake, gauges.streams.clone()),
             http: http::router(intake, gauges.clone()),
             gauges,
@@ -119,11 +123,16 @@ impl Server {
         self.front.credentials.clone()
     }
 
+    pub fn crew(&self) -> Crew {
+        self.front.crew.clone()
+    }
+
     /// Serves until `shutdown`, then takes no new request and lets those in flight finish.
     /// Reads that wait for a change are told to retry.
     pub async fn run(self, shutdown: impl Future<Output = ()>) {
         let Self { listener, front } = self;
-        let stopping = watch::Sender::new(());
+        let (stopping, mut home) = (watch::Sender::new(()), JoinSet::new());
+        home.spawn(front.crew.clone().run_at_home());
         tokio::select! {
             () = shutdown => {}
             never = front.accept_all(&listener, &stopping) => match never {},
@@ -141,8 +150,8 @@ fn files_for_clients() -> u32 {
     half.and_then(|half| half.try_into().ok()).unwrap_or(u32::MAX)
 }
 
-fn protocols() -> Builder<TokioExecutor> {
-    let mut builder = Builder::new(TokioExecutor::new());
+fn protocols(crew: Crew) -> Builder<Crew> {
+    let mut builder = Builder::new(crew);
     builder
         .http1()
         .timer(TokioTimer::new())
@@ -180,7 +189,7 @@ impl Front {
             };
             let place = self.place().await;
             let (front, stopping) = (self.clone(), stopping.subscribe());
-            tokio::spawn(async move {
+            self.crew.spawn(async move {
                 let ended = tokio::select! {
                     ended = front.greet(socket, place.clone(), stopping) => ended,
                     () = place.evicted() => Err("it was idle, and its place was needed".into()),
