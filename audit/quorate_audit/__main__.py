@@ -5,13 +5,16 @@ import asyncio
 import gc
 import secrets
 import shutil
-import signal
 import sys
 import tempfile
+from multiprocessing import get_context
 from pathlib import Path
 
-from . import checks, faults, report, trial
+from . import checks, report, trial
 from .checks.rules import Findings, Rule
+from .cluster import Shape
+from .faults import Fault
+from .plans import PLANS
 from .record import Record
 
 
@@ -21,7 +24,9 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=secrets.randbelow(10**6), help="[random]")
     parser.add_argument("--keep", action="store_true", help="keep the records of a clean run too")
     parser.add_argument("--recheck", type=Path, metavar="DIR", help="only judge kept records")
-    names = sorted({fault.__name__ for plan in faults.PLANS.values() for fault in plan})
+    parser.add_argument("--jobs", type=int, default=2, help="clusters to run at once [2]")
+    parser.add_argument("--rounds", type=int, default=1, help="times to run each cluster [1]")
+    names = sorted({fault.__name__ for plan in PLANS.values() for fault in plan})
     parser.add_argument(
         "--only", nargs="+", choices=names, metavar="FAULT", help=f"some of: {', '.join(names)}"
     )
@@ -31,9 +36,7 @@ def main() -> int:
     if not options.recheck:
         print(f"Seed {options.seed}. Records go to {out}", file=sys.stderr)
         try:
-            asyncio.run(
-                _run_trials(options.binary.resolve(), options.seed, options.only or names, out)
-            )
+            asyncio.run(_run_trials(options, options.only or names, out))
         except (KeyboardInterrupt, asyncio.CancelledError):
             shutil.rmtree(out)
             return 130
@@ -43,30 +46,47 @@ def main() -> int:
     return 0 if held else 1
 
 
-async def _run_trials(binary: Path, seed: int, names: list[str], out: Path) -> None:
-    task = asyncio.current_task()
-    assert task
-    for ending in (signal.SIGTERM, signal.SIGHUP):
-        asyncio.get_running_loop().add_signal_handler(ending, task.cancel)
-    for shape, plan in faults.PLANS.items():
-        if chosen := [fault for fault in plan if fault.__name__ in names]:
-            directory = out / f"{shape.nodes}-nodes"
-            directory.mkdir()
-            await trial.run(binary, shape, chosen, seed, directory)
+async def _run_trials(options: argparse.Namespace, names: list[str], out: Path) -> None:
+    """Each trial has a process of its own, since its load takes most of a core."""
+    trial.cancel_on_signals()
+    slots = asyncio.Semaphore(options.jobs)
+
+    async def run(shape: Shape, chosen: list[Fault], seed: int) -> None:
+        arguments = options.binary.resolve(), shape, chosen, seed, out / f"{shape.name}-{seed}"
+        async with slots:
+            process = get_context("spawn").Process(target=trial.run_alone, args=arguments)
+            process.start()
+            try:
+                while process.is_alive():
+                    await asyncio.sleep(0.2)
+            finally:
+                process.terminate()
+                process.join()
+        if process.exitcode:
+            crashed.append(shape.name)
+
+    crashed: list[str] = []
+    async with asyncio.TaskGroup() as trials:
+        for seed in range(options.seed, options.seed + options.rounds):
+            for shape, plan in PLANS.items():
+                if chosen := [fault for fault in plan if fault.__name__ in names]:
+                    trials.create_task(run(shape, chosen, seed))
+    if crashed:
+        sys.exit(f"The check itself failed on {', '.join(crashed)}. The records are in {out}")
 
 
 def _judge(out: Path, partial: bool) -> bool:
     gc.disable()  # A record is millions of objects without cycles.
-    findings, tried, calls = Findings(), [], 0
+    findings, tried, calls = Findings(), 0, 0
     for path in sorted(out.glob(f"*/{trial.RECORD_FILE}")):
         record = Record.load(path)
         checks.check(record, findings)
-        tried += record.faults
+        tried += len(record.faults)
         calls += len(record.calls)
-    print(report.table(findings, tried))
-    due = [rule for rule in Rule if findings.checked_at[rule] or not partial]
+    print(report.table(findings))
+    due = [rule for rule in Rule if findings.checks_made[rule] or not partial]
     held = all(report.verdict(findings, rule) == "held" for rule in due)
-    print(f"\n{'PASSED' if held else 'FAILED'}: {calls:,} calls under {len(tried)} faults.")
+    print(f"\n{'PASSED' if held else 'FAILED'}: {calls:,} calls under {tried} faults.")
     if not held:
         report.write_evidence(findings, out / "evidence.json")
         print(f"The evidence, the records and the nodes' logs are in {out}")

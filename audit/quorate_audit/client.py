@@ -1,36 +1,18 @@
-"""An HTTP client that records every attempt, and retries as docs/api.md says to."""
+"""A client that records every attempt, and sends each over a surface drawn at random."""
 
 import asyncio
-import json
 from collections.abc import Coroutine
 from dataclasses import dataclass
 from random import Random
 from typing import Any, TypeVar
 
-import aiohttp
-
-from .record import Call, Recorder, now
+from .record import WRITES, Call, Recorder, now
+from .surfaces import Surfaces, surfaces_for
 from .wire import Json
 
-ANSWER_TIMEOUT_S = 15.0
-"""Outlasts a pause, so that what a node says on waking is recorded."""
 HEDGE_AFTER_S = 0.7
 RETRY_PAUSE_S = 0.25
-WRONG_NETWORK = 421
-
-_WRITES = {"found": "committees", "open": "decisions", "propose": "proposals", "vote": "votes"}
-_READS = {
-    "epochs": "committees",
-    "epoch": "committees/{committee}",
-    "chain": "committees/{committee}/chain",
-    "decision": "committees/{committee}/decisions/{item}",
-    "certificate": "committees/{committee}/decisions/{item}/certificate",
-    "proposal": "committees/{committee}/proposals/{item}",
-    "pending": "committees/{committee}/pending",
-    "history": "committees/{committee}/history",
-    "events": "committees/{committee}/events",
-    "fleet": "fleet",
-}
+LATE_COPY_MEAN_S = 3.0
 
 T = TypeVar("T")
 
@@ -42,24 +24,26 @@ class Request:
     item: str = ""
     content: Json = None
     """The body of a write, or the parameters of a read."""
+    token: str | None = None
+    """To present in place of the valid one."""
 
 
 class Client:
-    def __init__(self, network: str, urls: dict[int, str], recorder: Recorder, rng: Random) -> None:
+    def __init__(
+        self, surfaces: Surfaces, urls: dict[int, str], recorder: Recorder, rng: Random
+    ) -> None:
         self.urls = urls
         """The nodes to talk to. The cluster changes it as nodes join and leave."""
         self.read_only: set[int] = set()
         """Nodes to which writes are dropped unsent."""
+        self.late_copy_share = 0.05
+        """Of writes, how many arrive once more, seconds later."""
         self._recorder = recorder
         self._rng = rng
         self._troubled: set[int] = set()
         self._tasks: set[asyncio.Task[Any]] = set()
         self._crash: BaseException | None = None
-        self._session = aiohttp.ClientSession(
-            headers={"Quorate-Network": network},
-            connector=aiohttp.TCPConnector(limit=0),
-            timeout=aiohttp.ClientTimeout(total=ANSWER_TIMEOUT_S),
-        )
+        self._surfaces = surfaces
 
     def spawn(self, work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         """Runs `work` until it ends or the client closes. If it raises, so does `close`."""
@@ -78,18 +62,18 @@ class Client:
             for task in self._tasks:
                 task.cancel()
             await asyncio.wait(self._tasks)
-        await self._session.close()
+        await self._surfaces.close()
         if self._crash:
             raise self._crash
 
-    async def attempt(self, request: Request, node: int) -> Call:
+    async def attempt(self, request: Request, node: int, surface: str | None = None) -> Call:
         """Sends once. Even a cancelled attempt is recorded, since it may have had an effect."""
         call = Call(request.kind, request.committee, request.item, request.content, node, now())
+        call.surface = surface or self._rng.choice(surfaces_for(request.kind))
+        call.token = request.token
         try:
-            if node in self.urls and not (node in self.read_only and request.kind in _WRITES):
-                await self._exchange(call)
-        except (aiohttp.ClientError, TimeoutError):
-            pass
+            if node in self.urls and not (node in self.read_only and request.kind in WRITES):
+                await self._surfaces.exchange(call)
         finally:
             call.received = now()
             self._recorder.add(call)
@@ -102,6 +86,8 @@ class Client:
 
         A slow attempt is not abandoned, so duplicates race with each other and arrive late.
         """
+        if request.kind in WRITES and self._rng.random() < self.late_copy_share:
+            self.spawn(self._send_late(request))
         while True:
             node = self._pick_node()
             attempt = self.spawn(self.attempt(request, node))
@@ -113,25 +99,13 @@ class Client:
             if attempt.done() and attempt.result().settled:
                 return attempt.result()
 
+    async def _send_late(self, request: Request) -> None:
+        await asyncio.sleep(self._rng.expovariate(1 / LATE_COPY_MEAN_S))
+        await self.attempt(request, self._pick_node())
+
     def _pick_node(self) -> int:
         """Mostly a node that answers, to keep up the load; sometimes any, to catch one out."""
         answering = [node for node in self.urls if node not in self._troubled]
         if answering and self._rng.random() < 0.95:
             return self._rng.choice(answering)
         return self._rng.choice(list(self.urls))
-
-    async def _exchange(self, call: Call) -> None:
-        base = f"{self.urls[call.node]}/v1/"
-        if call.kind in _WRITES:
-            sending = self._session.post(base + _WRITES[call.kind], json=call.request)
-        else:
-            path = _READS[call.kind].format(committee=call.committee, item=call.item)
-            sending = self._session.get(base + path, params=call.request)
-        async with sending as response:
-            text = await response.text()
-        if response.status == WRONG_NETWORK:
-            return
-        call.status = response.status
-        call.reply = json.loads(text) if response.content_type == "application/json" else text
-        if served_by := response.headers.get("Quorate-Served-By"):
-            call.served_by = int(served_by)

@@ -3,17 +3,22 @@
 import asyncio
 import json
 import os
+import secrets
 import shutil
 import signal
 import tomllib
 from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cache
 from pathlib import Path
 from random import Random
 
+from . import tls
+from .protobuf import Messages
 from .proxy import Network
-from .record import Trust
+from .record import Trust, now
+from .surfaces import Access
 from .wire import Json
 
 Nodes = Collection[int]
@@ -22,17 +27,29 @@ FLIPPED_BYTES = 8
 
 @dataclass(frozen=True)
 class Shape:
+    name: str
     nodes: int
     replicas: int = 5
     heal_after_s: int = 60
+    tls: bool = False
+    clocks: bool = False
+    """Whether nodes run under libfaketime, so that their clocks can be set."""
 
 
 class CommandFailed(Exception):
-    pass
+    def __init__(self, words: list[str], exit_code: int | None, said: str) -> None:
+        super().__init__(f"`{' '.join(words)}` gave {exit_code}: {said}")
+        self.exit_code = exit_code
 
 
 class Cluster:
-    def __init__(self, binary: Path, directory: Path) -> None:
+    def __init__(self, binary: Path, directory: Path, shape: Shape) -> None:
+        self.file = directory / "cluster.toml"
+        self.access = Access("")
+        self.killed: set[int] = set()
+        """Since the fleet was last whole."""
+        self.last_kill = 0.0
+        self._shape = shape
         self.urls: dict[int, str] = {}
         """The nodes that are meant to serve, whether or not they are up just now."""
         self._binary = binary
@@ -41,26 +58,33 @@ class Cluster:
         self._node_keys: set[str] = set()
         self._gone: set[int] = set()
 
-    async def found(self, shape: Shape, network: Network) -> None:
+    async def found(self, network: Network) -> Messages:
         """Founds the cluster, and restarts it with every pair of nodes behind a proxy."""
+        shape = self._shape
         await self.manage(
             "up", "--nodes", shape.nodes, "--replicas", shape.replicas, "--threads", 1
         )
+        self.access.network = self._status["network"]
+        messages = Messages(self.urls[0].removeprefix("http://"))
         await self.manage("down")
+        credentials = self._require_credentials() if shape.tls else []
         for source, node in self._nodes().items():
-            lines = ["", f'heal_after = "{shape.heal_after_s}s"', "[dial]"]
+            lines = ["", f'heal_after = "{shape.heal_after_s}s"', *credentials, "[dial]"]
             for target, peer in self._nodes().items():
                 if target != source:
                     lines += [f'{target} = "{await network.link(source, target, peer["peer"])}"']
             with open(node["config"], "a") as config:
                 print(*lines, sep="\n", file=config)
-        await self.manage("up")
+        self.set_clocks(self.urls, 0)
+        self.killed = set(self.urls)
+        await self.start(list(self.urls))
+        return messages
 
     def trust(self) -> Trust:
         return Trust(self._status["network"], sorted(self._node_keys), self._status["shards"])
 
     async def manage(self, verb: str, *arguments: object) -> None:
-        await self._run("cluster", verb, "--dir", self._directory, *arguments)
+        await self.quorate("cluster", verb, "--dir", self._directory, *arguments)
         await self.refresh()
 
     async def order(self, *arguments: object) -> None:
@@ -68,21 +92,23 @@ class Cluster:
         await self.fleet(*arguments, "--key", self._directory / "fleet/operator.key", "--yes")
 
     async def fleet(self, *arguments: object) -> None:
-        await self._run("fleet", *arguments, "--cluster", self._directory / "cluster.toml")
+        await self.quorate("fleet", *arguments, "--cluster", self.file)
 
     async def bench(self, workload: Path) -> None:
-        await self._run("bench", workload, "--cluster", self._directory / "cluster.toml")
+        await self.quorate("bench", workload, "--cluster", self.file)
 
     def has_checkpoints(self) -> bool:
         return all(any(self._data(node).rglob("*.checkpoint")) for node in self.urls)
 
     async def refresh(self) -> None:
-        status = await self._run("cluster", "status", "--dir", self._directory, "--json")
+        status = await self.quorate("cluster", "status", "--dir", self._directory, "--json")
         self._status = json.loads(status)
-        listed = tomllib.loads((self._directory / "cluster.toml").read_text())["nodes"]
+        listed = tomllib.loads((self.file).read_text())["nodes"]
         self._node_keys |= {node["key"] for node in listed}
         self.urls.clear()
-        self.urls |= {id_: node["http"] for id_, node in self._nodes().items()}
+        scheme = "https://" if self.access.authority else "http://"
+        for id_, node in self._nodes().items():
+            self.urls[id_] = scheme + node["http"].split("//")[1]
 
     def give_up(self, nodes: Nodes) -> None:
         """Stops expecting anything of nodes that will never be started again."""
@@ -99,11 +125,31 @@ class Cluster:
 
     async def kill(self, nodes: Nodes) -> None:
         self.signal(nodes, signal.SIGKILL)
+        self.killed |= set(nodes)
         while any(node["up"] for id_, node in self._nodes().items() if id_ in nodes):
             await self.refresh()
+        self.last_kill = now()
 
     async def start(self, nodes: Nodes) -> None:
-        await self.manage("start", *nodes)
+        if self._shape.clocks:
+            for node in nodes:
+                command = ("cluster", "start", "--dir", self._directory, node)
+                await self.quorate(*command, **self._faked_clock(node))
+            await self.refresh()
+        else:
+            await self.manage("start", *nodes)
+
+    def set_clocks(self, nodes: Nodes, ahead_s: int) -> None:
+        """Takes effect within a second, or at the next start."""
+        for node in nodes:
+            draft = self._clock(node).with_suffix(".draft")
+            draft.write_text(f"{ahead_s:+}\n")
+            draft.rename(self._clock(node))
+
+    def accept_tokens(self, *tokens: str) -> None:
+        """Clients present the first."""
+        (self._directory / "client.token").write_text("\n".join(tokens))
+        self.signal(self.urls, signal.SIGHUP)
 
     async def wipe(self, nodes: Nodes) -> None:
         for node in nodes:
@@ -116,6 +162,14 @@ class Cluster:
             await asyncio.sleep(0.05)
             await asyncio.to_thread(shutil.copytree, self._data(node), self._snapshot(node))
             self.signal([node], signal.SIGCONT)
+
+    async def back_up(self) -> None:
+        """Copies every disk while all nodes stand still."""
+        self.signal(self.urls, signal.SIGSTOP)
+        await asyncio.sleep(0.05)
+        for node in self.urls:
+            await asyncio.to_thread(shutil.copytree, self._data(node), self._snapshot(node))
+        self.signal(self.urls, signal.SIGCONT)
 
     async def roll_back(self, nodes: Nodes) -> None:
         await self.wipe(nodes)
@@ -132,7 +186,7 @@ class Cluster:
                 path.write_bytes(content)
 
     async def destroy(self, keep_logs_in: Path) -> None:
-        if (self._directory / "cluster.toml").exists():
+        if (self.file).exists():
             await self.refresh()
             await self.kill(list(self.urls))
         for log in self._directory.glob("*/*/node.log"):
@@ -147,12 +201,38 @@ class Cluster:
     def _snapshot(self, node: int) -> Path:
         return self._data(node).with_name("snapshot")
 
-    async def _run(self, *arguments: object) -> str:
+    def _clock(self, node: int) -> Path:
+        return self._data(node).with_name("clock")
+
+    def _faked_clock(self, node: int) -> dict[str, str]:
+        return {
+            "LD_PRELOAD": str(_libfaketime()),
+            "FAKETIME_TIMESTAMP_FILE": str(self._clock(node)),
+            "FAKETIME_CACHE_DURATION": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        }
+
+    def _require_credentials(self) -> list[str]:
+        """Returns the lines for each `node.toml`."""
+        self.access.authority = tls.write_certificates(self._directory)
+        self.access.token = secrets.token_hex(32)
+        self.accept_tokens(self.access.token)
+        self.file.write_text(
+            f'ca_file = "ca.pem"\ntoken_file = "client.token"\n{self.file.read_text()}'
+        )
+        return [
+            'token_file = "../../client.token"',
+            'tls = { certificate = "../../server.pem", key = "../../server.key" }',
+        ]
+
+    async def quorate(self, *arguments: object, **environment: str) -> str:
+        return await self.run(self._binary, *arguments, **environment)
+
+    async def run(self, *arguments: object, **environment: str) -> str:
         words = [str(argument) for argument in arguments]
         process = await asyncio.create_subprocess_exec(
-            self._binary,
             *words,
-            env={"QUORATE_HOME": str(self._directory.with_name("home"))},
+            env={"QUORATE_HOME": str(self._directory.with_name("home"))} | environment,
             stdin=asyncio.subprocess.DEVNULL,
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.PIPE,
@@ -165,5 +245,13 @@ class Cluster:
                 await process.wait()
         if process.returncode != 0:
             said = (output + errors).decode().strip()
-            raise CommandFailed(f"`quorate {' '.join(words)}` gave {process.returncode}: {said}")
+            raise CommandFailed(words, process.returncode, said)
         return output.decode()
+
+
+@cache
+def _libfaketime() -> Path:
+    for depth in ("", "*/"):
+        for path in Path("/usr/lib").glob(f"{depth}faketime/libfaketimeMT.so.1"):
+            return path
+    raise FileNotFoundError("wrong clocks need libfaketime: install the package faketime")

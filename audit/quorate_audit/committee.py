@@ -4,6 +4,7 @@ Nothing here judges a reply. It only acts on replies, and leaves the verdict to 
 """
 
 import asyncio
+from dataclasses import dataclass, replace
 from random import Random
 
 from . import configs, proofs, wire
@@ -13,8 +14,26 @@ from .signing import LONG_LIFE_MS, Keyring
 from .wire import Json
 
 SHORT_LIFE_MS = 1500
+DOOMED_LIFE_MS = 300
 DECISIONS_IN_FLIGHT = 12
 WAIT_MS = 500
+
+
+@dataclass
+class Pending:
+    """A decision or proposal that was accepted, with the epoch that judges it."""
+
+    request: Request
+    judge: Json
+
+    @property
+    def subject(self) -> str:
+        return "decision" if self.request.kind == "open" else "proposal"
+
+    @property
+    def voters(self) -> list[str]:
+        proposed = self.request.content["body"].get("next", self.judge)
+        return sorted({*_voters(self.judge), *_voters(proposed), *wire.added(self.judge, proposed)})
 
 
 class Committee:
@@ -32,6 +51,7 @@ class Committee:
         self.submitted: list[Request] = []
         """Every open and proposal, oldest first."""
         self.leader = 0
+        self.freeze_share = 0.05
         self.rotating = asyncio.Lock()
         """Held during each rotation. Hold it to stop them."""
         self.last_vote_leaves = asyncio.Event()
@@ -47,6 +67,8 @@ class Committee:
     async def keep_rotating(self) -> None:
         while True:
             async with self.rotating:
+                if self._rng.random() < 0.35:
+                    await self._doom_a_proposal()
                 await self._rotate()
                 while self.live["config"]["frozen"]:
                     await self._rotate()
@@ -58,16 +80,36 @@ class Committee:
             self._client.spawn(self._decide()).add_done_callback(lambda _: self._slots.release())
             await asyncio.sleep(self._rng.uniform(0.05, 0.4))
 
-    async def open_one(self, life_ms: int) -> tuple[Request, Json]:
-        """Opens a decision on which nobody votes until `approve`."""
+    def sign_open(self, opener: str | None = None, life_ms: int = LONG_LIFE_MS) -> Request:
+        opener = opener or self._rng.choice(_voters(self.live))
+        signed = self._keys.open(self.live, opener, self._generation, life_ms)
+        return Request("open", self.name, wire.decision_id(signed["body"]), signed)
+
+    async def open_one(self, life_ms: int) -> Pending:
+        """Opens a decision on which nobody votes until `end`."""
         while True:
             request, judge = await self._open(self._rng.choice(_voters(self.live)), life_ms)
             if judge:
-                return request, judge
+                return Pending(request, judge)
 
-    async def approve(self, opened: Request, judge: Json) -> None:
-        for voter in _voters(judge):
-            await self._vote(judge, "decision", opened.item, voter, "approve")
+    async def propose_one(self, life_ms: int) -> Pending:
+        """Likewise a proposal. It goes stale unless rotations are held."""
+        while True:
+            await self._read_live()
+            parent = self.live
+            request, call = await self._propose(parent, life_ms)
+            if call.done:
+                return Pending(request, parent)
+
+    async def end(self, pending: Pending, choice: str) -> None:
+        """Everybody who can votes `choice`, until the item ends."""
+        author = wire.author(pending.request.content["body"])
+        voters = self._rng.sample(pending.voters, len(pending.voters))
+        for voter in [author] if choice == "withdraw" else voters:
+            item = pending.request.item
+            call = await self._vote(pending.judge, pending.subject, item, voter, choice)
+            if not call.done or call.reply["outcome"] != "open":
+                return
 
     async def _read_live(self) -> None:
         call = await self._client.settle(Request("epoch", self.name))
@@ -85,10 +127,26 @@ class Committee:
         parent = self.live
         await asyncio.gather(*(self._campaign(parent) for _ in range(self._rng.randint(1, 2))))
 
-    async def _propose(self, parent: Json) -> tuple[Request, Call]:
-        proposed = configs.successor(parent, self._keys, self._rng)
+    async def _doom_a_proposal(self) -> None:
+        ending = self._rng.choice(["reject", "withdraw", "expire"])
+        life_ms = DOOMED_LIFE_MS if ending == "expire" else LONG_LIFE_MS
+        await self._read_live()
+        parent = self.live
+        request, call = await self._propose(parent, life_ms)
+        if call.done and ending == "expire":
+            await self._client.settle(
+                Request("proposal", self.name, request.item, {"wait_ms": WAIT_MS})
+            )
+        elif call.done:
+            await self.end(Pending(request, parent), ending)
+
+    async def _propose(self, parent: Json, life_ms: int = LONG_LIFE_MS) -> tuple[Request, Call]:
+        frozen = self._rng.random() < self.freeze_share
+        proposed = configs.successor(parent, self._keys, self._rng, frozen)
         self._epochs[wire.epoch_hash(proposed)] = proposed
-        signed = self._keys.propose(proposed, self._rng.choice(_voters(parent)), self._generation)
+        signed = self._keys.propose(
+            proposed, self._rng.choice(_voters(parent)), self._generation, life_ms
+        )
         request = Request("propose", self.name, wire.proposal_id(signed["body"]), signed)
         self.submitted.append(request)
         return request, await self._client.settle(request)
@@ -100,7 +158,7 @@ class Committee:
             self._client.settle(Request("proposal", self.name, request.item, {"wait_ms": WAIT_MS}))
         )
         proposed = request.content["body"]["next"]
-        signers = sorted({*_voters(parent), *_voters(proposed), *wire.added(parent, proposed)})
+        signers = Pending(request, parent).voters
         self._rng.shuffle(signers)
         for count, signer in enumerate(signers, start=1):
             if not call.done or call.reply["outcome"] != "open":
@@ -125,10 +183,11 @@ class Committee:
 
     async def _open(self, opener: str, life_ms: int) -> tuple[Request, Json]:
         """Returns the request, and the epoch that it captured or `None` if it was refused."""
-        signed = self._keys.open(self.live, opener, self._generation, life_ms)
-        request = Request("open", self.name, wire.decision_id(signed["body"]), signed)
+        request = self.sign_open(opener, life_ms)
         self.submitted.append(request)
         call = await self._client.settle(request)
+        if call.refusal == "interrupted":
+            await self._read_live()
         return request, self._epochs.get(call.reply["epoch_hash"]) if call.done else None
 
     async def _decide(self) -> None:
@@ -142,6 +201,8 @@ class Committee:
         if judge is None:
             return
         await self._intrude(judge, request.item)
+        if rng.random() < 0.1:
+            await self._forge(judge, request.item)
         voters = _voters(judge)
         rng.shuffle(voters)
         lingers_before = rng.choice(voters) if rng.random() < 0.4 else None
@@ -149,8 +210,10 @@ class Committee:
             if voter == lingers_before:
                 await asyncio.sleep(rng.expovariate(1 / 1.5))
                 await self._intrude(judge, request.item)
-            if rng.random() < 0.03:
-                await self._vote(judge, "decision", request.item, opener, "withdraw")
+            if rng.random() < 0.05:
+                await self._vote(
+                    judge, "decision", request.item, rng.choice([opener, voter]), "withdraw"
+                )
             call = await self._vote_once_or_twice(judge, request.item, voter)
             if call.done and call.reply["outcome"] != "open":
                 self.decided_since = max(self.decided_since, started)
@@ -170,14 +233,21 @@ class Committee:
             named = self._rng.choice([judge, self.live])
             await self._vote(named, "decision", item, self._rng.choice(outsiders), "approve")
 
+    async def _forge(self, judge: Json, item: str) -> None:
+        """Passes off an approval as a rejection, and one open's signature as another's."""
+        vote = self._keys.vote(judge, "decision", item, self._rng.choice(_voters(judge)), "approve")
+        await self._client.settle(Request("vote", self.name, item, vote | {"choice": "reject"}))
+        opened, other = self.sign_open(), self.sign_open()
+        await self._client.settle(
+            replace(opened, content=other.content | {"body": opened.content["body"]})
+        )
+
     async def _vote(self, judge: Json, subject: str, item: str, voter: str, choice: str) -> Call:
         vote = self._keys.vote(judge, subject, item, voter, choice)
         request = Request("vote", self.name, item, vote)
         call = await self._client.settle(request)
         if call.done and call.served_by is not None:
             self.leader = call.served_by
-        if self._rng.random() < 0.05:
-            self._client.spawn(self._client.settle(request))
         return call
 
 

@@ -21,8 +21,8 @@ def genesis(network: str, committee: str, keys: Keyring, rng: Random) -> Json:
     }
 
 
-def successor(parent: Json, keys: Keyring, rng: Random) -> Json:
-    """Replaces one or two members, redraws the weights and thresholds, and sometimes freezes."""
+def successor(parent: Json, keys: Keyring, rng: Random, frozen: bool) -> Json:
+    """Replaces one or two members, and redraws the weights and thresholds."""
     old = parent["config"]["members"]
     staying = rng.sample(old, len(old) - rng.randint(1, 2))
     members = [member | {"weight": rng.randint(1, 3), "may_open": True} for member in staying]
@@ -33,7 +33,7 @@ def successor(parent: Json, keys: Keyring, rng: Random) -> Json:
         "genesis": wire.genesis_hash(parent),
         "number": parent["number"] + 1,
         "parent": wire.epoch_hash(parent),
-        "config": _config(members, rng, frozen=rng.random() < 0.05),
+        "config": _config(members, rng, frozen),
     }
 
 

@@ -5,18 +5,17 @@ The first line of each docstring is its name in the report.
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from itertools import starmap
+from dataclasses import replace
+from itertools import product
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
 
 from .client import Request
-from .cluster import Shape
 from .record import now
-from .signing import LONG_LIFE_MS
 from .stage import Stage, until
+from .surfaces import surfaces_for
 
 Fault = Callable[[Stage], Awaitable[None]]
-BRIEF_LIFE_S = 4
 BALLAST = Path(__file__).with_name("ballast.toml")
 
 
@@ -251,28 +250,6 @@ async def power_cut_with_lost_shard(stage: Stage) -> None:
         await stage.cluster.start(stage.nodes)
 
 
-async def roll_back_shard(stage: Stage) -> None:
-    """Roll back all replicas of a shard.
-
-    Every committee rotates in between, since a loss that takes no epoch is documented as unseen.
-    Two decisions are open on the old disks and approved since; one's deadline passes meanwhile.
-    """
-    committee = stage.any_committee()
-    cell = stage.replicas(committee)
-    lives_ms = (BRIEF_LIFE_S * 1000, LONG_LIFE_MS)
-    opened = await stage.expect("two opens", asyncio.gather(*map(committee.open_one, lives_ms)))
-    deadline = now() + BRIEF_LIFE_S
-    await stage.cluster.snapshot(cell)
-    await stage.expect("their votes", asyncio.gather(*starmap(committee.approve, opened)))
-    await stage.progress()
-    await stage.rotation(committee)
-    async with stage.losing(cell):
-        await stage.cluster.kill(cell)
-        await stage.cluster.roll_back(cell)
-        await asyncio.sleep(deadline - now())
-        await stage.cluster.start(cell)
-
-
 async def destroy_shard(stage: Stage) -> None:
     """Destroy a shard and all but one witness of its last epochs, then follow the runbook.
 
@@ -298,6 +275,48 @@ async def destroy_shard(stage: Stage) -> None:
     await stage.expect("the dead nodes are removed", stage.cluster.order("remove", *victims))
 
 
+async def rolling_restart(stage: Stage) -> None:
+    """Restart every node in turn, which must cost no generation."""
+    for node in stage.others([]):
+        await stage.cluster.kill([node])
+        await stage.cluster.start([node])
+        await asyncio.sleep(0.5)
+        await stage.whole()
+        stage.cluster.killed.clear()
+
+
+async def late_copies(stage: Stage) -> None:
+    """Delay and duplicate most writes, and hold up forwarded ones, amid frequent freezes."""
+    usual_copies, usual_freezes = stage.client.late_copy_share, stage.any_committee().freeze_share
+    stage.client.late_copy_share = 0.7
+    for committee in stage.load.committees:
+        committee.freeze_share = 0.5
+    await shifting_cuts(stage)
+    await stage.hold()
+    stage.client.late_copy_share = usual_copies
+    for committee in stage.load.committees:
+        committee.freeze_share = usual_freezes
+
+
+async def replace_token(stage: Stage) -> None:
+    """Replace the token, and knock with the old one, a wrong one and none."""
+    access = stage.cluster.access
+    old, new = access.token or "", stage.rng.randbytes(32).hex()
+    stage.cluster.accept_tokens(old, new)
+    await stage.hold()
+    access.token = new
+    await stage.progress()
+    stage.cluster.accept_tokens(new)
+    await stage.hold()
+    for node, token in product(stage.nodes, (old, new[:-1], new + "0", "")):
+        committee = stage.any_committee()
+        for request in (committee.sign_open(), Request("epoch", committee.name)):
+            for surface in surfaces_for(request.kind):
+                await stage.client.attempt(replace(request, token=token), node, surface)
+            kind = "decision" if request.item else "epoch"
+            await stage.client.settle(Request(kind, committee.name, request.item))
+
+
 async def outstay_healing(stage: Stage) -> None:
     """Cut off a leader until its shards have replaced it, then let it back."""
     victims = await stage.leader_and(0)
@@ -315,42 +334,3 @@ async def remove_and_leave_running(stage: Stage) -> None:
     await stage.progress()
     await stage.cluster.kill(victims)
     stage.cluster.give_up(victims)
-
-
-PLANS: dict[Shape, list[Fault]] = {
-    Shape(nodes=5): [
-        kill_minority,
-        pause_minority,
-        cut_off_minority,
-        wake_alone,
-        shifting_cuts,
-        kill_majority,
-        kill_all,
-        kill_under_ballast,
-        spoil_minority,
-        forgetful_majority,
-        power_cut_with_lost_disks,
-        grow,
-        shrink,
-        power_cut_with_write_off,
-    ],
-    Shape(nodes=15): [
-        pause_minority,
-        wake_alone,
-        kill_shard,
-        cut_off_shard,
-        kill_all_but_one_shard,
-        kill_all,
-        wipe_shard,
-        wipe_shard_majority,
-        roll_back_shard,
-        power_cut_with_lost_shard,
-        destroy_shard,
-    ],
-    Shape(nodes=7, replicas=3, heal_after_s=3): [
-        outstay_healing,
-        shifting_cuts,
-        remove_and_leave_running,
-    ],
-}
-"""The faults for each shape of cluster, in order."""

@@ -1,10 +1,11 @@
 """The whole load: committees at work, a reader on every node, watchers, and second looks."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Collection
 from contextlib import AsyncExitStack, asynccontextmanager
 from random import Random
 
+from . import wire
 from .client import Client, Request
 from .committee import Committee
 from .record import Call
@@ -12,6 +13,7 @@ from .record import Call
 PAGE = 1000
 WATCH_WAIT_MS = 400
 WATCHERS_PER_COMMITTEE = 2
+INBOX_PAGES = 3
 READS_PER_S = 100
 READS_IN_FLIGHT_PER_NODE = 60
 REVISITS_IN_FLIGHT = 48
@@ -20,7 +22,10 @@ IN_FLIGHT_OVERLAP = 20
 
 
 class Load:
-    def __init__(self, committees: list[Committee], client: Client, rng: Random) -> None:
+    def __init__(
+        self, committees: list[Committee], shards: int, client: Client, rng: Random
+    ) -> None:
+        self._shards = shards
         self.committees = committees
         self._client = client
         self._rng = rng
@@ -33,13 +38,15 @@ class Load:
             self._client.spawn(committee.keep_deciding())
             for _ in range(WATCHERS_PER_COMMITTEE):
                 self._client.spawn(self._keep_watching(committee.name))
+            self._client.spawn(self._keep_watching_inboxes(committee))
         self._client.spawn(self._keep_reading())
 
     @asynccontextmanager
-    async def without_rotations(self) -> AsyncIterator[None]:
+    async def without_rotations(self, but: Collection[Committee] = ()) -> AsyncIterator[None]:
         async with AsyncExitStack() as held:
             for committee in self.committees:
-                await held.enter_async_context(committee.rotating)
+                if committee not in but:
+                    await held.enter_async_context(committee.rotating)
             yield
 
     async def revisit_recent(self) -> None:
@@ -94,6 +101,19 @@ class Load:
                 call = await self._client.settle(Request("events", name, "", after))
             await asyncio.sleep(0.1)
 
+    async def _keep_watching_inboxes(self, committee: Committee) -> None:
+        """Follows one member's inbox for a few pages, and then another's."""
+        name = committee.name
+        while True:
+            key = self._rng.choice(list(wire.weights(committee.live)))
+            inbox = {"key": key, "shard": wire.shard_of(name, self._shards)}
+            call = await self._client.settle(Request("inbox", name, "", inbox | {"limit": PAGE}))
+            for _ in range(INBOX_PAGES):
+                await asyncio.sleep(self._rng.uniform(0, 0.3))
+                if call.done:
+                    after = inbox | call.reply["cursor"] | {"wait_ms": WATCH_WAIT_MS}
+                    call = await self._client.settle(Request("inbox_events", name, "", after))
+
     async def _keep_reading(self) -> None:
         """Asks every node in turn, whatever its state, and never waits for an answer."""
         in_flight: dict[int, set[asyncio.Task[Call]]] = {}
@@ -117,6 +137,7 @@ class Load:
             (2, recent),
             (2, Request("pending", name, "", {"limit": PAGE})),
             (1, Request("epochs", "", "", {"limit": len(self.committees)})),
+            (0.3, Request("certificate", name, recent.item) if recent.kind == "open" else recent),
             (1, Request("chain", name, "", last_links)),
             strict=True,
         )

@@ -19,7 +19,22 @@ def supported_outcomes(judge: Json, approvals: int, rejections: int) -> set[str]
         return {"approved"}
     if sum(wire.weights(judge).values()) - rejections < threshold:
         return {"rejected"}
-    return {"open", "expired", "withdrawn"}
+    return {"open", "expired", "withdrawn", "interrupted"}
+
+
+def rotation_is_out_of_reach(parent: Json, proposed: Json, rejecters: set[str]) -> bool:
+    everyone = wire.weights(parent).keys() | wire.weights(proposed).keys()
+    return not approves_rotation(parent, proposed, everyone - rejecters)
+
+
+def is_well_signed(kind: str, request: Json) -> bool:
+    """For an open, a proposal or a vote."""
+    if kind == "vote":
+        signed = (request[field] for field in ("subject", "epoch_hash", "id", "choice"))
+        return is_valid(request["voter"], request["signature"], wire.vote_message(*signed))
+    body = request["body"]
+    item = wire.decision_id(body) if kind == "open" else wire.proposal_id(body)
+    return is_valid(wire.author(body), request["signature"], wire.message(kind, item))
 
 
 def signers(endorsements: list[Json]) -> set[str]:

@@ -5,10 +5,12 @@ import json
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Literal, get_args
 
 from .wire import Json
 
-VERSION = 1
+VERSION = 2
+WRITES = ("found", "open", "propose", "vote")
 NAME_PREFIX = "audit-"
 """Tells the recorded committees from the fleet's and the bench's, and sorts before both."""
 _WALL_AT_ZERO = time.time() - time.monotonic()
@@ -36,6 +38,11 @@ class Call:
     """The HTTP status, or 0 if no answer came."""
     reply: Json = None
     served_by: int | None = None
+    surface: str = "http"
+    """Or `batch`, `grpc` or `stream`, whose answers are noted as HTTP would give them."""
+    grpc_status: str | None = None
+    token: str | None = None
+    """What was presented in place of the valid token, if anything was. Empty for no token."""
 
     @property
     def done(self) -> bool:
@@ -70,12 +77,20 @@ class Fault:
 
 
 @dataclass(slots=True)
-class Loss:
-    """These shards lost most of their disks, which entitles them to say `interrupted`."""
+class Upset:
+    """What was done to most replicas of these shards. Nothing else earns a shard an allowance."""
 
+    kind: Literal["restart", "loss", "restore", "clocks"]
+    """A `loss` is of most of a shard's disks, and a `restore` of most of the fleet's."""
     shards: list[int]
     start: float
     end: float
+    kept_until: float = 0.0
+    """The disks that came back hold all that was acknowledged by then."""
+    forked: list[str] = field(default_factory=list)
+    """The committees whose rotations a restore undid. Only F is left to them."""
+    struck: float = 0.0
+    """When the last node was killed. What was sent later cannot have been lost."""
 
 
 @dataclass(slots=True)
@@ -88,8 +103,29 @@ class Wait:
     happened: bool
 
 
-Entry = Call | Trust | Fault | Loss | Wait
-_ENTRY_TYPES = {kind.__name__: kind for kind in (Call, Trust, Fault, Loss, Wait)}
+@dataclass(slots=True)
+class Retention:
+    """The order to keep ended items for only this long was given at `start`."""
+
+    seconds: float
+    start: float
+
+
+@dataclass(slots=True)
+class Errand:
+    """One open through a shipped client: what the client said, and what came of it in the end."""
+
+    client: str
+    plot: str
+    start: float
+    said: str
+    """`done`, `refused` or `unknown`."""
+    decisions: int
+    output: str
+
+
+Entry = Call | Trust | Fault | Upset | Wait | Retention | Errand
+_ENTRY_TYPES = {kind.__name__: kind for kind in get_args(Entry)}
 
 
 class Recorder:
@@ -113,7 +149,9 @@ class Record:
     calls: list[Call] = field(default_factory=list)
     """In the order in which they were received."""
     faults: list[Fault] = field(default_factory=list)
-    losses: list[Loss] = field(default_factory=list)
+    upsets: list[Upset] = field(default_factory=list)
+    retentions: list[Retention] = field(default_factory=list)
+    errands: list[Errand] = field(default_factory=list)
     waits: list[Wait] = field(default_factory=list)
 
     @staticmethod
@@ -126,6 +164,8 @@ class Record:
             trust=[entry for entry in entries if isinstance(entry, Trust)][-1],
             calls=[entry for entry in entries if isinstance(entry, Call)],
             faults=[entry for entry in entries if isinstance(entry, Fault)],
-            losses=[entry for entry in entries if isinstance(entry, Loss)],
+            upsets=[entry for entry in entries if isinstance(entry, Upset)],
+            retentions=[entry for entry in entries if isinstance(entry, Retention)],
+            errands=[entry for entry in entries if isinstance(entry, Errand)],
             waits=[entry for entry in entries if isinstance(entry, Wait)],
         )

@@ -1,12 +1,10 @@
 """The table of results, and the evidence for each breach."""
 
 import json
-from bisect import bisect_left
 from dataclasses import asdict
 from pathlib import Path
 
 from .checks.rules import Findings, Rule
-from .record import Fault
 
 BREACHES_KEPT_PER_RULE = 20
 
@@ -15,17 +13,14 @@ def verdict(findings: Findings, rule: Rule) -> str:
     """A rule that nothing exercised has not held: the load or the faults have decayed."""
     if breaches := findings.breaches[rule]:
         return f"BROKEN {len(breaches):,} times"
-    return "held" if findings.checked_at[rule] else "NOT CHECKED"
+    return "held" if findings.checks_made[rule] else "NOT CHECKED"
 
 
-def table(findings: Findings, faults: list[Fault]) -> str:
+def table(findings: Findings) -> str:
     rows = ["| Promise | Rule | Faults tried | Checks made | Result |", "|---|---|---:|---:|---|"]
     for rule in Rule:
-        times = sorted(findings.checked_at[rule])
-        tried = sum(
-            bisect_left(times, each.start) < bisect_left(times, each.end) for each in faults
-        )
-        cells = (rule.promise, rule.text, str(tried), f"{len(times):,}", verdict(findings, rule))
+        tried, made = findings.faults_tried[rule], findings.checks_made[rule]
+        cells = (rule.promise, rule.text, str(tried), f"{made:,}", verdict(findings, rule))
         rows.append(f"| {' | '.join(cells)} |")
     return "\n".join(rows)
 

@@ -5,13 +5,24 @@ from functools import cache
 from random import Random
 
 from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.asymmetric.utils import (
+    decode_dss_signature,
+    encode_dss_signature,
+)
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from . import wire
 from .wire import Json
 
 LONG_LIFE_MS = 3_600_000
-"""Outlasts a run, so that every request can still be retried at its end."""
+"""Outlasts a run, so that a request can still be retried at its end."""
+SHORT_WINDOW_MS = 3000
+"""A shard holds an item in memory until its `submit_by_ms`, so only these reach the archive."""
+P256_SHARE = 0.25
+_ECDSA = ec.ECDSA(SHA256())
 
 
 class Keyring:
@@ -19,9 +30,14 @@ class Keyring:
 
     def __init__(self, rng: Random) -> None:
         self._rng = rng
-        self._secrets: dict[str, Ed25519PrivateKey] = {}
+        self._secrets: dict[str, Ed25519PrivateKey | ec.EllipticCurvePrivateKey] = {}
 
     def new_key(self) -> str:
+        if self._rng.random() < P256_SHARE:
+            scalar = ec.derive_private_key(self._rng.getrandbits(255) + 1, ec.SECP256R1())
+            point = scalar.public_key().public_bytes(Encoding.X962, PublicFormat.CompressedPoint)
+            self._secrets[key := "p256:" + point.hex()] = scalar
+            return key
         secret = Ed25519PrivateKey.from_private_bytes(self._rng.randbytes(32))
         key = "ed25519:" + secret.public_key().public_bytes_raw().hex()
         self._secrets[key] = secret
@@ -46,8 +62,8 @@ class Keyring:
         message = wire.message("open", wire.decision_id(body))
         return {"body": body, "signature": self._sign(opener, message)}
 
-    def propose(self, proposed: Json, proposer: str, generation: int) -> Json:
-        terms = self._terms(generation, LONG_LIFE_MS)
+    def propose(self, proposed: Json, proposer: str, generation: int, life_ms: int) -> Json:
+        terms = self._terms(generation, life_ms)
         body = {"next": proposed, "proposer": proposer, "terms": terms}
         message = wire.message("propose", wire.proposal_id(body))
         return {"body": body, "signature": self._sign(proposer, message)}
@@ -65,25 +81,37 @@ class Keyring:
         }
 
     def _sign(self, key: str, message: bytes) -> str:
-        return self._secrets[key].sign(message).hex()
+        secret = self._secrets[key]
+        if isinstance(secret, Ed25519PrivateKey):
+            return secret.sign(message).hex()
+        r, s = decode_dss_signature(secret.sign(message, _ECDSA))
+        return f"{r:064x}{s:064x}"
 
     def _terms(self, generation: int, life_ms: int) -> Json:
-        end_ms = time.time_ns() // 1_000_000 + life_ms
+        now_ms = time.time_ns() // 1_000_000
+        window_ms = min(life_ms, self._rng.choice([SHORT_WINDOW_MS, LONG_LIFE_MS]))
         nonce = self._rng.randbytes(16).hex()
         return {
             "generation": generation,
             "nonce": nonce,
-            "submit_by_ms": end_ms,
-            "deadline_ms": end_ms,
+            "submit_by_ms": now_ms + window_ms,
+            "deadline_ms": now_ms + life_ms,
         }
 
 
 @cache
 def is_valid(key: str, signature: str, message: bytes) -> bool:
-    """Checks an Ed25519 signature. The check's members and its nodes have no other kind of key."""
-    public = Ed25519PublicKey.from_public_bytes(bytes.fromhex(key.removeprefix("ed25519:")))
+    algorithm, point = key.split(":")
     try:
-        public.verify(bytes.fromhex(signature), message)
+        if algorithm == "ed25519":
+            public = Ed25519PublicKey.from_public_bytes(bytes.fromhex(point))
+            public.verify(bytes.fromhex(signature), message)
+        else:
+            der = encode_dss_signature(int(signature[:64], 16), int(signature[64:], 16))
+            curve = ec.EllipticCurvePublicKey.from_encoded_point(
+                ec.SECP256R1(), bytes.fromhex(point)
+            )
+            curve.verify(der, message, _ECDSA)
     except InvalidSignature:
         return False
     return True

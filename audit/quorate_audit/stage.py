@@ -1,8 +1,8 @@
 """A cluster under load, with the steps from which faults are written: aim, cut, wait."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterator
+from contextlib import asynccontextmanager, contextmanager
 from dataclasses import dataclass, field
 from random import Random
 from typing import TypeVar
@@ -13,7 +13,7 @@ from .cluster import Cluster, CommandFailed, Nodes
 from .committee import Committee
 from .load import Load
 from .proxy import Network
-from .record import Loss, Recorder, Wait, now
+from .record import Recorder, Upset, Wait, now
 from .wire import Json
 
 PATIENCE_S = 45.0
@@ -83,16 +83,35 @@ class Stage:
         """Gives the nodes time to say something wrong, where the documents promise no progress."""
         await asyncio.sleep(self.rng.uniform(2.0, 3.0))
 
-    @asynccontextmanager
-    async def losing(self, nodes: Nodes) -> AsyncIterator[None]:
-        """Declares the loss of the shards that have most of their disks on `nodes`."""
-        shards = [shard for shard, held in self.placement.items() if _holds_most(nodes, held)]
-        start = now()
+    def mostly_on(self, nodes: Nodes) -> list[int]:
+        return [shard for shard, held in self.placement.items() if _holds_most(nodes, held)]
+
+    @contextmanager
+    def upsetting(self, upset: Upset) -> Iterator[None]:
+        """Puts `upset` on the record, to last until the block ends."""
         try:
             yield
-            await self.recovery()
         finally:
-            self.recorder.add(Loss(shards, start, now()))
+            upset.struck, upset.end = self.cluster.last_kill, now()
+            self.recorder.add(upset)
+
+    @asynccontextmanager
+    async def losing(self, nodes: Nodes, kept_until: float = 0.0) -> AsyncIterator[None]:
+        """Declares the loss of the shards that have most of their disks on `nodes`."""
+        with self.upsetting(Upset("loss", self.mostly_on(nodes), now(), 0, kept_until)):
+            yield
+            await self.recovery()
+
+    @asynccontextmanager
+    async def noting_restarts(self) -> AsyncIterator[None]:
+        before, start = self.placement, now()
+        try:
+            yield
+        finally:
+            killed, self.cluster.killed = self.cluster.killed, set()
+            placed = (before or self.placement).items()
+            if shards := [shard for shard, held in placed if _holds_most(killed, held)]:
+                self.recorder.add(Upset("restart", shards, start, now()))
 
     async def expect(self, what: str, happening: Awaitable[T]) -> T:
         start = now()
@@ -164,7 +183,10 @@ class Stage:
         ):
             return False
         self.placement = placement
-        return all(report["witness_sure"] for report in reports)
+        return all(
+            report["witness_sure"] and not report["lacks"] and not report["damaged"]
+            for report in reports
+        )
 
 
 def _holds_most(nodes: Nodes, replicas: set[int]) -> bool:

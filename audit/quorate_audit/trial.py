@@ -1,5 +1,7 @@
 """One trial: founds a cluster, loads it, runs a plan of faults, and leaves a record."""
 
+import asyncio
+import signal
 import sys
 from collections.abc import Sequence
 from contextlib import AsyncExitStack, suppress
@@ -7,23 +9,50 @@ from pathlib import Path
 from random import Random
 from tempfile import TemporaryDirectory
 
-from . import faults, wire
+from . import wire
 from .client import Client
 from .cluster import Cluster, Shape
 from .committee import Committee
+from .faults import Fault as Script
+from .faults import name_of
 from .load import Load
 from .proxy import Network
 from .record import NAME_PREFIX, Fault, Recorder, now
 from .stage import Stage, Stuck
+from .surfaces import Surfaces
 
 RECORD_FILE = "record.jsonl.gz"
 COMMITTEES = 6
 
 
+def cancel_on_signals() -> None:
+    task = asyncio.current_task()
+    assert task
+
+    def cancel_once() -> None:
+        if not task.cancelling():
+            task.cancel()
+
+    for ending in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        asyncio.get_running_loop().add_signal_handler(ending, cancel_once)
+
+
+def run_alone(binary: Path, shape: Shape, plan: Sequence[Script], seed: int, out: Path) -> None:
+    """The whole life of a trial's process."""
+
+    async def main() -> None:
+        cancel_on_signals()
+        await run(binary, shape, plan, seed, out)
+
+    out.mkdir()
+    with suppress(asyncio.CancelledError):
+        asyncio.run(main())
+
+
 async def run(
     binary: Path,
     shape: Shape,
-    plan: Sequence[faults.Fault],
+    plan: Sequence[Script],
     seed: int,
     out: Path,
     committees: int = COMMITTEES,
@@ -35,37 +64,41 @@ async def run(
         cleanup.callback(recorder.close)
         network = await Network.start()
         cleanup.push_async_callback(network.stop)
-        cluster = Cluster(binary, scratch / "cluster")
+        cluster = Cluster(binary, scratch / "cluster", shape)
         cleanup.push_async_callback(cluster.destroy, out)
-        await cluster.found(shape, network)
+        messages = await cluster.found(network)
         cleanup.callback(lambda: recorder.add(cluster.trust()))
 
         def rng(purpose: str) -> Random:
-            return Random(f"{seed}/{shape.nodes}/{purpose}")
+            return Random(f"{seed}/{shape.name}/{purpose}")
 
         trust = cluster.trust()
-        client = Client(trust.network, cluster.urls, recorder, rng("client"))
+        client = Client(
+            Surfaces(cluster.access, cluster.urls, messages), cluster.urls, recorder, rng("client")
+        )
         cleanup.push_async_callback(client.close)
         names = _spread_names(committees, trust.shards)
         members = [Committee(trust.network, name, client, rng(name)) for name in names]
-        load = Load(members, client, rng("load"))
+        load = Load(members, trust.shards, client, rng("load"))
         with suppress(Stuck):
             await _play(Stage(cluster, network, client, load, recorder, rng("faults")), plan)
 
 
-async def _play(stage: Stage, plan: Sequence[faults.Fault]) -> None:
-    await stage.expect("committees are founded", stage.load.start())
-    await stage.recovery()
+async def _play(stage: Stage, plan: Sequence[Script]) -> None:
+    async with stage.noting_restarts():
+        await stage.whole()
+        await stage.expect("committees are founded", stage.load.start())
+        await stage.recovery()
     for fault in plan:
-        name, start = faults.name_of(fault), now()
-        print(f"{len(stage.nodes):2} nodes: {name}", end=" ... ", file=sys.stderr, flush=True)
+        name, start = name_of(fault), now()
         try:
-            await fault(stage)
-            await stage.recovery()
+            async with stage.noting_restarts():
+                await fault(stage)
+                await stage.recovery()
             await stage.expect("recent items are read", stage.load.revisit_recent())
         finally:
             stage.recorder.add(Fault(name, start, now()))
-            print(f"{now() - start:.0f} s", file=sys.stderr)
+            print(f"{len(stage.nodes):2} nodes, {now() - start:2.0f} s: {name}", file=sys.stderr)
     await stage.expect("every item is sent again and read", stage.load.revisit_all())
 
 

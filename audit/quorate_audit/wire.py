@@ -10,7 +10,14 @@ ZERO_HASH = "00" * 32
 _ALGORITHMS = {"ed25519": b"\x01", "p256": b"\x02"}
 _SUBJECTS = {"decision": 1, "proposal": 2}
 _CHOICES = {"approve": 1, "reject": 2, "withdraw": 3}
-_OUTCOMES = {"open": 0, "approved": 1, "rejected": 2, "withdrawn": 3, "expired": 4}
+_OUTCOMES = {
+    "open": 0,
+    "approved": 1,
+    "rejected": 2,
+    "withdrawn": 3,
+    "expired": 4,
+    "interrupted": 7,
+}
 _CONFIG_NUMBERS = ("threshold", "rotation_threshold", "max_life_ms", "frozen")
 
 
@@ -82,6 +89,12 @@ def epoch_of_read(live: Json) -> Json:
     }
 
 
+def read_of_epoch(epoch: Json) -> Json:
+    named = {field: epoch[field] for field in ("network", "committee", "parent")}
+    hashes = {"hash": epoch_hash(epoch), "genesis": genesis_hash(epoch)}
+    return named | hashes | epoch["config"] | {"epoch": epoch["number"]}
+
+
 def epoch_of_link(link: Json) -> Json:
     if "genesis" in link:
         return link["genesis"]["epoch"]
@@ -98,6 +111,10 @@ def weight(epoch: Json, keys: set[str]) -> int:
 
 def added(parent: Json, proposed: Json) -> set[str]:
     return weights(proposed).keys() - weights(parent).keys()
+
+
+def author(body: Json) -> str:
+    return str(body.get("opener") or body["proposer"])
 
 
 def decision_id(body: Json) -> str:

@@ -11,6 +11,7 @@ from quorate_audit.cluster import Shape
 
 with TemporaryDirectory() as scratch:
     binary, out = Path(sys.argv[1]).resolve(), Path(scratch)
-    asyncio.run(trial.run(binary, Shape(nodes=5), [faults.kill_minority], 1, out, committees=1))
+    plan = [faults.kill_minority, faults.kill_all, faults.pause_minority]
+    asyncio.run(trial.run(binary, Shape("sample", nodes=5), plan, 1, out, committees=1))
     lines = gzip.decompress((out / trial.RECORD_FILE).read_bytes())
     Path(__file__).with_name("sample.jsonl.gz").write_bytes(gzip.compress(lines))

@@ -9,7 +9,7 @@ import pytest
 from quorate_audit import checks, report, wire
 from quorate_audit.checks.history import History, Item
 from quorate_audit.checks.rules import Findings, Rule
-from quorate_audit.record import Call, Loss, Record
+from quorate_audit.record import Call, Errand, Record, Retention, Upset
 from quorate_audit.wire import Json
 
 SAMPLE = Path(__file__).with_name("sample.jsonl.gz")
@@ -36,7 +36,29 @@ def done(history: History, kind: str) -> list[Call]:
 
 
 def ended(history: History, outcome: str) -> Item:
-    return next(i for i in history.items.values() if i.ended and i.ended.outcome == outcome)
+    """The first item to end so. Of the outcomes that both kinds have, a decision's."""
+    items = sorted(history.items.values(), key=lambda item: not item.is_decision)
+    return next(item for item in items if item.ended and item.ended.outcome == outcome)
+
+
+def upset(history: History, kind: Json, kept_until: float = 0.0) -> None:
+    """Claims that this befell every shard just before all was sent again, at the run's end."""
+    shards, at = list(range(history.record.trust.shards)), history.record.waits[-1].start
+    history.record.upsets.append(Upset(kind, shards, at, at, kept_until, struck=at))
+
+
+def open_proposal(history: History) -> Call:
+    return next(call for call in done(history, "propose") if call.reply["outcome"] == "open")
+
+
+def unanimous(history: History) -> Item:
+    return next(
+        item
+        for item in history.items.values()
+        if item.ended
+        and item.ended.outcome == "approved"
+        and {vote.request["choice"] for vote in item.votes} == {"approve"}
+    )
 
 
 def last(item: Item, kind: str) -> Call:
@@ -212,7 +234,10 @@ def removed_member_votes(history: History) -> None:
 
 @breaks(Rule.OPENER)
 def outsider_opens(history: History) -> None:
-    ended(history, "approved").body["opener"] = history.record.trust.node_keys[0]
+    call = next(call for call in history.record.calls if call.refusal == "not_an_opener")
+    judge = history.epoch(call.committee, call.reply["details"]["epoch"])
+    accept(call, judge)
+    call.reply = {"epoch_hash": wire.epoch_hash(judge), "tally": call.reply}
 
 
 @breaks(Rule.ITEM_KEPT)
@@ -246,15 +271,195 @@ def pending_lists_are_empty(history: History) -> None:
         call.reply["decisions"] = []
 
 
-@breaks(Rule.INTERRUPTED)
+@breaks(Rule.LISTED)
+def lost_item_is_in_no_gap(history: History) -> None:
+    upset(history, "loss")
+    history_has_a_hole(history)
+    done(history, "history")[-1].reply["gaps"] = []
+
+
+@breaks(Rule.RETENTION)
+def dropped_with_no_retention(history: History) -> None:
+    refuse(last(ended(history, "approved"), "certificate"), 410, "past_retention")
+
+
+@breaks(Rule.RETENTION)
+def dropped_early(history: History) -> None:
+    history.record.retentions.append(Retention(3600, 0))
+    dropped_with_no_retention(history)
+
+
+@breaks(Rule.PROPOSAL_END)
+def proposal_is_rejected_by_nobody(history: History) -> None:
+    open_proposal(history).reply["outcome"] = "rejected"
+
+
+@breaks(Rule.PROPOSAL_END)
+def proposal_is_withdrawn_by_nobody(history: History) -> None:
+    open_proposal(history).reply["outcome"] = "withdrawn"
+
+
+@breaks(Rule.PROPOSAL_END)
+def proposal_expires_early(history: History) -> None:
+    open_proposal(history).reply["outcome"] = "expired"
+
+
+@breaks(Rule.PROPOSAL_END)
+def proposal_executes_unapproved(history: History) -> None:
+    open_proposal(history).reply["outcome"] = "executed"
+
+
+@breaks(Rule.PROPOSAL_END)
+def approved_proposal_stays_open(history: History) -> None:
+    last(ended(history, "executed"), "propose").reply["outcome"] = "open"
+
+
+@breaks(Rule.ONE_OUTCOME)
+def lost_approval_expires(history: History) -> None:
+    upset(history, "loss")
+    last(ended(history, "approved"), "open").reply["tally"]["outcome"] = "expired"
+
+
+@breaks(Rule.ONE_OUTCOME)
+def restored_approval_is_rejected_though_nobody_signed_both_ways(history: History) -> None:
+    upset(history, "restore")
+    last(unanimous(history), "open").reply["tally"]["outcome"] = "rejected"
+
+
+@breaks(Rule.ONE_OUTCOME)
+def withdrawal_is_lost_with_one_shard(history: History) -> None:
+    upset(history, "loss")
+    item = next(
+        item for item in history.items.values() if item.ended and item.ended.outcome == "withdrawn"
+    )
+    reply = last(item, item.submissions[0].kind).reply
+    reply.get("tally" if item.is_decision else "", reply)["outcome"] = "rejected"
+
+
+@breaks(Rule.ONE_CAPTURE)
+def lost_decision_opens_under_a_later_epoch(history: History) -> None:
+    upset(history, "loss")
+    live = done(history, "epoch")[-1].reply["hash"]
+    last(ended(history, "approved"), "open").reply["epoch_hash"] = live
+
+
+@breaks(Rule.NO_DENIAL)
+def lost_decision_is_denied(history: History) -> None:
+    upset(history, "loss")
+    decision_vanishes(history)
+
+
+@breaks(Rule.ITEM_KEPT)
+def rollback_takes_an_outcome_from_before_its_snapshot(history: History) -> None:
+    upset(history, "loss", kept_until=history.record.waits[-1].start)
+    outcome_is_forgotten(history)
+
+
+@breaks(Rule.PRICE)
 def interrupted_though_no_disk_was_lost(history: History) -> None:
     refuse(last(ended(history, "approved"), "certificate"), 410, "interrupted")
 
 
-@breaks(Rule.INTERRUPTED)
-def interrupted_decision_comes_back(history: History) -> None:
-    history.record.losses.append(Loss(list(range(history.record.trust.shards)), 0, float("inf")))
-    refuse(last(ended(history, "approved"), "decision"), 410, "interrupted")
+@breaks(Rule.PRICE)
+def restart_interrupts_what_nobody_withdrew(history: History) -> None:
+    last(unanimous(history), "open").reply["tally"]["outcome"] = "interrupted"
+
+
+@breaks(Rule.PRICE)
+def open_of_the_present_generation_is_interrupted(history: History) -> None:
+    call = next(call for call in history.record.calls if call.refusal == "not_an_opener")
+    refuse(call, 410, "interrupted")
+
+
+@breaks(Rule.STAYS_INTERRUPTED)
+def interrupted_open_runs(history: History) -> None:
+    refuse(ended(history, "approved").submissions[0], 410, "interrupted")
+
+
+@breaks(Rule.GENERATION)
+def generation_outlives_a_restart(history: History) -> None:
+    reads = done(history, "epoch")
+    reads[-1].reply["generation"] = reads[0].reply["generation"]
+
+
+@breaks(Rule.GENERATION)
+def generation_changes_for_nothing(history: History) -> None:
+    done(history, "epoch")[-1].reply["generation"] += 1
+
+
+@breaks(Rule.REFUSAL_FINAL)
+def late_copy_overtakes_a_final_refusal(history: History) -> None:
+    refuse(ended(history, "approved").submissions[0], 409, "too_late")
+
+
+@breaks(Rule.REFUSAL_FINAL)
+def vote_is_refused_for_good_and_counted(history: History) -> None:
+    vote = next(vote for vote in unanimous(history).votes if vote.done)
+    refuse(vote, 409, "already_voted", choice="reject")
+
+
+@breaks(Rule.SHIPPED_CLIENTS)
+def client_says_refused_and_it_runs(history: History) -> None:
+    history.record.errands.append(Errand("cli", "delay", 0, "refused", 1, ""))
+
+
+@breaks(Rule.SHIPPED_CLIENTS)
+def client_signs_twice(history: History) -> None:
+    history.record.errands.append(Errand("python", "delay", 0, "done", 2, ""))
+
+
+@breaks(Rule.TIMELY)
+def prompt_open_is_too_late(history: History) -> None:
+    refuse(done(history, "open")[0], 409, "too_late")
+
+
+@breaks(Rule.TIMELY)
+def open_is_too_far_ahead_of_right_clocks(history: History) -> None:
+    refuse(done(history, "open")[0], 400, "too_far_ahead")
+
+
+@breaks(Rule.SIGNATURE)
+def forged_p256_vote_is_accepted(history: History) -> None:
+    vote = next(v for v in done(history, "vote") if v.request["voter"].startswith("p256:"))
+    vote.request["signature"] = vote.request["signature"][::-1]
+
+
+@breaks(Rule.SIGNATURE)
+def good_signature_is_called_bad(history: History) -> None:
+    refuse(done(history, "vote")[-1], 400, "bad_signature")
+
+
+@breaks(Rule.TOKEN)
+def read_needs_no_token(history: History) -> None:
+    done(history, "epoch")[-1].token = ""
+
+
+@breaks(Rule.TOKEN)
+def valid_token_is_refused(history: History) -> None:
+    refuse(done(history, "epoch")[-1], 401, "unauthenticated")
+
+
+@breaks(Rule.INBOX)
+def inboxes_are_empty(history: History) -> None:
+    for call in done(history, "inbox"):
+        call.reply["decisions"] = []
+
+
+@breaks(Rule.INBOX)
+def inbox_is_a_strangers(history: History) -> None:
+    for call in done(history, "inbox"):
+        call.request["key"] = history.record.trust.node_keys[0]
+
+
+@breaks(Rule.INBOX_EVENTS)
+def inbox_has_no_events(history: History) -> None:
+    for call in done(history, "inbox_events"):
+        call.reply["events"] = []
+
+
+@breaks(Rule.REPLY_FORM)
+def grpc_status_disagrees_with_its_code(history: History) -> None:
+    next(call for call in history.record.calls if call.grpc_status).grpc_status = "INTERNAL"
 
 
 @breaks(Rule.REFUSAL)
@@ -320,6 +525,15 @@ def test_a_lie_is_caught(lie: Lie) -> None:
     record = Record.load(SAMPLE)
     lie(History(record))
     assert LIES[lie] in broken_rules(record)
+
+
+@pytest.mark.parametrize("lie", [outcome_is_forgotten, interrupted_though_no_disk_was_lost])
+def test_a_loss_of_disks_excuses_what_the_documents_allow(lie: Lie) -> None:
+    record = Record.load(SAMPLE)
+    history = History(record)
+    upset(history, "loss")
+    lie(history)
+    assert not broken_rules(record) & {Rule.ITEM_KEPT, Rule.PRICE}
 
 
 def test_every_rule_has_a_lie() -> None:

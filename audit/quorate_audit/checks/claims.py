@@ -10,6 +10,8 @@ from .. import wire
 from ..record import NAME_PREFIX, Call
 from ..wire import Json
 
+IGNORANCE = {"interrupted": "forgotten", "past_retention": "dropped"}
+"""By refusal, the claim that the service does not know the item."""
 _REFUSALS_NAMING_LIVE = {
     "stale": "live",
     "wrong_parent": "live",
@@ -36,7 +38,7 @@ class ItemClaim:
     call: Call
     item: str
     outcome: str
-    """As on the wire, or `absent`."""
+    """As on the wire, or one of `IGNORANCE`, or `absent`."""
     judge_number: int | None = None
     judge_hash: str | None = None
     tally: Json = None
@@ -46,7 +48,15 @@ class ItemClaim:
     @property
     def current(self) -> bool:
         """Whether it describes the item as of the call. An event describes its past."""
-        return self.call.kind != "events"
+        return not self.call.kind.endswith("events")
+
+    @property
+    def exists(self) -> bool:
+        return self.outcome != "absent" and self.outcome not in IGNORANCE.values()
+
+    @property
+    def is_ending(self) -> bool:
+        return self.exists and self.outcome != "open"
 
 
 Claim = EpochClaim | ItemClaim
@@ -82,12 +92,12 @@ def _of_reply(call: Call, reply: Json) -> Iterator[Claim]:
             yield from _of_decision(call, reply)
         case "certificate":
             yield from _of_certificate(call, reply)
-        case "pending" | "history":
+        case "pending" | "history" | "inbox":
             for decision in reply["decisions"]:
                 yield from _of_decision(call, decision)
             for proposal in reply["proposals"]:
                 yield from _of_proposal(call, proposal)
-        case "events":
+        case "events" | "inbox_events":
             for event in reply["events"]:
                 yield from _of_event(call, event)
 
@@ -101,8 +111,8 @@ def _of_refusal(call: Call, code: str, details: Json) -> Iterator[Claim]:
         yield from _of_tally(call, call.item, details["tally"])
     elif code == "proposal_ended":
         yield ItemClaim(call, call.item, details["outcome"])
-    elif code == "interrupted":
-        yield ItemClaim(call, call.item, "interrupted")
+    elif code in IGNORANCE:
+        yield ItemClaim(call, call.item, IGNORANCE[code])
     elif call.item and (code == "no_such_item" or call.kind in ("open", "propose")):
         yield ItemClaim(call, call.item, "absent")
 

@@ -7,7 +7,7 @@ from .claims import ItemClaim
 from .history import History, Item
 from .rules import Findings, Rule
 
-_NOT_ABOUT_THE_VOTER = ("decision_ended", "interrupted", "no_such_item")
+_NOT_ABOUT_THE_VOTER = ("decision_ended", "interrupted", "no_such_item", "past_retention")
 
 
 def check(history: History, findings: Findings) -> None:
@@ -27,15 +27,15 @@ def check(history: History, findings: Findings) -> None:
         allowed = proofs.may_open(judge, item.body["opener"]) and not judge["config"]["frozen"]
         findings.expect(Rule.OPENER, allowed, first.call)
         for claim in judged:
-            findings.expect(Rule.TALLY, _adds_up(item, judge, claim), claim.call)
+            findings.expect(Rule.TALLY, _adds_up(history, item, judge, claim), claim.call)
         for vote in item.votes:
             if vote.settled and vote.request["choice"] != "withdraw":
                 _check_vote(history, findings, item, judge, vote)
 
 
-def _adds_up(item: Item, judge: Json, claim: ItemClaim) -> bool:
+def _adds_up(history: History, item: Item, judge: Json, claim: ItemClaim) -> bool:
     call, tally = claim.call, claim.tally
-    if claim.outcome == "expired" and call.received * 1000 < item.body["terms"]["deadline_ms"]:
+    if claim.outcome == "expired" and not history.is_due(item, "deadline_ms", call):
         return False
     if claim.outcome == "withdrawn" and not item.may_have_voted(
         item.body["opener"], "withdraw", call
@@ -53,10 +53,7 @@ def _adds_up(item: Item, judge: Json, claim: ItemClaim) -> bool:
     else:
         return True
     most_approvals, most_rejections = (
-        wire.weight(
-            judge, {key for key in wire.weights(judge) if item.may_have_voted(key, c, call)}
-        )
-        for c in ("approve", "reject")
+        wire.weight(judge, item.voted(choice, call)) for choice in ("approve", "reject")
     )
     counted = {
         "approvals": approvals,

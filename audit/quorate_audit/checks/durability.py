@@ -1,6 +1,7 @@
-"""What was acknowledged stays, what was refused never appears, and outcomes are final."""
+"""D: what was acknowledged stays, until the retention has passed."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 
 from .. import wire
 from ..record import Call
@@ -8,64 +9,73 @@ from .claims import ItemClaim
 from .history import History, Item, precedes
 from .rules import Findings, Rule
 
-Shown = dict[tuple[str, str], Call]
-"""By key and choice, the first reply to show that vote as counted."""
+Sightings = dict[tuple[str, str], list[Call]]
+"""By key and choice, the replies that showed that vote as counted, in order."""
+GAP_SLACK_MS = 1000
+"""A shard's time trails the clocks a little."""
 
 
 def check(history: History, findings: Findings) -> None:
-    for claim in history.never_sent:
-        findings.expect(Rule.REFUSAL, False, claim.call)
     for item in history.items.values():
-        votes = _counted_votes(item)
-        _check_causes(findings, item, votes)
+        votes = counted_votes(item)
+        for (key, choice), calls in votes.items():
+            for other in votes.get((key, "reject"), []) if choice == "approve" else []:
+                undone = history.may_be_undone(calls[0], other) or history.may_be_undone(
+                    votes[key, "reject"][0], calls[0]
+                )
+                findings.expect(Rule.VOTE_KEPT, undone, other, calls[0])
         for claim in item.claims:
-            if claim.outcome == "interrupted":
-                findings.expect(Rule.INTERRUPTED, history.may_be_lost(item, claim.call), claim.call)
-            elif not _stale_after_loss(history, item, claim):
-                _check_outcome(findings, item, claim)
+            if claim.outcome == "dropped":
+                _check_dropped(history, findings, item, claim.call)
+            elif claim.outcome != "forgotten":
+                _check_outcome(history, findings, item, claim)
             if claim.current:
                 _check_votes_kept(history, findings, item, claim, votes)
-        _check_stays_interrupted(history, findings, item)
     _check_lists(history, findings)
 
 
-def _counted_votes(item: Item) -> Shown:
+def counted_votes(item: Item) -> Sightings:
     sightings = [
         (vote, (vote.request["voter"], vote.request["choice"]))
         for vote in item.votes
         if vote.done and vote.request["choice"] != "withdraw"
     ]
     sightings += [(c.call, cast) for c in item.claims for cast in (c.votes or {}).items()]
-    sightings.sort(key=lambda sighting: sighting[0].received, reverse=True)
-    return {cast: call for call, cast in sightings}
+    votes: Sightings = {}
+    for call, cast in sorted(sightings, key=lambda sighting: sighting[0].received):
+        votes.setdefault(cast, []).append(call)
+    return votes
 
 
-def _check_causes(findings: Findings, item: Item, votes: Shown) -> None:
-    if all(call.refusal for call in item.submissions):
-        for claim in item.claims:
-            findings.expect(Rule.REFUSAL, claim.outcome in ("absent", "interrupted"), claim.call)
-    for (key, choice), call in votes.items():
-        findings.expect(Rule.REFUSAL, item.may_have_voted(key, choice, call), call)
-        opposite = votes.get((key, "reject" if choice == "approve" else "approve"))
-        findings.expect(Rule.VOTE_KEPT, opposite is None, call, opposite)
+def _check_dropped(history: History, findings: Findings, item: Item, call: Call) -> None:
+    # Once its time has run ahead, a shard cannot tell the age of an id that it never had.
+    ageless = not item.acknowledged and history.clocks_were_wrong(item.committee, 0, call.received)
+    findings.expect(Rule.RETENTION, ageless or history.may_be_dropped(item, call), call)
 
 
-def _check_outcome(findings: Findings, item: Item, claim: ItemClaim) -> None:
-    if item.acknowledged and claim.current and precedes(item.acknowledged, claim.call):
-        latest = item.ended if item.ended and precedes(item.ended, claim.call) else None
-        kept = claim.outcome != "absent" and not (latest and claim.outcome == "open")
-        findings.expect(Rule.ITEM_KEPT, kept, claim.call, (latest or item.acknowledged).call)
-    if item.ended and claim.outcome not in ("open", "absent"):
-        same = claim.outcome == item.ended.outcome
-        findings.expect(Rule.FINAL, same, claim.call, item.ended.call)
+def _check_outcome(history: History, findings: Findings, item: Item, claim: ItemClaim) -> None:
+    call, acknowledged = claim.call, item.acknowledged
+    ended = history.standing((each for each in item.claims if each.is_ending), call)
+    if claim.outcome == "absent":
+        if acknowledged and precedes(acknowledged, call):
+            # Past a loss this is for F to judge.
+            lost = history.may_be_lost(item, call) or history.is_stale_by_chain(item, call)
+            findings.expect(Rule.ITEM_KEPT, lost, call, acknowledged.call)
+    elif claim.current and ended and precedes(ended, call):
+        findings.expect(Rule.ITEM_KEPT, claim.is_ending, call, ended.call)
+    if ended and claim.is_ending and not history.may_be_undone(call, ended.call):
+        findings.expect(Rule.FINAL, claim.outcome == ended.outcome, call, ended.call)
 
 
 def _check_votes_kept(
-    history: History, findings: Findings, item: Item, claim: ItemClaim, votes: Shown
+    history: History, findings: Findings, item: Item, claim: ItemClaim, votes: Sightings
 ) -> None:
-    call = claim.call
-    # A vote's own reply must already count it.
-    due = {cast: by for cast, by in votes.items() if by.received < call.sent or by is call}
+    call, due = claim.call, {}
+    for cast, calls in votes.items():
+        by = next((each for each in calls if not history.may_be_undone(each, call)), None)
+        # A vote's own reply must already count it.
+        if by and (by.received < call.sent or by is call):
+            due[cast] = by
     if claim.votes is not None:
         for (key, choice), by in due.items():
             findings.expect(Rule.VOTE_KEPT, claim.votes.get(key) == choice, call, by)
@@ -76,23 +86,6 @@ def _check_votes_kept(
                 findings.expect(Rule.VOTE_KEPT, kept, call, *due.values())
 
 
-def _stale_after_loss(history: History, item: Item, claim: ItemClaim) -> bool:
-    """P3 outlives a shard's loss, so a forgotten proposal that did not win is refused as stale.
-
-    The check of epochs makes sure that it did not win.
-    """
-    return claim.call.refusal == "stale" and history.may_be_lost(item, claim.call)
-
-
-def _check_stays_interrupted(history: History, findings: Findings, item: Item) -> None:
-    first = next((claim for claim in item.claims if claim.outcome == "interrupted"), None)
-    for claim in item.claims:
-        if first and claim.current and precedes(first, claim.call):
-            by_chain = claim.outcome == "executed" or _stale_after_loss(history, item, claim)
-            stays = claim.outcome == "interrupted" or by_chain
-            findings.expect(Rule.INTERRUPTED, stays, claim.call, first.call)
-
-
 def _check_lists(history: History, findings: Findings) -> None:
     pages: defaultdict[str, list[Call]] = defaultdict(list)
     for call in history.record.calls:
@@ -101,19 +94,19 @@ def _check_lists(history: History, findings: Findings) -> None:
     for committee, items in history.items_of.items():
         _check_history(history, findings, items, pages[committee])
 
-    # An item must be in each pending list that falls between two sightings of it as open.
-    spans: defaultdict[str, list[tuple[Call, Call, str]]] = defaultdict(list)
-    for item in history.items.values():
-        seen = [c.call for c in item.claims if c.current and c.outcome == "open"]
-        if item.acknowledged and seen:
-            last = max(seen, key=lambda call: call.sent)
-            spans[item.committee].append((item.acknowledged.call, last, item.id))
     for call in history.record.calls:
-        if call.done and call.kind == "pending" and not call.reply.get("next"):
-            listed = listed_ids(call)
-            for first, last, item_id in spans[call.committee]:
-                if first.received < call.sent and call.received < last.sent:
-                    findings.expect(Rule.LISTED, item_id in listed, call, first, last)
+        if call.done and call.kind == "pending":
+            for item in open_throughout(history, call):
+                findings.expect(Rule.LISTED, item.id in listed_ids(call), call, item.claims[0].call)
+
+
+def open_throughout(history: History, page: Call) -> Iterator[Item]:
+    """The items that a list of one page must hold: they were seen open before it and after it."""
+    if not page.reply.get("next"):
+        for first, last, item in history.open_spans[page.committee]:
+            between = first.received < page.sent and page.received < last.sent
+            if between and not history.losses_between(first, last):
+                yield item
 
 
 def _check_history(
@@ -124,8 +117,23 @@ def _check_history(
     listed = set().union(*map(listed_ids, pages))
     for item in items:
         if item.acknowledged and precedes(item.acknowledged, pages[0]):
-            holds = item.id in listed or history.may_be_lost(item, pages[-1])
+            holds = item.id in listed or _is_in_a_gap(history, item, item.acknowledged.call, pages)
             findings.expect(Rule.LISTED, holds, pages[-1], item.acknowledged.call)
+
+
+def _is_in_a_gap(history: History, item: Item, acknowledged: Call, pages: list[Call]) -> bool:
+    """Whether the history owns up to lacking the item, for a cause that is true of it."""
+    causes = {"loss", "restart"} if history.may_be_lost(item, pages[-1]) else set()
+    if history.may_be_dropped(item, pages[-1]):
+        causes.add("retention")
+    untimed = history.clocks_were_wrong(item.committee, item.first_sent, acknowledged.received)
+    earliest, latest = item.first_sent * 1000 - GAP_SLACK_MS, acknowledged.received * 1000
+    return any(
+        gap["cause"] in causes
+        and (untimed or (gap["from_ms"] <= latest and earliest <= gap["until_ms"]))
+        for page in pages
+        for gap in page.reply["gaps"]
+    )
 
 
 def listed_ids(page: Call) -> set[str]:

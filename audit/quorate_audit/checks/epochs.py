@@ -1,10 +1,12 @@
 """P1 to P3: epochs never go back, never mix, and form one chain."""
 
-from .. import wire
+from .. import proofs, wire
 from ..record import Call
-from .claims import EpochClaim
+from .claims import EpochClaim, ItemClaim
 from .history import History, Item
 from .rules import Findings, Rule
+
+_REFUSALS_OF_THE_LATE = ("stale", "wrong_generation", "interrupted", "too_late", "past_retention")
 
 
 def check(history: History, findings: Findings) -> None:
@@ -66,16 +68,36 @@ def _check_on_chain(history: History, findings: Findings, claim: EpochClaim) -> 
     findings.expect(Rule.ONE_CHAIN, holds, claim.call, first.call)
 
 
+def _is_justified(history: History, item: Item, claim: ItemClaim) -> bool:
+    proposed, call = item.body["next"], claim.call
+    parent = history.signed[proposed["parent"]]
+    approvers, rejecters = (
+        item.voted(choice, call)
+        if claim.votes is None or claim.outcome != "open"
+        else {key for key, cast in claim.votes.items() if cast == choice}
+        for choice in ("approve", "reject")
+    )
+    passes = proofs.approves_rotation(parent, proposed, approvers)
+    fails = proofs.rotation_is_out_of_reach(parent, proposed, rejecters)
+    return {
+        "open": claim.votes is None or not (passes or fails),
+        "executed": passes,
+        "rejected": fails,
+        "withdrawn": item.may_have_voted(item.body["proposer"], "withdraw", call),
+        "expired": history.is_due(item, "deadline_ms", call),
+    }.get(claim.outcome, claim.outcome in ("stale", "interrupted"))
+
+
 def _check_proposal(history: History, findings: Findings, item: Item, link: Call | None) -> None:
     proposed = item.body["next"]
     on_chain = history.epoch(item.committee, proposed["number"])
     for claim in item.claims:
         if claim.outcome == "executed":
             findings.expect(Rule.PROPOSAL_FATE, on_chain == proposed, claim.call)
-        elif claim.outcome not in ("open", "absent", "interrupted"):
-            # The load neither rejects nor withdraws a proposal, and none lives to expire.
-            lost = claim.outcome == "stale" and on_chain != proposed and not link
-            findings.expect(Rule.PROPOSAL_FATE, lost, claim.call, link)
+        elif claim.is_ending and not (link and history.may_be_undone(claim.call, link)):
+            findings.expect(Rule.PROPOSAL_FATE, on_chain != proposed and not link, claim.call, link)
+        if claim.exists:
+            findings.expect(Rule.PROPOSAL_END, _is_justified(history, item, claim), claim.call)
 
     shown, proof = history.shown_before(item.committee, item.first_sent)
     for call in filter(lambda call: call.settled, item.submissions):
@@ -83,7 +105,7 @@ def _check_proposal(history: History, findings: Findings, item: Item, link: Call
             replaced = call.reply["details"]["live"] >= proposed["number"]
             findings.expect(Rule.PROPOSAL_FATE, replaced and on_chain != proposed, call, link)
         if shown >= proposed["number"]:
-            refused = call.refusal in ("stale", "wrong_generation", "interrupted")
+            refused = call.refusal in _REFUSALS_OF_THE_LATE
             findings.expect(Rule.STALE_REFUSED, refused, call, proof)
         reached, activation = history.shown_before(item.committee, call.sent)
         if on_chain == proposed and reached >= proposed["number"]:

@@ -2,10 +2,12 @@
 
 from bisect import bisect_left
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import cached_property
 
-from .. import wire
-from ..record import Call, Record
+from .. import proofs, wire
+from ..record import Call, Record, Upset
 from ..wire import Json
 from .claims import EpochClaim, ItemClaim, claims_of
 
@@ -38,10 +40,15 @@ class Item:
 
     def add_claim(self, claim: ItemClaim) -> None:
         self.claims.append(claim)
-        if claim.outcome not in ("absent", "interrupted"):
+        if claim.exists:
             self.acknowledged = self.acknowledged or claim
-            if claim.outcome != "open":
-                self.ended = self.ended or claim
+        if claim.is_ending:
+            self.ended = self.ended or claim
+
+    def voted(self, choice: str, by: Call) -> set[str]:
+        """The keys of which `may_have_voted` holds."""
+        keys = {vote.request["voter"] for vote in self.votes}
+        return {key for key in keys if self.may_have_voted(key, choice, by)}
 
     def may_have_voted(self, key: str, choice: str, by: Call) -> bool:
         """Whether such a vote was sent before `by` came back, and that attempt was not refused."""
@@ -69,9 +76,18 @@ class History:
         self.items_of: defaultdict[str, list[Item]] = defaultdict(list)
         self.never_sent: list[ItemClaim] = []
         self._rises: defaultdict[str, list[EpochClaim]] = defaultdict(list)
-        for call in record.calls:
+        self._losses: dict[str, list[Upset]] = {}
+        self.forged = {
+            call
+            for call in record.calls
+            if call.kind in ("open", "propose", "vote")
+            and not proofs.is_well_signed(call.kind, call.request)
+        }
+        # These count as never sent, so any effect of theirs is a breach.
+        calls = [call for call in record.calls if call.token is None and call not in self.forged]
+        for call in calls:
             self._index_request(call)
-        for call in record.calls:
+        for call in calls:
             if call.kind == "vote":
                 self.items[call.item].votes.append(call)
             for claim in claims_of(call):
@@ -79,6 +95,15 @@ class History:
                     self._index_epoch_claim(claim)
                 else:
                     self._index_item_claim(claim)
+
+    @cached_property
+    def open_spans(self) -> defaultdict[str, list[tuple[Call, Call, Item]]]:
+        """By committee, each item with the first and the last reply that showed it open."""
+        spans = defaultdict(list)
+        for item in self.items.values():
+            if seen := [c.call for c in item.claims if c.current and c.outcome == "open"]:
+                spans[item.committee].append((seen[0], max(seen, key=lambda c: c.sent), item))
+        return spans
 
     def shown_before(self, committee: str, moment: float) -> tuple[int, Call | None]:
         """The highest epoch that any reply had shown by then, and that reply."""
@@ -91,14 +116,55 @@ class History:
         claim = self.chains[committee].get(number or 0)
         return self.signed.get(claim.hash or "") if claim else None
 
-    def may_be_lost(self, item: Item, call: Call) -> bool:
-        """Whether the item's shard lost its disks between its submission and `call`."""
-        shard = wire.shard_of(item.committee, self.record.trust.shards)
-        born = item.acknowledged.call.sent if item.acknowledged else 0.0
+    def upsets(self, committee: str, *kinds: str) -> list[Upset]:
+        shard = wire.shard_of(committee, self.record.trust.shards)
+        return [each for each in self.record.upsets if each.kind in kinds and shard in each.shards]
+
+    def losses_between(self, earlier: Call, later: Call) -> list[Upset]:
+        if earlier.committee not in self._losses:
+            self._losses[earlier.committee] = self.upsets(earlier.committee, "loss", "restore")
+        return [
+            loss
+            for loss in self._losses[earlier.committee]
+            if earlier.sent < loss.struck and loss.start < later.received
+        ]
+
+    def may_be_undone(self, earlier: Call, later: Call) -> bool:
+        """Whether what `earlier` showed may be missing from the disks that answered `later`."""
         return any(
-            shard in loss.shards and born < loss.end and loss.start < call.received
-            for loss in self.record.losses
+            loss.kept_until < earlier.received for loss in self.losses_between(earlier, later)
         )
+
+    def may_be_lost(self, item: Item, call: Call) -> bool:
+        """A shard that finds out that it lost data may give up older items too. A fleet cannot."""
+        born = item.acknowledged.call if item.acknowledged else item.submissions[0]
+        losses = self.losses_between(born, call)
+        return any(loss.kind == "loss" for loss in losses) or self.may_be_undone(born, call)
+
+    def may_be_dropped(self, item: Item, call: Call) -> bool:
+        """Whether a retention has really passed since it was ordered and the item last open."""
+        alive = (c.call.sent for c in item.claims if c.current and c.outcome == "open")
+        since = max(alive, default=item.first_sent)
+        ends = (max(since, each.start) + each.seconds for each in self.record.retentions)
+        return any(end <= call.received for end in ends)
+
+    def is_stale_by_chain(self, item: Item, call: Call) -> bool:
+        """P3 outlives a proposal's record, so one that is sent again may be refused as stale."""
+        gone = self.may_be_lost(item, call) or self.may_be_dropped(item, call)
+        return call.refusal == "stale" and gone
+
+    def standing(self, claims: Iterable[ItemClaim], call: Call) -> ItemClaim | None:
+        """The first of `claims` that no loss of disks excuses `call` from."""
+        return next((claim for claim in claims if not self.may_be_undone(claim.call, call)), None)
+
+    def clocks_were_wrong(self, committee: str, since: float, until: float) -> bool:
+        wrong = self.upsets(committee, "clocks")
+        return any(each.start < until and since < each.end for each in wrong)
+
+    def is_due(self, item: Item, field: str, call: Call, early_s: float = 0.0) -> bool:
+        """Whether the shard may have seen one of the item's times come, by the end of `call`."""
+        due = item.body["terms"][field] / 1000 - early_s <= call.received
+        return due or self.clocks_were_wrong(item.committee, item.first_sent, call.received)
 
     def _index_request(self, call: Call) -> None:
         if call.kind in ("found", "propose"):
@@ -124,7 +190,7 @@ class History:
     def _index_item_claim(self, claim: ItemClaim) -> None:
         item = self.items.get(claim.item)
         if item is None:
-            if claim.outcome not in ("absent", "interrupted"):
+            if claim.exists:
                 self.never_sent.append(claim)
             return
         item.add_claim(claim)

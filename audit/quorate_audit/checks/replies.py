@@ -1,20 +1,10 @@
 """Checks of one reply at a time: its form, and the proofs that it carries."""
 
 from .. import proofs, wire
+from ..codes import CODES
 from ..record import Call
 from .history import History
 from .rules import Findings, Rule
-
-# From docs/api.md, less the refusals that no request of the load deserves, such as `bad_signature`.
-_CODES = {
-    403: "not_an_opener not_a_voter",
-    404: "no_such_committee no_such_item",
-    409: "stale proposal_ended decision_ended already_voted wrong_epoch frozen wrong_generation "
-    "too_late",
-    410: "interrupted cursor_expired",
-    503: "busy no_leader waiting_for_witnesses waiting_for_replicas disk_full timed_out "
-    "disconnected",
-}
 
 
 def check(history: History, findings: Findings) -> None:
@@ -22,6 +12,11 @@ def check(history: History, findings: Findings) -> None:
     for call in history.record.calls:
         if call.status:
             findings.expect(Rule.REPLY_FORM, call.done or _is_documented_failure(call), call)
+            shut_out = call.refusal == "unauthenticated"
+            if shut_out or call.token is not None:
+                findings.expect(Rule.TOKEN, shut_out and call.token is not None, call)
+        if call.settled and (call in history.forged or call.refusal == "bad_signature"):
+            findings.expect(Rule.SIGNATURE, call in history.forged and not call.done, call)
         if call.done and call.kind == "chain":
             for link in call.reply["links"]:
                 parent = history.epoch(call.committee, wire.epoch_of_link(link)["number"] - 1)
@@ -39,8 +34,12 @@ def check(history: History, findings: Findings) -> None:
 
 
 def _is_documented_failure(call: Call) -> bool:
+    code = CODES.get(call.reply.get("code", "")) if isinstance(call.reply, dict) else None
+    if code is None:
+        return False
+    stale = call.reply["details"].get("outcome") == "stale"
     return (
-        isinstance(call.reply, dict)
-        and call.reply.get("code") in _CODES.get(call.status, "").split()
-        and call.reply.get("error") == ("unknown" if call.status == 503 else "refused")
+        call.status == code.http
+        and call.grpc_status in (None, "ABORTED" if stale else code.grpc)
+        and call.reply["error"] == ("unknown" if call.status == 503 else "refused")
     )

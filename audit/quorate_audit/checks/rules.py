@@ -1,9 +1,10 @@
 """The promises, each split into rules that a record can break, and the count of checks made."""
 
-from collections import defaultdict
+from bisect import bisect_left
+from collections import Counter, defaultdict
 from enum import Enum
 
-from ..record import Call, Wait
+from ..record import Call, Errand, Fault, Wait
 
 
 class Rule(Enum):
@@ -12,7 +13,8 @@ class Rule(Enum):
     FRESH_VERDICT = "P1", "So does a refusal that names the live epoch, and a pending proposal"
     WHOLE_EPOCH = "P2", "Every epoch shown equals one that was signed, field for field"
     ONE_CHAIN = "P3", "Every number and hash shown is on one chain without gaps"
-    PROPOSAL_FATE = "P3", "A proposal is executed only if it is that chain's link, else stale"
+    PROPOSAL_FATE = "P3", "A proposal is executed only if it is that chain's link"
+    PROPOSAL_END = "P3", "It is executed, rejected, withdrawn or expired only as votes and time say"
     STALE_REFUSED = "P3", "A proposal against a replaced epoch is never accepted"
     WINNER_RETRIED = "P3", "A retried winner says executed"
     ONE_JUDGE = "P4", "A decision keeps the epoch that it captured"
@@ -27,11 +29,24 @@ class Rule(Enum):
     ITEM_KEPT = "D", "An acknowledged open, proposal or outcome is in every later answer"
     VOTE_KEPT = "D", "So is an acknowledged vote"
     LISTED = "D", "Pending lists and histories leave nothing out"
-    INTERRUPTED = "D", "Only a shard that lost most disks says interrupted, and that is final"
-    REFUSAL = "Replies", "What was only refused, or never sent, has no effect"
+    RETENTION = "D", "Nothing is past the retention before that much real time has gone by"
+    REFUSAL = "R", "What was only refused, or never sent, has no effect"
+    REFUSAL_FINAL = "R", "After a refusal that cannot clear, no copy takes effect, however late"
+    SHIPPED_CLIENTS = "R", "What a shipped client calls refused never runs, and nothing runs twice"
+    TIMELY = "R", "A request is too late or too far ahead only if most clocks say so"
+    ONE_OUTCOME = "F", "An id has one outcome, though most of its shard's disks went back"
+    ONE_CAPTURE = "F", "And one captured epoch"
+    NO_DENIAL = "F", "What such a shard lost reads interrupted, and never as absent"
+    PRICE = "F", "Only a shard that mostly restarted says interrupted, and only as documented"
+    STAYS_INTERRUPTED = "F", "What it called interrupted never runs"
+    GENERATION = "F", "The generation changes when most of a shard restarts, and only then"
+    SIGNATURE = "Access", "A bad signature is refused, and a good one is not called bad"
+    TOKEN = "Access", "A missing, wrong or retired token is refused, and the valid one is not"
     REPLY_FORM = "Replies", "A reply is done, refused or unknown, with a documented code"
     EVENT_ORDER = "W", "Events come once and in order, and a cursor means the same on all nodes"
     EVENT_MISSED = "W", "A watch from a list's cursor misses no epoch, open or outcome"
+    INBOX = "W", "An inbox lists exactly what its key can still vote on"
+    INBOX_EVENTS = "W", "Its events are the committee's, and miss no decision of that key"
     CHAIN_PROOF = "Proofs", "Every link and chain receipt verifies"
     CERTIFICATE = "Proofs", "Every certificate verifies"
     SERVICE = "Service", "What should go on does, and the fleet recovers, each within 45 s"
@@ -45,16 +60,28 @@ class Rule(Enum):
         return self.value[1]
 
 
-Evidence = Call | Wait
+Evidence = Call | Wait | Errand
 
 
 class Findings:
     def __init__(self) -> None:
-        self.checked_at: defaultdict[Rule, list[float]] = defaultdict(list)
+        self.checks_made: Counter[Rule] = Counter()
+        self.faults_tried: Counter[Rule] = Counter()
+        self._checked_at: defaultdict[Rule, list[float]] = defaultdict(list)
         self.breaches: defaultdict[Rule, list[list[Evidence]]] = defaultdict(list)
 
     def expect(self, rule: Rule, holds: object, subject: Evidence, *earlier: Call | None) -> None:
         """Counts one check of `subject`. `earlier` are the calls that it must agree with."""
-        self.checked_at[rule].append(subject.sent if isinstance(subject, Call) else subject.start)
+        self.checks_made[rule] += 1
+        self._checked_at[rule].append(subject.sent if isinstance(subject, Call) else subject.start)
         if not holds:
             self.breaches[rule].append([subject, *filter(None, earlier)])
+
+    def close_record(self, faults: list[Fault]) -> None:
+        """Counts the faults of one record during which each rule was checked."""
+        while self._checked_at:
+            rule, times = self._checked_at.popitem()
+            times.sort()
+            self.faults_tried[rule] += sum(
+                bisect_left(times, each.start) < bisect_left(times, each.end) for each in faults
+            )

@@ -86,11 +86,14 @@ def _check_nothing_missed(
         if is_new and item.acknowledged and precedes(item.acknowledged, last):
             seen = (item.id, "open") in changes
             findings.expect(Rule.EVENT_MISSED, seen, item.acknowledged.call, first, last)
-        if (is_new or item.id in pending_at_first) and item.ended and precedes(item.ended, last):
-            seen = (item.id, item.ended.outcome) in changes
-            if item.ended.outcome == "executed":
+        if not is_new and item.id not in pending_at_first:
+            continue
+        ended = history.standing((claim for claim in item.claims if claim.is_ending), first)
+        if ended and precedes(ended, last):
+            seen = (item.id, ended.outcome) in changes
+            if ended.outcome == "executed":
                 seen = seen and ("epoch", item.body["next"]["number"]) in changes
-            findings.expect(Rule.EVENT_MISSED, seen, item.ended.call, first, last)
+            findings.expect(Rule.EVENT_MISSED, seen, ended.call, first, last)
 
 
 def _end_of(call: Call) -> int:

@@ -1,0 +1,66 @@
+"""A key's inbox agrees with its committee's lists and events."""
+
+from collections import defaultdict
+
+from .. import wire
+from ..record import Call
+from ..wire import Json
+from .durability import listed_ids, open_throughout
+from .history import History, Item
+from .rules import Findings, Rule
+
+
+def check(history: History, findings: Findings) -> None:
+    streams: defaultdict[tuple[str, int], dict[int, Json]] = defaultdict(dict)
+    for call in history.record.calls:
+        if call.done and call.kind == "events":
+            stream = streams[call.committee, call.reply["cursor"]["generation"]]
+            stream |= {event["cursor"]["sequence"]: event for event in call.reply["events"]}
+    for call in history.record.calls:
+        if call.done and call.kind == "inbox":
+            _check_list(history, findings, call)
+        elif call.done and call.kind == "inbox_events":
+            stream = streams[call.committee, call.request["generation"]]
+            findings.expect(Rule.INBOX_EVENTS, _events_agree(history, call, stream), call)
+
+
+def _has_a_vote(history: History, item: Item, key: str) -> bool:
+    if item.is_decision:
+        judge = item.acknowledged and history.epoch(item.committee, item.acknowledged.judge_number)
+        return bool(judge and wire.weight(judge, {key}))
+    proposed = item.body["next"]
+    parent = history.signed[proposed["parent"]]
+    votes = wire.weight(parent, {key}) or wire.weight(proposed, {key})
+    return bool(votes) or key in wire.added(parent, proposed)
+
+
+def _check_list(history: History, findings: Findings, page: Call) -> None:
+    key, listed = page.request["key"], listed_ids(page)
+    for view in page.reply["decisions"] + page.reply["proposals"]:
+        item = history.items.get(view["id"])
+        outcome = view.get("outcome") or view["tally"]["outcome"]
+        has_voted = any(cast["key"] == key for cast in view["votes"])
+        holds = item and outcome == "open" and not has_voted and _has_a_vote(history, item, key)
+        findings.expect(Rule.INBOX, holds, page)
+    for item in open_throughout(history, page):
+        may_have_voted = key in item.voted("approve", page) | item.voted("reject", page)
+        if _has_a_vote(history, item, key) and not may_have_voted:
+            findings.expect(Rule.INBOX, item.id in listed, page, item.claims[0].call)
+
+
+def _events_agree(history: History, page: Call, stream: dict[int, Json]) -> bool:
+    span = range(page.request["sequence"] + 1, page.reply["cursor"]["sequence"] + 1)
+    places = [event["cursor"]["sequence"] for event in page.reply["events"]]
+    due = {at for at in span if _concerns(history, stream.get(at), page.request["key"])}
+    return (
+        places == sorted(set(places).intersection(span))
+        and due <= set(places)
+        and all(stream.get(at, e) == e for at, e in zip(places, page.reply["events"], strict=True))
+    )
+
+
+def _concerns(history: History, event: Json, key: str) -> bool:
+    if event is None or event["change"] == "epoch_activated":
+        return False
+    item = history.items.get(event["change"]["item"]["id"])
+    return item is not None and item.is_decision and _has_a_vote(history, item, key)

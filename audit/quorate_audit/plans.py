@@ -1,0 +1,62 @@
+"""The faults for each shape of cluster, in order."""
+
+from . import clocks, errands, faults, rollbacks
+from .cluster import Shape
+
+PLANS: dict[Shape, list[faults.Fault]] = {
+    Shape("crashes", nodes=5): [
+        faults.kill_minority,
+        faults.pause_minority,
+        faults.cut_off_minority,
+        faults.wake_alone,
+        faults.shifting_cuts,
+        faults.kill_majority,
+        faults.kill_all,
+        faults.kill_under_ballast,
+        faults.spoil_minority,
+        faults.forgetful_majority,
+        faults.power_cut_with_lost_disks,
+        faults.grow,
+        faults.shrink,
+        faults.power_cut_with_write_off,
+    ],
+    Shape("witnesses", nodes=15): [
+        faults.pause_minority,
+        faults.wake_alone,
+        faults.kill_shard,
+        faults.cut_off_shard,
+        faults.kill_all_but_one_shard,
+        faults.kill_all,
+        faults.wipe_shard,
+        faults.wipe_shard_majority,
+        faults.power_cut_with_lost_shard,
+        faults.destroy_shard,
+    ],
+    Shape("rollbacks", nodes=15, clocks=True): [
+        rollbacks.roll_back_shard_unseen,
+        rollbacks.roll_back_shard_majority,
+        rollbacks.roll_back_shard_and_clocks,
+        rollbacks.roll_back_shard,
+    ],
+    Shape("clocks", nodes=5, clocks=True): [
+        clocks.wrong_minority_clocks,
+        clocks.wrong_majority_clocks,
+        clocks.shorten_retention,
+        clocks.wrong_minority_clocks,
+        clocks.wrong_majority_clocks,
+        faults.kill_all,
+    ],
+    Shape("restores", nodes=5): [
+        errands.trick_shipped_clients,
+        faults.late_copies,
+        faults.rolling_restart,
+        rollbacks.restore_stopped_fleet,
+        rollbacks.restore_fleet_past_rotations,
+    ],
+    Shape("tls", nodes=7, replicas=3, heal_after_s=3, tls=True): [
+        faults.replace_token,
+        faults.outstay_healing,
+        faults.shifting_cuts,
+        faults.remove_and_leave_running,
+    ],
+}

@@ -1,0 +1,129 @@
+"""Translates between the HTTP API's JSON and gRPC's messages, as a node's reflection gives them."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import grpc
+from google.protobuf.descriptor import FieldDescriptor
+from google.protobuf.descriptor_pool import DescriptorPool
+from google.protobuf.message_factory import GetMessageClass
+from grpc_reflection.v1alpha.proto_reflection_descriptor_database import (
+    ProtoReflectionDescriptorDatabase,
+)
+
+from . import wire
+from .record import WRITES, Call
+from .wire import Json
+
+Message = Any
+Field = Any
+
+_KEY_FIELDS = ("key", "voter", "opener", "proposer")
+_ALGORITHMS = {32: "ed25519:", 33: "p256:"}
+
+
+class Messages:
+    def __init__(self, address: str) -> None:
+        with grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
+            pool = DescriptorPool(ProtoReflectionDescriptorDatabase(channel))
+            self._types = {
+                name: GetMessageClass(pool.FindMessageTypeByName(f"quorate.v1.{name}"))
+                for name in ("Request", "RequestBatch", "Response", "ResponseBatch")
+            }
+
+    def request(self, call: Call) -> bytes:
+        return self._encode("Request", _request(call))
+
+    def batch(self, calls: list[Call]) -> bytes:
+        tagged = [{"tag": tag, "request": _request(call)} for tag, call in enumerate(calls)]
+        return self._encode("RequestBatch", {"requests": tagged})
+
+    def response(self, encoded: bytes) -> Json:
+        return _response(self._types["Response"].FromString(encoded))
+
+    def responses(self, encoded: bytes) -> Iterator[Json]:
+        batch: Message = self._types["ResponseBatch"].FromString(encoded)
+        return map(_response, batch.responses)
+
+    def _encode(self, name: str, value: Json) -> bytes:
+        kind = self._types[name]
+        return kind(**_fields(kind.DESCRIPTOR, value)).SerializeToString()
+
+
+def _request(call: Call) -> Json:
+    if call.kind in WRITES:
+        return {call.kind: call.request}
+    given, named = dict(call.request or {}), {"committee": call.committee}
+    topic: Json = named
+    if "key" in given:
+        topic = {"inbox": {name: given.pop(name) for name in ("key", "shard")}}
+    match call.kind:
+        case "epoch":
+            return {"committee": named}
+        case "epochs":
+            return {"committees": given}
+        case "chain" | "history":
+            return {call.kind: named | {"limit": 100} | given}
+        case "decision" | "proposal":
+            return {"item": named | given | {"subject": call.kind, "id": call.item}}
+        case "certificate":
+            return {"certificate": named | {"id": call.item}}
+        case "pending" | "inbox":
+            return {"pending": given | {"topic": topic}}
+        case _:
+            after = {name: given.pop(name) for name in ("generation", "sequence")}
+            return {"events": given | {"topic": topic, "after": after}}
+
+
+def _response(response: Message) -> Json:
+    verdict = response.WhichOneof("answer")
+    [(case, answer)] = _json(getattr(response, verdict)).items()
+    if verdict != "reply":
+        answer = {"error": verdict, "code": case, "details": answer}
+    elif case == "committee":
+        answer = wire.read_of_epoch(answer["epoch"]) | {"generation": answer["generation"]}
+    elif case == "events":
+        for event in answer["events"]:
+            if "epoch_activated" in event["change"]:
+                event["change"] = "epoch_activated"
+    heading = {"tag": response.tag, "served_by": response.served_by}
+    return heading | {"done": verdict == "reply", "answer": answer}
+
+
+def _fields(descriptor: Any, value: Json) -> dict[str, Any]:  # noqa: ANN401
+    fields = ((descriptor.fields_by_name[name], each) for name, each in value.items())
+    return {
+        field.name: [_in(field, x) for x in each] if field.is_repeated else _in(field, each)
+        for field, each in fields
+    }
+
+
+def _in(field: Field, value: Json) -> object:
+    if field.message_type:
+        return _fields(field.message_type, value)
+    if field.enum_type:
+        return f"{field.enum_type.name}_{value}".upper()
+    if field.type == FieldDescriptor.TYPE_BYTES:
+        return bytes.fromhex(value.split(":")[-1])
+    return value
+
+
+def _json(message: Message) -> Json:
+    result: Json = {}
+    for field in message.DESCRIPTOR.fields:
+        name, value = field.name, getattr(message, field.name)
+        if field.is_repeated:
+            result[name] = [_out(field, each) for each in value]
+        elif not field.has_presence or message.HasField(name):
+            result[name] = _out(field, value)
+    return result
+
+
+def _out(field: Field, value: Message) -> Json:
+    if isinstance(value, bytes):
+        return (_ALGORITHMS[len(value)] if field.name in _KEY_FIELDS else "") + value.hex()
+    if field.message_type:
+        return _json(value)
+    if field.enum_type:
+        return field.enum_type.values_by_number[value].name.rsplit("_", 1)[1].lower()
+    return value

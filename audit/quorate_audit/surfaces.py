@@ -1,0 +1,198 @@
+"""The ways to reach a node. Each writes its answer into the call, in the form of the HTTP API."""
+
+import asyncio
+import json
+import ssl
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Any
+
+import aiohttp
+import grpc
+
+from .codes import CODES
+from .protobuf import Messages
+from .record import WRITES, Call
+
+ANSWER_TIMEOUT_S = 15.0
+"""Outlasts a pause, so that what a node says on waking is recorded."""
+GATHER_S = 0.004
+WRONG_NETWORK = 421
+
+_WRITES = {"found": "committees", "open": "decisions", "propose": "proposals", "vote": "votes"}
+_READS = {
+    "epochs": "committees",
+    "epoch": "committees/{committee}",
+    "chain": "committees/{committee}/chain",
+    "decision": "committees/{committee}/decisions/{item}",
+    "certificate": "committees/{committee}/decisions/{item}/certificate",
+    "proposal": "committees/{committee}/proposals/{item}",
+    "pending": "committees/{committee}/pending",
+    "history": "committees/{committee}/history",
+    "events": "committees/{committee}/events",
+    "inbox": "inbox/{key}/{shard}",
+    "inbox_events": "inbox/{key}/{shard}/events",
+    "fleet": "fleet",
+}
+_CHANNEL_OPTIONS = [
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.enable_retries", 0),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 300),
+    ("grpc.max_receive_message_length", -1),
+]
+
+
+@dataclass
+class Access:
+    """What lets a client in. A cluster without TLS needs only its id."""
+
+    network: str
+    authority: str | None = None
+    token: str | None = None
+
+
+def surfaces_for(kind: str) -> list[str]:
+    if kind == "fleet":
+        return ["http"]
+    return ["http", "grpc", "stream", *(["batch"] if kind in WRITES else [])]
+
+
+class Surfaces:
+    def __init__(self, access: Access, urls: dict[int, str], messages: Messages) -> None:
+        self._access = access
+        self._urls = urls
+        self._messages = messages
+        self._channels: dict[int, grpc.aio.Channel] = {}
+        self._gathering: dict[tuple[int, str], tuple[list[Call], asyncio.Task[None]]] = {}
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(
+                limit=0, ssl=ssl.create_default_context(cadata=access.authority)
+            ),
+            timeout=aiohttp.ClientTimeout(total=ANSWER_TIMEOUT_S),
+        )
+
+    async def close(self) -> None:
+        await self._session.close()
+        for channel in self._channels.values():
+            await channel.close()
+
+    async def exchange(self, call: Call) -> None:
+        together = {"batch": self._batch, "stream": self._stream}.get(call.surface)
+        if together and call.token is None:
+            await self._with_others(call, together)
+        elif together:
+            await _unless_cut(together([call]))
+        else:
+            await _unless_cut((self._http if call.surface == "http" else self._grpc)(call))
+
+    async def _with_others(self, call: Call, send: Callable[[list[Call]], Awaitable[None]]) -> None:
+        way = call.node, call.surface
+
+        async def depart() -> None:
+            await asyncio.sleep(GATHER_S)
+            calls, _ = self._gathering.pop(way)
+            if call.node in self._urls and not self._session.closed:
+                await _unless_cut(send(calls))
+
+        if way not in self._gathering:
+            self._gathering[way] = [], asyncio.create_task(depart())
+        calls, departure = self._gathering[way]
+        calls.append(call)
+        await asyncio.shield(departure)
+
+    def _headers(self, call: Call) -> dict[str, str]:
+        token = self._access.token if call.token is None else call.token
+        bearer = {"authorization": f"Bearer {token}"} if token else {}
+        return {"quorate-network": self._access.network} | bearer
+
+    async def _http(self, call: Call) -> None:
+        if call.kind in WRITES:
+            await self._fetch(call, "POST", _WRITES[call.kind], json=call.request)
+        else:
+            given = dict(call.request or {})
+            inbox = {name: given.pop(name, None) for name in ("key", "shard")}
+            path = _READS[call.kind].format(committee=call.committee, item=call.item, **inbox)
+            await self._fetch(call, "GET", path, params=given)
+
+    async def _fetch(self, call: Call, method: str, path: str, **content: Any) -> None:  # noqa: ANN401
+        url, headers = f"{self._urls[call.node]}/v1/{path}", self._headers(call)
+        async with self._session.request(method, url, headers=headers, **content) as response:
+            text = await response.text()
+        if response.status == WRONG_NETWORK:
+            return
+        call.status = response.status
+        call.reply = json.loads(text) if response.content_type == "application/json" else text
+        if served_by := response.headers.get("Quorate-Served-By"):
+            call.served_by = int(served_by)
+
+    async def _batch(self, calls: list[Call]) -> None:
+        whole = Call("batch", "", "", None, calls[0].node, 0, token=calls[0].token)
+        await self._fetch(whole, "POST", "batch", json=[{c.kind: c.request} for c in calls])
+        answers = whole.reply if whole.done else [whole.reply] * len(calls)
+        for call, answer in zip(calls, answers, strict=True):
+            if not whole.done:
+                call.status, call.reply = whole.status, answer
+            elif "reply" in answer:
+                call.status, call.reply = 200, answer["reply"]
+            else:
+                call.status, call.reply = _status_of(answer["code"]), answer
+
+    async def _grpc(self, call: Call) -> None:
+        method: Any = self._channel(call.node).unary_unary("/quorate.v1.Quorate/Call")
+        try:
+            response = await method(self._messages.request(call), **self._options(call))
+        except grpc.aio.AioRpcError as error:
+            response = error.trailing_metadata().get("quorate-response-bin")
+            call.grpc_status = error.code().name
+            if not isinstance(response, bytes):
+                _note_if_unauthenticated([call], error)
+                return
+        self._note(call, self._messages.response(response))
+
+    async def _stream(self, calls: list[Call]) -> None:
+        method: Any = self._channel(calls[0].node).stream_stream("/quorate.v1.Quorate/Exchange")
+        stream = method(iter([self._messages.batch(calls)]), **self._options(calls[0]))
+        unanswered = dict(enumerate(calls))
+        try:
+            async for batch in stream:
+                for response in self._messages.responses(batch):
+                    self._note(unanswered.pop(response["tag"]), response)
+        except grpc.aio.AioRpcError as error:
+            _note_if_unauthenticated(list(unanswered.values()), error)
+
+    def _note(self, call: Call, response: Any) -> None:  # noqa: ANN401
+        call.served_by, call.reply = response["served_by"], response["answer"]
+        call.status = 200 if response["done"] else _status_of(call.reply["code"])
+
+    def _options(self, call: Call) -> dict[str, object]:
+        return {"metadata": tuple(self._headers(call).items()), "timeout": ANSWER_TIMEOUT_S}
+
+    def _channel(self, node: int) -> grpc.aio.Channel:
+        if node not in self._channels:
+            address = self._urls[node].split("//")[1]
+            if authority := self._access.authority:
+                trust = grpc.ssl_channel_credentials(authority.encode())
+                self._channels[node] = grpc.aio.secure_channel(address, trust, _CHANNEL_OPTIONS)
+            else:
+                self._channels[node] = grpc.aio.insecure_channel(address, _CHANNEL_OPTIONS)
+        return self._channels[node]
+
+
+async def _unless_cut(exchange: Awaitable[None]) -> None:
+    try:
+        await exchange
+    except (aiohttp.ClientError, TimeoutError):
+        return
+
+
+def _status_of(code: str) -> int:
+    return CODES[code].http if code in CODES else 500
+
+
+def _note_if_unauthenticated(calls: list[Call], error: grpc.aio.AioRpcError) -> None:
+    """The one refusal that comes before any request is read, and so with no `Response`."""
+    if error.code() == grpc.StatusCode.UNAUTHENTICATED:
+        for call in calls:
+            call.status = 401
+            call.reply = {"error": "refused", "code": "unauthenticated", "details": {}}
