@@ -48,10 +48,8 @@ fn save_shard() {
         }
     }
     save("shard", &[vec![2], shard.checkpoint()].concat());
-    for batch in &shard.log {
-        let mut bytes = vec![3];
-        batch.encode(&mut bytes);
-        save("shard", &bytes);
+    for entry in &shard.log {
+        save("shard", &[&[3], &entry[..]].concat());
     }
 }
 

@@ -2,7 +2,10 @@
 //! mutated ones do something.
 
 use quorate_crypto::{BulkVerifier, PublicKey, SecretKey};
-use quorate_shard::state::{Batch, ShardState, Clocks, FORMAT, LogIndex, ArchiveReader, Settled, Slot};
+use bytes::Bytes;
+use quorate_shard::state::{
+    Answering, ArchiveReader, Clocks, Draft, FORMAT, LogIndex, ShardState, Slot, Snapshot,
+};
 use quorate_protocol::fleet::{Charter, Node, Order, SignedOrder};
 use quorate_protocol::proof::Receipt;
 use quorate_protocol::*;
@@ -141,13 +144,13 @@ impl Story {
 /// A book with its log.
 pub struct Shard {
     pub book: ShardState,
-    pub log: Vec<Batch>,
+    pub log: Vec<Bytes>,
 }
 
 impl Shard {
     /// The shard after the story's past.
     pub fn after_story() -> Self {
-        static SAVED: LazyLock<(Vec<u8>, Vec<Batch>)> = LazyLock::new(|| {
+        static SAVED: LazyLock<(Vec<u8>, Vec<Bytes>)> = LazyLock::new(|| {
             let mut shard = Shard::empty();
             STORY.past.iter().for_each(|request| drop(shard.serve(request).unwrap().unwrap()));
             (shard.checkpoint(), shard.log)
@@ -159,35 +162,42 @@ impl Shard {
 
     pub fn empty() -> Self {
         let charter = &STORY.charter;
-        Self { book: ShardState::new(charter, &charter.roster(), 0, VERIFIER.clone()), log: Vec::new() }
+        let mut book = ShardState::new(charter, &charter.roster(), 0, VERIFIER.clone());
+        book.set_indexed(true);
+        Self { book, log: Vec::new() }
     }
 
     pub fn serve(&mut self, request: &Request) -> Option<Answer> {
-        if let Some(command) = self.book.prepare(request, Clocks::at(NOW)) {
-            self.apply(Batch {
-                clocks: Clocks::at(NOW),
-                commands: vec![command],
-                ..Batch::default()
-            });
+        let mut draft = Draft::new(Clocks::at(NOW), Vec::new());
+        self.book.prepare(request, &mut draft, |message| self.receipt(message));
+        if !draft.is_empty() {
+            self.apply(draft.encode().into());
         }
-        self.book.answer(request, Clocks::at(NOW), self).map(|gated| gated.answer)
+        match self.book.answer(request, Clocks::at(NOW)) {
+            Answering::Done(gated) => Some(gated.answer),
+            Answering::NotYet => None,
+            Answering::Lookup(lookup) => Some(lookup.run(request, self).answer),
+        }
     }
 
-    pub fn apply(&mut self, batch: Batch) {
-        self.log.push(batch.clone());
-        self.book.apply(ledger::EntryId { term: 1, index: self.log.len() as LogIndex }, batch);
+    /// Does nothing with an entry that does not decode.
+    pub fn apply(&mut self, data: Bytes) -> Option<Snapshot> {
+        self.log.push(data.clone());
+        let entry = ledger::EntryId { term: 1, index: self.log.len() as LogIndex };
+        self.book.apply(entry, &data, None).ok()?
     }
 
     pub fn checkpoint(&mut self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        let settled = Settled { index: self.log.len() as LogIndex, time_ms: self.book.time_ms() };
-        self.book.checkpoint(settled, &mut bytes, |_, _, _| {});
+        let (mut draft, mut bytes) = (Draft::default(), Vec::new());
+        draft.ask_for_checkpoint(0);
+        let snapshot = self.apply(draft.encode().into()).expect("the entry asks for one");
+        snapshot.encode(&mut bytes, |_, _, _| {});
         bytes
     }
 
     /// Lets everything expire, and requires that the state can be saved and loaded.
     pub fn wind_down(mut self) {
-        self.apply(Batch { clocks: Clocks::at(2 * NOW), ..Batch::default() });
+        self.apply(Draft::new(Clocks::at(2 * NOW), Vec::new()).encode().into());
         let saved = self.checkpoint();
         self.book.restore(FORMAT, &saved).expect("a book reads its own checkpoint");
     }
@@ -198,7 +208,7 @@ impl ArchiveReader for Shard {
         Ok(None)
     }
 
-    fn archived_after(&self, _: Slot, _: Option<&Id>, _: usize) -> Result<Vec<Vec<u8>>, Failure> {
+    fn archived_after(&self, _: Slot, _: Option<&Id>, _: usize) -> Result<Vec<(Id, Vec<u8>)>, Failure> {
         Ok(Vec::new())
     }
 
@@ -226,7 +236,7 @@ impl ArchiveReader for Shard {
         panic!("{why}")
     }
 
-    fn batch(&self, index: LogIndex) -> Result<Batch, Failure> {
+    fn entry(&self, index: LogIndex) -> Result<Bytes, Failure> {
         Ok(self.log[index as usize - 1].clone())
     }
 

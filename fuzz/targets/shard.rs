@@ -5,7 +5,7 @@
 use quorate_consensus::{Entry, Summary};
 use quorate_fuzz::{Shard, decode, is_admitted};
 use quorate_protocol::Request;
-use quorate_shard::state::{Batch, Command, FORMAT};
+use quorate_shard::state::{Command, FORMAT, commands_in};
 
 /// Leaves out forged foundings, which are checked only where they enter, and counters at their limit.
 fn could_be_logged(command: &Command) -> bool {
@@ -26,10 +26,9 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         2 => drop(Shard::empty().book.restore(FORMAT, bytes)),
         4 => drop(Shard::empty().book.restore(1, bytes)),
         _ => {
-            if let Ok(mut batch) = Batch::decode(bytes) {
-                batch.commands.retain(could_be_logged);
+            if commands_in(bytes).is_ok_and(|commands| commands.iter().all(could_be_logged)) {
                 let mut shard = Shard::after_story();
-                shard.apply(batch);
+                shard.apply(bytes.to_vec().into());
                 shard.wind_down();
             }
         }

@@ -1,6 +1,7 @@
 //! The disk work that a replica hands out, and what it knows of the room left.
 
 use crate::repair::Reply;
+use crate::shard::{Encoded, Encoding};
 use crate::{Output, Stop};
 use quorate_protocol::NodeId;
 use quorate_store::{Error, Loan, Store, Supply};
@@ -28,6 +29,7 @@ pub struct Job {
 enum Work {
     Store(quorate_store::Job),
     Loan(NodeId, Reply, Box<Loan>),
+    Encoding(Encoding),
 }
 
 /// The result of a [`Job`], for [`Core::handle_done`](crate::Core::handle_done).
@@ -37,6 +39,7 @@ pub(crate) enum Outcome {
     Log(quorate_store::Done),
     Witness(quorate_store::Done),
     Loan(NodeId, Reply, Supply),
+    Encoded(Encoded),
 }
 
 impl Job {
@@ -49,6 +52,10 @@ impl Job {
         Self { lane: Lane::Reader, work: Work::Loan(to, reply, loan.into()) }
     }
 
+    pub(crate) fn of_encoding(encoding: Encoding) -> Self {
+        Self { lane: Lane::Background, work: Work::Encoding(encoding) }
+    }
+
     pub fn lane(&self) -> Lane {
         self.lane
     }
@@ -59,6 +66,7 @@ impl Job {
             Work::Store(job) if self.lane == Lane::Witness => Outcome::Witness(job.run()),
             Work::Store(job) => Outcome::Log(job.run()),
             Work::Loan(to, reply, loan) => Outcome::Loan(to, reply, loan.run()),
+            Work::Encoding(encoding) => Outcome::Encoded(encoding.run()),
         })
     }
 }

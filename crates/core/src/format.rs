@@ -1,9 +1,7 @@
-//! How consensus's entries, states and summaries are stored: one byte of version, then postcard.
+//! How consensus's entries and states are stored: one byte of version, then postcard.
 
 use crate::Stop;
-use quorate_consensus::Summary;
 use quorate_protocol::stored::Unreadable;
-use quorate_shard::state::FORMAT;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Consensus's types have not changed, so an entry has the same bytes on every replica.
@@ -16,18 +14,10 @@ pub(crate) fn encode(value: &impl Serialize, to: &mut Vec<u8>) {
     *to = postcard::to_extend(value, std::mem::take(to)).expect("stored values serialise");
 }
 
-/// Starts a checkpoint, whose version is that of the book which follows.
-pub(crate) fn begin_checkpoint(summary: &Summary, to: &mut Vec<u8>) {
-    encode(summary, to);
-    to[0] = FORMAT;
-}
-
 /// Returns the value and the bytes that follow it.
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Stop> {
     match bytes {
-        [VERSION..=FORMAT, body @ ..] => {
-            Ok(postcard::take_from_bytes(body).map_err(Unreadable::from)?)
-        }
+        [VERSION, body @ ..] => Ok(postcard::take_from_bytes(body).map_err(Unreadable::from)?),
         [] | [0, ..] => Err(Unreadable::NoVersion.into()),
         [newer, ..] => Err(Unreadable::Newer(*newer).into()),
     }

@@ -2,9 +2,10 @@
 
 use crate::repair::RepairMessage;
 use crate::rewind::Numbering;
-use crate::shard::{EntryId, Group};
 use bytes::Bytes;
-use quorate_protocol::{Answer, Millis, NodeId, Unknown, Verified};
+use quorate_protocol::{Answer, NodeId, Unknown, Verified};
+pub(crate) use quorate_shard::Vitals;
+use quorate_shard::{Group, StateHash};
 use serde::{Deserialize, Serialize};
 
 /// No frame is larger. Most are far smaller: one is closed once it passes a megabyte.
@@ -16,14 +17,6 @@ pub struct Frame {
     pub(crate) vitals: Vitals,
     pub(crate) numbering: Numbering,
     pub(crate) messages: Vec<Message>,
-}
-
-/// What every frame tells of its sender.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Vitals {
-    pub wall_ms: Millis,
-    pub disk_low: bool,
-    pub stopping: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -65,8 +58,7 @@ pub(crate) enum Message {
     /// The hash of the sender's checkpoint after an entry.
     StateHash {
         group: Group,
-        entry: EntryId,
-        hash: u64,
+        hash: StateHash,
     },
     Ping,
     Pong,

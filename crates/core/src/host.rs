@@ -3,19 +3,16 @@
 use crate::disk::LogDisk;
 use crate::frame::{Call, Message, Vitals};
 use crate::outbox::Outbox;
-use crate::peers::Peers;
-use crate::{Now, Settings, Ticket};
-use quorate_crypto::{BulkVerifier, Hash};
-use quorate_protocol::fleet::Roster;
+use crate::{Now, Settings};
+use quorate_crypto::Hash;
 use quorate_protocol::proof::Receipt;
-use quorate_protocol::{Answer, NodeId, Response, Verified};
+use quorate_protocol::{Answer, NodeId, Response, ShardId};
+pub(crate) use quorate_shard::{Caller, Origin, Pending};
+use quorate_shard::{Context, Peers};
 use quorate_store::Health;
 use quorate_witness::Witness;
 use rand::rngs::SmallRng;
-use std::sync::Arc;
 
-/// How long a request may take, beyond any wait that it asked for.
-const PATIENCE_MS: u64 = 2000;
 /// Up to this many nodes, each may connect to all. Beyond it, calls to strangers follow the relay.
 const FULL_MESH_NODES: usize = 64;
 const MAX_HOPS: u8 = 12;
@@ -23,8 +20,9 @@ const MAX_HOPS: u8 = 12;
 pub(crate) struct Host {
     pub settings: Settings,
     pub network: Hash,
-    pub first_roster: Arc<Roster>,
-    pub verifier: Arc<BulkVerifier>,
+    pub shard_settings: quorate_shard::Settings,
+    /// The shard of the fleet committee.
+    pub fleet_shard: ShardId,
     pub now: Now,
     pub rng: SmallRng,
     pub disk: LogDisk,
@@ -33,57 +31,13 @@ pub(crate) struct Host {
     pub outbox: Outbox,
     /// Requests that a shard gave back because it stopped leading. The router finds them a new way.
     pub returned: Vec<Pending>,
-    /// What is left of this step's allowance for answers that scan or read the disk.
-    pub effort_left: u32,
+    /// Whether leaders may start new entries in this step.
+    pub may_seal: bool,
     pub elections_won: u64,
     /// Set before a planned stop.
     pub handing_over: bool,
     /// Set while a base is damaged that no peer has. Only another leader can refill a follower then.
     pub lacks_a_base: bool,
-}
-
-/// Who waits for an answer, and until when.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Caller {
-    pub origin: Origin,
-    pub until: u64,
-    /// A copy of the request may still be on its way, or in the tail of a deposed leader's log.
-    pub in_doubt: bool,
-}
-
-#[derive(Debug, Clone, Copy)]
-pub(crate) enum Origin {
-    Client(Ticket),
-    Peer { node: NodeId, id: u64 },
-}
-
-pub(crate) struct Pending {
-    pub caller: Caller,
-    pub request: Verified,
-}
-
-impl Caller {
-    /// The end of the wait that the request asked for.
-    pub fn waits_until(&self) -> u64 {
-        self.until.saturating_sub(PATIENCE_MS)
-    }
-}
-
-impl Pending {
-    pub fn new(now: u64, origin: Origin, request: Verified) -> Self {
-        // A leader gives up a little before the node that forwarded, so that its reason gets through.
-        let head_start = if matches!(origin, Origin::Peer { .. }) { PATIENCE_MS / 8 } else { 0 };
-        let until = now + u64::from(request.wait_ms()) + PATIENCE_MS - head_start;
-        Self { caller: Caller { origin, until, in_doubt: false }, request }
-    }
-
-    /// What the caller may be told of `answer`, which is about one copy of the request.
-    pub fn settle(&self, answer: Answer) -> Answer {
-        match answer {
-            Err(failure) if self.caller.in_doubt => Err(failure.with_copy_in_flight(&self.request)),
-            answer => answer,
-        }
-    }
 }
 
 impl Host {
@@ -94,6 +48,22 @@ impl Host {
     /// The monotonic clock.
     pub fn clock(&self) -> u64 {
         self.now.monotonic_ms
+    }
+
+    /// What a shard is told of this node.
+    pub fn context(&self) -> Context<'_> {
+        Context {
+            settings: &self.shard_settings,
+            now: self.now,
+            peers: &self.peers,
+            roster: self.witness.roster(),
+            roster_is_current: self.witness.is_sure(self.fleet_shard),
+            written_off: self.witness.written_off(),
+            disk_is_low: self.disk.is_low,
+            is_handing_over: self.handing_over,
+            lacks_a_base: self.lacks_a_base,
+            may_seal: self.may_seal,
+        }
     }
 
     pub fn reply(&mut self, caller: Caller, answer: Answer) {
@@ -146,9 +116,5 @@ impl Host {
 
     pub fn receipt(&self, message: &[u8]) -> Receipt {
         Receipt::new(&self.settings.key, message)
-    }
-
-    pub fn disk_is_low(&self, node: NodeId) -> bool {
-        if node == self.id() { self.disk.is_low } else { self.peers.disk_is_low(node) }
     }
 }

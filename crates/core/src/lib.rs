@@ -12,10 +12,9 @@
 //!
 //! # The way of a request
 //!
-//! `router` takes it to the leader of its shard, here or on another node. `shard::leader` seals it
-//! into a batch, waits until that is committed and applied, and asks the book for the answer.
-//! `shard::gate` holds the answer until the fleet has witnessed every epoch that it reveals, and
-//! `outbox` sends it back. `fleet` answers what concerns no single shard, and reads epochs from the
+//! `router` takes it to the leader of its shard, here or on another node. That is a
+//! [`quorate_shard::Replica`], which `shard` joins to the store and the witness, and `outbox` sends
+//! its answer back. `fleet` answers what concerns no single shard, and reads epochs from the
 //! witnesses when a shard cannot. `repair` fetches damaged records from other nodes.
 
 mod disk;
@@ -28,7 +27,6 @@ mod metrics;
 mod node_core;
 mod outbox;
 mod pace;
-mod peers;
 mod repair;
 mod rewind;
 mod router;
@@ -40,6 +38,7 @@ pub use disk::{Done, Job, Lane};
 pub use frame::{Frame, FrameError, MAX_FRAME_BYTES};
 pub use metrics::Metrics;
 pub use node_core::Core;
-pub use outbox::{Output, Ticket};
-pub use settings::{Now, Settings, Tuning};
+pub use outbox::Output;
+pub use quorate_shard::{Now, Ticket};
+pub use settings::{Settings, Tuning};
 pub use stop::Stop;

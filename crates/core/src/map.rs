@@ -12,7 +12,7 @@ pub(crate) fn network(host: &Host, shards: &Shards, losses: &Losses) -> NetworkV
     let (charter, roster) = (&host.settings.charter, host.witness.roster());
     let shard_view = |shard| {
         let placement = host.witness.placement(shard);
-        let known_leader = shards.get(&shard).and_then(|local| local.core.raft.leader());
+        let known_leader = shards.get(&shard).and_then(|local| local.raft().leader());
         let mut replicas: Vec<_> = placement.nodes().collect::<BTreeSet<_>>().into_iter().collect();
         replicas.sort_by_key(|node| {
             (Some(*node) != known_leader, Some(node) != roster.planned(shard).first())
@@ -51,7 +51,7 @@ impl AllowedPeers {
         // A learner is in no placement, but an election by every replica waits for it.
         let members = hosted
             .values()
-            .filter_map(|local| local.core.raft.membership())
+            .filter_map(|local| local.raft().membership())
             .flat_map(|it| it.members());
         let is_removed = |id: &NodeId| *id < roster.next_id() && roster.node(*id).is_none();
         let lingering: BTreeSet<_> = placed.chain(members).filter(is_removed).collect();

@@ -14,7 +14,7 @@ use crate::stop::unless_damaged;
 use crate::{Done, Frame, Job, Lane, Metrics, Now, Output, Settings, Stop, Ticket};
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::ledger::Placement;
-use quorate_protocol::{NodeId, Refusal, Route, ShardId, Verified};
+use quorate_protocol::{Name, NodeId, Refusal, Route, ShardId, Verified};
 use quorate_store::{Disk, Options, Store, quarantine};
 use quorate_witness::{Effect, Event, Setup, Witness};
 use rand::rngs::SmallRng;
@@ -26,9 +26,6 @@ use std::sync::Arc;
 const HOUSEKEEPING_MS: u64 = 100;
 /// What one step applies, over all shards.
 const APPLY_BYTES_PER_STEP: usize = 1 << 20;
-
-/// What one step spends on costly reads, so that an audit or a flood of them does not stall the node.
-const EFFORT_PER_STEP: u32 = 16;
 
 /// One node. See the [crate documentation](crate).
 pub struct Core {
@@ -88,6 +85,17 @@ impl Core {
             founding: first_roster.clone(),
             contacts,
         };
+        let shard_settings = quorate_shard::Settings {
+            id,
+            key: settings.key.clone(),
+            charter: charter.clone(),
+            first_roster,
+            verifier,
+            checkpoint_bytes: tuning.checkpoint_bytes,
+            checkpoint_ms: tuning.checkpoint_ms,
+            heal_after_ms: tuning.heal_after_ms,
+            consensus: tuning.consensus.clone(),
+        };
         let mut replica = Self {
             router: Router::new(rng.random()),
             rewinds: Rewinds::new(start),
@@ -95,16 +103,16 @@ impl Core {
             host: Host {
                 witness: Witness::open(setup, disk, now.monotonic_ms)?,
                 network: charter.network(),
+                fleet_shard: Name::fleet().shard(charter.shards),
                 settings,
-                first_roster,
-                verifier,
+                shard_settings,
                 now,
                 rng,
                 disk: LogDisk::new(store),
                 peers: Default::default(),
                 outbox: Default::default(),
                 returned: Vec::new(),
-                effort_left: 0,
+                may_seal: true,
                 elections_won: 0,
                 handing_over: false,
                 lacks_a_base: false,
@@ -164,7 +172,7 @@ impl Core {
         self.handle(now, |Self { host, shards, router, .. }| {
             host.peers.close(host.clock(), node);
             host.witness.peer_down(node);
-            shards.values_mut().for_each(|shard| shard.core.raft.peer_down(host.clock(), node));
+            shards.values_mut().for_each(|shard| shard.handle_peer_down(host.clock(), node));
             router.handle_peer_down(host, node);
             Ok(())
         });
@@ -173,11 +181,16 @@ impl Core {
     pub fn handle_done(&mut self, now: Now, Done(outcome): Done) {
         self.jobs_out -= 1;
         self.pace.count_input(1);
-        self.handle(now, |Self { host, repairs, .. }| {
+        self.handle(now, |Self { host, shards, repairs, .. }| {
             match outcome {
                 Outcome::Witness(done) => host.witness.handle_disk(host.clock(), done)?,
                 Outcome::Log(done) => host.disk.finish(host.clock(), done)?,
                 Outcome::Loan(to, reply, supply) => repairs.handle_loan(host, to, reply, supply),
+                Outcome::Encoded(encoded) => {
+                    if let Some(shard) = shards.get_mut(&encoded.group.shard) {
+                        shard.handle_encoded(host, encoded)?;
+                    }
+                }
             }
             repairs.has_news |= host.health().damaged > 0;
             Ok(())
@@ -234,12 +247,12 @@ impl Core {
             Message::Consensus { group, message } => {
                 if let Some(shard) = self.host_group(group)? {
                     shard.handle_message(now, from, message);
-                    if shard.core.raft.is_contradicted() {
+                    if shard.raft().is_contradicted() {
                         tracing::error!(
                             shard = group.shard,
                             "the shard lost what this replica holds; copying it anew"
                         );
-                        self.close(group.shard);
+                        self.close(group.shard)?;
                         self.host.disk.store.set_aside(group.id())?;
                         self.host.disk.store.drop_group(group.id());
                         self.host_group(group)?;
@@ -247,11 +260,11 @@ impl Core {
                 }
             }
             Message::Witness(message) => self.host.witness.handle_message(now, from, *message)?,
-            Message::StateHash { group, entry, hash } => {
+            Message::StateHash { group, hash } => {
                 if let Some(shard) =
-                    self.shards.get_mut(&group.shard).filter(|shard| shard.core.group == group)
+                    self.shards.get_mut(&group.shard).filter(|shard| shard.group() == group)
                 {
-                    shard.handle_state_hash(&self.host, from, entry, hash)?;
+                    shard.handle_state_hash(&self.host.context(), from, hash)?;
                 }
             }
             Message::Ping => self.host.outbox.send(from, Message::Pong),
@@ -263,7 +276,7 @@ impl Core {
 
     /// This node's replica of `group`, started empty if need be, unless the shard was rebuilt since.
     fn host_group(&mut self, group: Group) -> Result<Option<&mut Shard>, Stop> {
-        let hosted = self.shards.get(&group.shard).map(|shard| shard.core.group);
+        let hosted = self.shards.get(&group.shard).map(|shard| shard.group());
         if hosted != Some(group) {
             if group.shard >= self.host.settings.charter.shards
                 || hosted.is_some_and(|hosted| hosted.lineage > group.lineage)
@@ -272,46 +285,40 @@ impl Core {
             {
                 return Ok(None);
             }
-            self.close(group.shard);
+            self.close(group.shard)?;
             self.shards.insert(group.shard, Shard::open(&mut self.host, group, None)?);
         }
         Ok(self.shards.get_mut(&group.shard))
     }
 
-    fn close(&mut self, shard: ShardId) {
-        if let Some(mut closed) = self.shards.remove(&shard) {
-            closed.resign(&mut self.host);
-        }
+    fn close(&mut self, shard: ShardId) -> Result<(), Stop> {
+        self.shards.remove(&shard).map_or(Ok(()), |closed| closed.close(&mut self.host))
     }
 
     /// Starts, informs or closes the local replica, as the fleet's record of a shard's placement asks.
     fn follow_placement(&mut self, shard: ShardId, placement: &Placement) -> Result<(), Stop> {
-        if self.shards.get(&shard).is_some_and(|local| local.core.group.lineage < placement.lineage)
-        {
-            self.close(shard);
+        if self.shards.get(&shard).is_some_and(|local| local.group().lineage < placement.lineage) {
+            self.close(shard)?;
         }
         if let Some(local) = self.shards.get(&shard)
             && unless_damaged(local.is_rival_of(&self.host, placement))? == Some(true)
         {
-            self.host.disk.store.drop_group(local.core.group.id());
-            self.close(shard);
+            self.host.disk.store.drop_group(local.group().id());
+            self.close(shard)?;
         }
         if placement.nodes().any(|node| node == self.host.id()) {
             self.host_group(Group { shard, lineage: placement.lineage })?;
         }
-        self.shards.entry(shard).and_modify(|local| local.learn_placement(placement));
+        self.shards.entry(shard).and_modify(|local| local.handle_placement(placement));
         self.map_changed = true;
         Ok(())
     }
 
     fn obey_orders(&mut self) -> Result<(), Stop> {
-        let gone = self.host.witness.written_off();
-        if gone.contains(&self.host.id()) {
+        if self.host.witness.written_off().contains(&self.host.id()) {
             return Err(Stop::WrittenOff);
         }
-        self.shards
-            .values_mut()
-            .for_each(|shard| shard.core.raft.set_written_off(gone.iter().copied()));
+        self.shards.values_mut().for_each(|shard| shard.handle_write_offs(&self.host.context()));
         (0..self.host.settings.charter.shards)
             .try_for_each(|shard| self.follow_placement(shard, &self.host.witness.placement(shard)))
     }
@@ -346,7 +353,6 @@ impl Core {
         }
         self.router.advance(&mut self.host, &mut self.shards);
         let mut budget = APPLY_BYTES_PER_STEP;
-        self.host.effort_left = EFFORT_PER_STEP;
         // Shards take turns to go first, so that none can use up the step's allowances every time.
         self.steps += 1;
         let first = self.steps % self.shards.len().max(1);
@@ -416,7 +422,7 @@ impl Core {
         host.disk.measure(host.clock(), host.settings.tuning.disk_reserve_bytes)?;
         host.disk.store.set_retention(host.witness.roster().retention_ms());
         let is_copying = |shard: &&Shard| {
-            shard.leads() && shard.core.raft.membership().is_some_and(|it| !it.learners.is_empty())
+            shard.leads() && shard.raft().membership().is_some_and(|it| !it.learners.is_empty())
         };
         let mut moves = shards.values().filter(is_copying).count();
         shards.values_mut().try_for_each(|shard| shard.tick(host, &mut moves))?;
@@ -424,10 +430,10 @@ impl Core {
             shards.extract_if(.., |_, shard| shard.is_retired(host)).collect::<Vec<_>>()
         {
             tracing::info!(shard, "the shard has left this node");
-            host.disk.store.drop_group(retired.core.group.id());
+            host.disk.store.drop_group(retired.group().id());
         }
         if self.housekeeping_at.is_multiple_of(GREET_EVERY_MS) {
-            let groups = shards.values().filter_map(|shard| shard.core.raft.membership());
+            let groups = shards.values().filter_map(|shard| shard.raft().membership());
             let mut members = BTreeSet::from_iter(groups.flat_map(|group| group.members()));
             members.remove(&host.id());
             members.into_iter().for_each(|node| host.outbox.send(node, Message::Pong));

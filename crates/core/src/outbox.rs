@@ -1,16 +1,13 @@
 //! What a step gives back.
 
-use crate::Job;
 use crate::frame::{Frame, Message, Vitals};
 use crate::rewind::Rewinds;
+use crate::{Job, Ticket};
 use quorate_protocol::fleet::Node;
 use quorate_protocol::{NodeId, Response};
 use std::collections::BTreeMap;
 
 const FULL_FRAME_BYTES: usize = 1 << 20;
-
-/// The caller's name for a request. It comes back with the response.
-pub type Ticket = u64;
 
 #[derive(Default)]
 pub struct Output {

@@ -78,18 +78,17 @@ impl Router {
         pending: Pending,
     ) {
         let pending = match shards.get_mut(&shard) {
-            Some(local) => local.offer(host, pending),
+            Some(local) => local.offer(pending),
             None => Some(pending),
         };
         let Some(pending) = pending else { return };
         if let Origin::Peer { node, id } = pending.caller.origin {
             let local = shards.get(&shard);
-            let leader = local
-                .and_then(|local| local.core.raft.leader())
-                .filter(|leader| *leader != host.id());
+            let leader =
+                local.and_then(|local| local.raft().leader()).filter(|leader| *leader != host.id());
             let why = local
                 .filter(|_| leader.is_none())
-                .map_or(Unknown::NoLeader { shard }, Shard::hindrance);
+                .map_or(Unknown::NoLeader { shard }, |local| local.hindrance());
             return host.call(
                 node,
                 id,
@@ -124,7 +123,7 @@ impl Router {
                 way.silent_since = None;
                 way.waiting
                     .drain(..)
-                    .for_each(|routed| assert!(local.offer(host, routed.pending).is_none()));
+                    .for_each(|routed| assert!(local.offer(routed.pending).is_none()));
                 continue;
             }
             way.silent_since.get_or_insert(now);
@@ -191,7 +190,7 @@ impl Router {
     /// Resends, gives up, and hands reads to the witnesses.
     pub fn tick(&mut self, host: &mut Host, shards: &Shards) {
         let now = host.clock();
-        let leader = |shard| shards.get(&shard).and_then(|local: &Shard| local.core.raft.leader());
+        let leader = |shard| shards.get(&shard).and_then(|local: &Shard| local.raft().leader());
         self.recall(host, |routed| {
             now >= routed.resend_at.min(routed.pending.caller.until)
                 || leader(routed.shard).is_some_and(|it| it != routed.to)
@@ -203,11 +202,10 @@ impl Router {
                     way.waiting.extract_if(.., |routed| reads_epochs(&routed.pending.request));
                 self.stranded.extend(reads.map(|routed| (shard, routed.pending)));
             }
-            let local = shards
-                .get(&shard)
-                .filter(|local| local.leads() || local.core.raft.leader().is_none());
+            let local =
+                shards.get(&shard).filter(|local| local.leads() || local.raft().leader().is_none());
             let why = local
-                .map(Shard::hindrance)
+                .map(|local| local.hindrance())
                 .or_else(|| way.why.clone())
                 .unwrap_or(Unknown::NoLeader { shard });
             for late in way.waiting.extract_if(.., |routed| now >= routed.pending.caller.until) {
@@ -235,7 +233,7 @@ impl Way {
             return None;
         }
         let is_usable = |node: &NodeId| *node != own && !host.peers.is_down(now, *node);
-        if let Some(leader) = local.and_then(|local| local.core.raft.leader()) {
+        if let Some(leader) = local.and_then(|local| local.raft().leader()) {
             return Some(leader).filter(is_usable);
         }
         if let Some(guess) = self.guess.filter(is_usable).filter(|_| local.is_none()) {

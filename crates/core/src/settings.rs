@@ -1,8 +1,8 @@
 //! What the caller chooses for a replica.
 
 use quorate_crypto::SecretKey;
+use quorate_protocol::NodeId;
 use quorate_protocol::fleet::Charter;
-use quorate_protocol::{Millis, NodeId};
 use std::sync::Arc;
 
 #[derive(Clone)]
@@ -46,11 +46,4 @@ impl Default for Tuning {
             segment_bytes: quorate_store::Options::default().segment_bytes,
         }
     }
-}
-
-/// The caller's two clocks. Timers use the first; the second is one vote on what time it is.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Now {
-    pub monotonic_ms: u64,
-    pub wall_ms: Millis,
 }

@@ -1,7 +1,8 @@
 //! Why a replica cannot go on.
 
 use crate::disk::LOG_DIR;
-use quorate_protocol::{NodeId, ShardId};
+use quorate_protocol::NodeId;
+use quorate_shard::Fault;
 use quorate_store::Error;
 use quorate_witness::STORE_DIR as WITNESS_DIR;
 
@@ -19,19 +20,15 @@ pub enum Stop {
     Unreadable { store: &'static str, problem: String },
     #[error("the fleet committee has written this node off; it can only join again as a new node")]
     WrittenOff,
-    #[error(
-        "shard {shard} differs from a majority of its replicas at entry {index}; empty the data directory to refill it"
-    )]
-    Diverged { shard: ShardId, index: u64 },
     /// Open the replica again. Like any start, that one catches up before it counts.
     #[error(
         "node {peer} has heard more from this process than it has said, so its memory was restored"
     )]
     Rewound { peer: NodeId },
-    #[error("shard {shard} made an entry of {bytes} bytes, which no log can hold; this is a bug")]
-    EntryTooLarge { shard: ShardId, bytes: usize },
     #[error("stored data has format {0}, which a later release wrote")]
     NewerFormat(u8),
+    #[error(transparent)]
+    Shard(Fault),
     #[error(transparent)]
     Disk(Error),
 }
@@ -70,5 +67,15 @@ impl From<std::io::Error> for Stop {
     /// Consensus passes the errors of its history back as I/O errors.
     fn from(error: std::io::Error) -> Self {
         error.downcast().unwrap_or_else(|error| Self::Disk(Error::Io(error)))
+    }
+}
+
+impl From<Fault> for Stop {
+    fn from(fault: Fault) -> Self {
+        match fault {
+            Fault::Unreadable(why) => why.into(),
+            Fault::History(error) => error.into(),
+            fault => Self::Shard(fault),
+        }
     }
 }

@@ -1,3 +1,53 @@
-//! One replica of one shard.
+//! One replica of one shard, as a closed machine: inputs in, outputs out, and nothing shared.
+//!
+//! A shard is a Raft group that owns a range of committee names. A committee's rotations, opens and
+//! votes share its one log, so log order settles which epoch judges what. A [`Replica`] joins that
+//! log ([`quorate_consensus`]) to the [`state`] that it feeds, and does a leader's work while it leads.
+//! It has no socket, thread, file or clock, and knows nothing of the node's other shards.
+//!
+//! # The host's duties
+//!
+//! 1. **Feed it** what happened: [`Replica::offer`] for a request, and the `handle_*` methods.
+//! 2. **Call [`Replica::advance`],** then and at [`Replica::next_deadline`], and [`Replica::tick`] a
+//!    few times a second. Both take a [`Context`], which is what the node knows at that moment.
+//! 3. **Drain [`Replica::output`].** Perform each [`Effect`] in order, and report those that say so.
+//!
+//! # The way of a vote
+//!
+//! The leader queues it. When the host lets it *seal*, it prepares the whole queue into one entry, and
+//! proposes that. Every replica applies the entry once it is committed. The leader's answer then waits
+//! at the *gate*, until a majority of the fleet has witnessed whatever epoch it reveals. For nearly
+//! every vote that was long ago.
+//!
+//! # Left out
+//!
+//! Nothing here is slow. An answer that needs the disk leaves as a [`Read`], and a checkpoint as a
+//! [`Checkpoint`]; the host runs both on other threads. Followers answer no request, and there are no
+//! leases, so no answer rests on a clock.
 
+#![warn(missing_docs)]
+
+mod agreement;
+mod checkpoint;
+mod clocks;
+mod context;
+mod fault;
+mod group;
+mod leader;
+mod output;
+mod peers;
+mod pending;
+mod replica;
+mod replicated;
 pub mod state;
+
+pub use agreement::StateHash;
+pub use checkpoint::{Checkpoint, Checkpointed, Replay, summary_of};
+pub use context::{Context, Now, Settings};
+pub use fault::Fault;
+pub use group::Group;
+pub use leader::{Read, ReadDone, Witnessing};
+pub use output::{Effect, Output};
+pub use peers::{Peers, Vitals};
+pub use pending::{Caller, Origin, Pending, Ticket};
+pub use replica::Replica;

@@ -9,7 +9,7 @@ use crate::Message;
 
 /// Pairs a request with its answer. It is unique within one start of a witness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
-pub struct Token(pub(crate) u64);
+pub struct Token(pub u64);
 
 #[derive(Debug)]
 pub enum Effect {

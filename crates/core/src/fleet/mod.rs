@@ -172,7 +172,7 @@ pub(crate) fn publish_status(host: &mut Host, shards: &Shards) -> Result<(), Sto
     let room = MAX_STATUS_BYTES - 4 * host.settings.charter.shards as usize;
     let replicas = shards
         .values()
-        .filter(|shard| shard.is_member(host))
+        .filter(|shard| shard.is_member(host.id()))
         .take(room / 64 - 1)
         .map(|shard| shard.report(host))
         .collect();
@@ -184,8 +184,11 @@ pub(crate) fn publish_status(host: &mut Host, shards: &Shards) -> Result<(), Sto
         damaged: host.health().damaged,
         replicas,
     };
-    let stuck =
-        shards.iter().filter(|(_, it)| it.is_stuck(host)).map(|(shard, _)| *shard).collect();
+    let stuck = shards
+        .iter()
+        .filter(|(_, it)| it.is_stuck(&host.context()))
+        .map(|(shard, _)| *shard)
+        .collect();
     let mut bytes = Vec::new();
     let roster_version = host.witness.roster().version();
     format::encode(&Status { fleet_epoch, roster_version, stuck, report }, &mut bytes);

@@ -68,7 +68,7 @@ pub(crate) fn voting<'a>(
     host: &'a Host,
     shards: &'a Shards,
 ) -> impl Iterator<Item = &'a quorate_consensus::Raft> {
-    let rafts = shards.values().map(|shard| &shard.core.raft);
+    let rafts = shards.values().map(|shard| shard.raft());
     rafts.filter(|raft| raft.membership().is_some_and(|it| it.is_voter(host.id())))
 }
 
@@ -78,8 +78,8 @@ pub(crate) fn lacks(host: &Host, shards: &Shards) -> Vec<ShardId> {
     let names_us = |placement: &Placement| placement.nodes().any(|node| node == host.id());
     let is_lacking = |shard: &ShardId| {
         let placement = host.witness.placement(*shard);
-        let local = shards.get(shard).filter(|it| it.core.group.lineage >= placement.lineage);
-        let raft = local.map(|local| &local.core.raft);
+        let local = shards.get(shard).filter(|it| it.group().lineage >= placement.lineage);
+        let raft = local.map(|local| local.raft());
         let votes = raft.and_then(|it| it.membership()).is_some_and(|it| it.is_voter(host.id()));
         // A witness that has just caught up may not yet know that the newest placement was witnessed.
         let is_named = || {
@@ -98,7 +98,7 @@ pub(crate) fn lacks(host: &Host, shards: &Shards) -> Vec<ShardId> {
 
 /// Whether this node leads `shard`, and counts on a bare majority of its voters for want of the rest.
 pub(crate) fn is_at_risk(host: &Host, shard: &Shard) -> bool {
-    let raft = &shard.core.raft;
+    let raft = shard.raft();
     let Some(membership) = raft.membership().filter(|_| shard.leads()) else { return false };
     let followers = raft.status().followers;
     let counts = |node: &&NodeId| {

@@ -27,8 +27,8 @@ impl Repairs {
         for (to, place, want, prefix) in std::mem::take(&mut self.asks) {
             let (store, id, is_current) = match place {
                 Place::Log(group) => {
-                    let local = shards.get(&group.shard).filter(|it| it.core.group == group);
-                    let leads = local.is_some_and(|it| it.core.raft.role() == Role::Leader);
+                    let local = shards.get(&group.shard).filter(|it| it.group() == group);
+                    let leads = local.is_some_and(|it| it.raft().role() == Role::Leader);
                     (&host.disk.store, group.id(), leads)
                 }
                 Place::Ledger(shard) if shard < host.settings.charter.shards => {
@@ -37,7 +37,7 @@ impl Repairs {
                 Place::Ledger(_) => continue,
             };
             let shared = match (place, prefix) {
-                (Place::Log(it), Some(Prefix::Log(end))) if it.holds(host, shards, end)? => {
+                (Place::Log(it), Some(Prefix::Log(end))) if crate::shard::holds(it, host, shards, end)? => {
                     end.index
                 }
                 (Place::Ledger(it), Some(Prefix::Ledger(end)))

@@ -121,10 +121,9 @@ impl Repairs {
             }
             let found = host.disk.store.recover(group.id()).map_err(Stop::from);
             match unless_damaged(found.and_then(|it| Shard::open(host, group, Some(&it))))? {
-                Some(shard) => shards
-                    .insert(group.shard, shard)
-                    .iter_mut()
-                    .for_each(|older| older.resign(host)),
+                Some(shard) => {
+                    shards.insert(group.shard, shard).map_or(Ok(()), |older| older.close(host))?
+                }
                 None => drop(self.closed.insert(group)),
             }
         }
@@ -194,7 +193,7 @@ impl Repairs {
 
 /// What a rebuild has left behind is never read again.
 fn is_left_behind(host: &Host, shards: &Shards, group: Group) -> bool {
-    let hosted = shards.get(&group.shard).map_or(0, |it| it.core.group.lineage);
+    let hosted = shards.get(&group.shard).map_or(0, |it| it.group().lineage);
     hosted.max(host.witness.placement(group.shard).lineage) > group.lineage
 }
 
@@ -202,7 +201,7 @@ fn is_left_behind(host: &Host, shards: &Shards, group: Group) -> bool {
 fn holders(host: &mut Host, shards: &Shards, place: Place, first: Option<NodeId>) -> Vec<NodeId> {
     let nodes: BTreeSet<NodeId> = match place {
         Place::Log(group) => {
-            let membership = shards.get(&group.shard).and_then(|it| it.core.raft.membership());
+            let membership = shards.get(&group.shard).and_then(|it| it.raft().membership());
             let members = membership.into_iter().flat_map(|it| it.members());
             members.chain(host.witness.placement(group.shard).nodes()).collect()
         }
@@ -223,7 +222,9 @@ fn holders(host: &mut Host, shards: &Shards, place: Place, first: Option<NodeId>
 fn prefix(host: &Host, shards: &Shards, place: Place, want: &Want) -> Result<Option<Prefix>, Stop> {
     let Some(index) = want.needs_same_log_through() else { return Ok(None) };
     Ok(match place {
-        Place::Log(group) => group.position_reaching(host, shards, index)?.map(Prefix::Log),
+        Place::Log(group) => {
+            crate::shard::position_reaching(group, host, shards, index)?.map(Prefix::Log)
+        }
         Place::Ledger(shard) => host.witness.head_over(shard, want.entries())?.map(Prefix::Ledger),
     })
 }

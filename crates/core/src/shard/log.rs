@@ -5,7 +5,8 @@ use crate::host::Host;
 use crate::router::Shards;
 use crate::stop::unless_damaged;
 use crate::{Stop, format};
-use quorate_consensus::{Chunk, Entry, History, Index, Position, Restored, Summary, Write};
+use quorate_consensus::{Chunk, Entry, History, Index, Position, Restored, Write};
+use quorate_shard::summary_of;
 use quorate_store::{RecoveredGroup, Store};
 use std::io;
 
@@ -34,7 +35,7 @@ impl Log<'_> {
         }
         let checkpoint = found.checkpoint.as_ref().map(|it| &it.bytes[..]);
         if let Some(bytes) = checkpoint {
-            restored.summary = format::decode::<Summary>(bytes)?.0;
+            restored.summary = summary_of(bytes)?;
         }
         let mut next = restored.summary.index + 1;
         while next <= found.last_index {
@@ -48,7 +49,7 @@ impl Log<'_> {
     fn chunk(&self, offset: u64, max_bytes: usize) -> Result<Chunk, Stop> {
         let id = self.group.id();
         let base = self.store.base(id).expect("consensus asks for a base only if there is one");
-        let summary = format::decode(&self.store.read_base(id, base.index, 0, SUMMARY_BYTES)?)?.0;
+        let summary = summary_of(&self.store.read_base(id, base.index, 0, SUMMARY_BYTES)?)?;
         Ok(Chunk {
             summary,
             total: base.size,
@@ -58,32 +59,48 @@ impl Log<'_> {
     }
 }
 
-impl Group {
-    /// An entry at or after `index` in this node's log, whether or not its replica has started.
-    pub fn position_reaching(
-        self,
-        host: &Host,
-        shards: &Shards,
-        index: Index,
-    ) -> Result<Option<Position>, Stop> {
-        let last = host.disk.store.last_index(self.id());
-        let mut places = [index, index + 1, last].into_iter().filter(|at| *at >= index);
-        places.find_map(|at| self.position(host, shards, at).transpose()).transpose()
-    }
+/// An entry at or after `index` in this node's log, whether or not its replica has started.
+pub(crate) fn position_reaching(
+    group: Group,
+    host: &Host,
+    shards: &Shards,
+    index: Index,
+) -> Result<Option<Position>, Stop> {
+    let last = host.disk.store.last_index(group.id());
+    let mut places = [index, index + 1, last].into_iter().filter(|at| *at >= index);
+    places.find_map(|at| position(group, host, shards, at).transpose()).transpose()
+}
 
-    pub fn holds(self, host: &Host, shards: &Shards, entry: Position) -> Result<bool, Stop> {
-        Ok(self.position(host, shards, entry.index)? == Some(entry))
-    }
+pub(crate) fn holds(
+    group: Group,
+    host: &Host,
+    shards: &Shards,
+    entry: Position,
+) -> Result<bool, Stop> {
+    Ok(position(group, host, shards, entry.index)? == Some(entry))
+}
 
-    fn position(self, host: &Host, shards: &Shards, at: Index) -> Result<Option<Position>, Stop> {
-        let local = shards.get(&self.shard).filter(|it| it.core.group == self);
-        let (known, store) = (local.and_then(|it| it.core.raft.position(at)), &host.disk.store);
-        let kept = store.first_index(self.id())..=store.last_index(self.id());
-        if known.is_some() || !kept.contains(&at) {
-            return Ok(known);
-        }
-        let entries = unless_damaged(Log { store, group: self }.read(at, 0))?;
-        Ok(entries.map(|entries| entries[0].position()))
+fn position(
+    group: Group,
+    host: &Host,
+    shards: &Shards,
+    at: Index,
+) -> Result<Option<Position>, Stop> {
+    let local = shards.get(&group.shard).filter(|it| it.group() == group);
+    let (known, store) = (local.and_then(|it| it.raft().position(at)), &host.disk.store);
+    let kept = store.first_index(group.id())..=store.last_index(group.id());
+    if known.is_some() || !kept.contains(&at) {
+        return Ok(known);
+    }
+    let entries = unless_damaged(Log { store, group }.read(at, 0))?;
+    Ok(entries.map(|entries| entries[0].position()))
+}
+
+/// Damage is repaired meanwhile, so to consensus it is only a delay.
+fn as_io(stop: Stop) -> io::Error {
+    match stop {
+        Stop::Damaged { .. } => io::ErrorKind::WouldBlock.into(),
+        stop => io::Error::other(stop),
     }
 }
 
@@ -93,11 +110,11 @@ impl History for Log<'_> {
     }
 
     fn entries(&self, from: Index, max_bytes: usize) -> io::Result<Vec<Entry>> {
-        self.read(from, max_bytes).map_err(io::Error::other)
+        self.read(from, max_bytes).map_err(as_io)
     }
 
     fn base_chunk(&self, offset: u64, max_bytes: usize) -> io::Result<Chunk> {
-        self.chunk(offset, max_bytes).map_err(io::Error::other)
+        self.chunk(offset, max_bytes).map_err(as_io)
     }
 }
 

@@ -12,8 +12,9 @@ mod grown;
 mod v1;
 mod v2;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use std::{collections::VecDeque, sync::Arc};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 /// A version of the stored layouts, for `#[serde(with)]`.
 pub struct Version<const N: u8>;
@@ -179,15 +180,15 @@ impl<T: Read<N>, const N: u8> Read<N> for Option<T> {
 }
 
 /// A map from numbers, which have one layout.
-impl<T: Write<N>, const N: u8> Write<N> for std::collections::BTreeMap<u64, T> {
+impl<K: Serialize, T: Write<N>, const N: u8> Write<N> for BTreeMap<K, T> {
     fn write<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         to.collect_map(self.iter().map(|(key, value)| (key, InLayout::<_, N>(value))))
     }
 }
 
-impl<T: Read<N>, const N: u8> Read<N> for std::collections::BTreeMap<u64, T> {
+impl<K: DeserializeOwned + Ord, T: Read<N>, const N: u8> Read<N> for BTreeMap<K, T> {
     fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let all = Vec::<(u64, InLayout<T, N>)>::deserialize(from)?;
+        let all = Vec::<(K, InLayout<T, N>)>::deserialize(from)?;
         Ok(all.into_iter().map(|(key, value)| (key, value.0)).collect())
     }
 }

@@ -1,243 +1,258 @@
 //! How things stand for a request.
 
-use super::past::{Found, ReadAhead};
-use super::{ArchiveReader, Clocks, LoggedVote, Novelty, ShardState};
+use super::decision::Decision;
+use super::lists::Window;
+use super::lookup::Search;
+use super::{Clocks, Lookup, Novelty, ProposalState, ShardState};
 use quorate_protocol::fleet::SignedOrder;
-use quorate_protocol::proof::Chain;
-use quorate_protocol::reply::{Change, CommitteeView, Opened, Outcome};
+use quorate_protocol::reply::{Change, CommitteeView, Opened};
 use quorate_protocol::{
-    Answer, Choice, Cursor, Epoch, EpochNumber, Failure, Id, Millis, Name, Open, Proposal, Refusal,
-    Reply, Request, Signed, Subject, Terms, Topic, Vote,
+    Answer, Cursor, Epoch, Failure, Id, Millis, Name, Proposal, Refusal, Reply, Request, Signed,
+    Subject, Topic, Unknown, Vote,
 };
 use std::sync::Arc;
 
-/// An answer that may leave the shard only once the fleet has witnessed `reveals` records of the ledger.
+/// An answer that may leave the shard only once the fleet has witnessed enough of the ledger.
 #[derive(Debug)]
 pub struct Gated {
+    /// What the caller is told.
     pub answer: Answer,
+    /// How many records of the ledger it reveals.
     pub reveals: u64,
+}
+
+/// What memory can say of a request.
+pub enum Answering {
+    /// Its answer.
+    Done(Gated),
+    /// It has not run, and now could. Prepare it again.
+    NotYet,
+    /// The answer needs the disk.
+    Lookup(Box<Lookup>),
 }
 
 /// `Ok(None)` means that the request is acceptable but has not run.
 type Standing = Result<Option<Reply>, Failure>;
 
 impl ShardState {
-    /// The answer to `request`, or nothing if it has not run and now could: prepare it again.
-    ///
-    /// The caller must know that this book holds everything committed before the request arrived.
-    pub fn answer(
-        &self,
-        request: &Request,
-        clocks: Clocks,
-        past: &impl ArchiveReader,
-    ) -> Option<Gated> {
+    /// The caller must know that this state holds everything committed before the request arrived.
+    pub fn answer(&self, request: &Request, clocks: Clocks) -> Answering {
         let now = self.no_earlier(clocks);
-        // Only an answer about one decision is free of the live epoch, so only it need not wait for it.
-        let mut captured_at = None;
-        let mut recall = |committee, id: &Id| {
-            let found = self.recall_decision(committee, id, past)?;
-            captured_at = found.as_ref().map(|found| found.reveals);
-            Ok::<_, Failure>(found)
-        };
-        let mut require = |committee, id: &Id| {
-            recall(committee, id)?
-                .ok_or_else(|| Failure::from(self.absence(Subject::Decision, id, past)))
-        };
-        let standing = match request {
-            Request::Vote(vote) if vote.subject == Subject::Decision => {
-                require(vote.committee, &vote.id).and_then(|found| answer_vote(&found, vote))
+        let answering = match *request {
+            Request::Vote(Vote { committee, subject: Subject::Decision, id, .. })
+            | Request::Item { committee, subject: Subject::Decision, id, .. }
+            | Request::Certificate { committee, id } => {
+                self.answer_decision(request, committee, id, now)
             }
-            Request::Item { committee, subject: Subject::Decision, id, .. } => {
-                require(*committee, id).map(|found| {
-                    Some(Reply::Decision(Box::new(found.decision.view(&found.captured))))
-                })
+            Request::Open(ref open) => {
+                self.answer_decision(request, open.body.committee, open.body.id(), now)
             }
-            Request::Certificate { committee, id } => require(*committee, id)
-                .and_then(|found| found.certificate(past))
-                .map(|certificate| Some(Reply::Certificate(Box::new(certificate)))),
-            Request::Open(open) => {
-                let id = open.body.id();
-                recall(open.body.committee, &id)
-                    .and_then(|found| self.answer_open(found, &open.body, &id, now, past))
+            Request::Vote(Vote { committee, id, .. }) | Request::Item { committee, id, .. } => {
+                self.answer_proposal_item(request, committee, id, Refusal::NoSuchItem)
             }
-            Request::Vote(vote) => {
-                self.answer_proposal_item(vote.committee, &vote.id, Some(vote), past)
+            Request::Propose(ref proposal) => self.answer_proposal(request, proposal, now),
+            Request::Found(ref link) => {
+                Ok(self.done(request, self.answer_founding(link.epoch(), now.reached_ms)))
             }
-            Request::Item { committee, id, .. } => {
-                self.answer_proposal_item(*committee, id, None, past)
+            Request::Order(ref order) => {
+                Ok(self.done(request, self.answer_order(order, now.reached_ms)))
             }
-            Request::Propose(proposal) => self.answer_proposal(proposal, now, past),
-            Request::Found(link) => self.answer_founding(link.epoch(), now.reached_ms),
-            Request::Order(order) => self.answer_order(order, now.reached_ms),
-            Request::Committee { committee } => {
-                self.live(*committee).map(|live| Some(self.committee_reply(live)))
-            }
+            Request::Committee { committee } => self.slot_of(committee).map(|slot| {
+                self.done(
+                    request,
+                    Ok(Some(self.committee_reply(&self.committee(slot).live().epoch))),
+                )
+            }),
             Request::Chain { committee, from, limit, times } => {
-                self.answer_chain(*committee, *from, *limit, *times, past)
+                let links =
+                    self.saved.ledger.links().filter(|it| it.epoch().committee() == committee);
+                let search =
+                    Search::Chain { from, limit, times, at_the_gate: links.cloned().collect() };
+                self.lookup(committee, search, self.reveals(Some(committee)))
             }
-            Request::Pending { topic, after, limit } => {
-                self.pending(topic, *after, *limit).map(Some)
+            Request::Pending { ref topic, after, limit } => {
+                Ok(self.done(request, self.pending(topic, Window { after, limit }).map(Some)))
             }
             Request::History { committee, after, limit } => {
-                self.history(*committee, *after, *limit, past).map(Some)
+                self.slot_of(committee).and_then(|slot| {
+                    let (page, gate) = self.begin_history(slot, Window { after, limit });
+                    self.lookup(
+                        committee,
+                        Search::History(page),
+                        self.reveals(Some(committee)).max(gate),
+                    )
+                })
             }
-            Request::Events { topic, after, .. } => return Some(self.answer_events(topic, *after)),
+            Request::Events { ref topic, after, .. } => {
+                Ok(Answering::Done(self.answer_events(topic, after)))
+            }
             Request::Committees { .. } | Request::Network | Request::Fleet | Request::Roster => {
-                Err(Refusal::invalid("no shard answers this request").into())
+                Err(Refusal::invalid("no shard answers this request"))
             }
         };
-        let reveals = captured_at.unwrap_or_else(|| match request {
-            Request::Order(_) => self.reveals(None),
-            Request::Vote(Vote { id, .. }) | Request::Item { id, .. } => {
-                self.reveals(request.committee()).max(self.gate_of_id(id))
-            }
-            _ => self.reveals(request.committee()),
-        });
-        Some(self.gated(standing.transpose()?, reveals))
+        answering.unwrap_or_else(|refusal| self.done(request, Err(refusal.into())))
     }
 
-    /// Holds an answer for `reveals`, for the generation, and for any ending that it lists.
-    fn gated(&self, answer: Answer, reveals: u64) -> Gated {
-        let last_gate = |ids: &mut dyn Iterator<Item = &Id>| {
-            ids.map(|id| self.gate_of_id(id)).max().unwrap_or(0)
+    /// An answer that reveals the live epoch of the request's committee.
+    fn done(&self, request: &Request, standing: Standing) -> Answering {
+        let about = request.committee().filter(|_| !matches!(request, Request::Order(_)));
+        self.done_at(standing, self.reveals(about))
+    }
+
+    fn done_at(&self, standing: Standing, reveals: u64) -> Answering {
+        let gated = standing.transpose().map(|answer| self.gated(answer, reveals));
+        gated.map_or(Answering::NotYet, Answering::Done)
+    }
+
+    fn lookup(&self, committee: Name, search: Search, reveals: u64) -> Result<Answering, Refusal> {
+        let (slot, generation_position) = (self.slot_of(committee)?, self.saved.recovery.position);
+        let refusal = match &search {
+            Search::Archived { otherwise, .. } => self.gate_of_failure(otherwise),
+            _ => 0,
         };
+        Ok(Answering::Lookup(Box::new(Lookup {
+            committee,
+            slot,
+            live: self.committee(slot).live().number,
+            recall: self.recall(),
+            search,
+            reveals: reveals.max(refusal).max(generation_position),
+            generation_position,
+        })))
+    }
+
+    /// Holds an answer for `reveals`, and for any ending that it lists.
+    fn gated(&self, answer: Answer, reveals: u64) -> Gated {
         let listed = match &answer {
-            // An overwritten tail may hold the request, and a rollback would bring that back.
-            Err(Failure::Refused(Refusal::TooLate { .. })) => self.saved.ledger.mark_of_term(),
-            _ if self.saved.endings.gates.is_empty() => 0,
-            Ok(Reply::Proposal(view)) => self.gate_of_id(&view.id),
-            Ok(Reply::Items(page)) => {
-                let decisions = page.decisions.iter().map(|view| &view.id);
-                last_gate(&mut decisions.chain(page.proposals.iter().map(|view| &view.id)))
-            }
+            Err(failure) => self.gate_of_failure(failure),
+            Ok(Reply::Proposal(view)) => self.last_gate([&view.id].into_iter()),
             Ok(Reply::Events(page)) => {
-                last_gate(&mut page.events.iter().filter_map(|event| match &event.change {
+                self.last_gate(page.events.iter().filter_map(|event| match &event.change {
                     Change::Item { id, .. } => Some(id),
                     Change::EpochActivated => None,
                 }))
             }
             _ => 0,
         };
-        Gated { answer, reveals: reveals.max(listed).max(self.saved.recovery.position) }
+        self.gated_by(answer, reveals.max(listed))
     }
 
-    fn gate_of_id(&self, id: &Id) -> u64 {
-        self.serials.get(id).map_or(0, |serial| self.gate_of(*serial))
+    /// Every answer reveals the generation too.
+    pub(super) fn gated_by(&self, answer: Answer, reveals: u64) -> Gated {
+        Gated { answer, reveals: reveals.max(self.saved.recovery.position) }
     }
 
-    /// The answer to a logged vote that counted. It spares [`ShardState::answer`]'s search for id and key.
-    pub fn answer_counted(
-        &self,
-        LoggedVote { decision, seat, choice }: LoggedVote,
-    ) -> Option<Gated> {
-        let decision = &self.saved.decisions[self.find_decision(decision)?];
-        let mut reveals = self.committee(decision.slot).pinned(decision.epoch).position;
-        if decision.outcome != Outcome::Open {
-            reveals = reveals.max(self.gate_of(decision.serial));
+    /// An overwritten tail may hold a request that is too late here, and a rollback would bring that back.
+    fn gate_of_failure(&self, failure: &Failure) -> u64 {
+        let is_late = matches!(failure, Failure::Refused(Refusal::TooLate { .. }));
+        if is_late { self.saved.ledger.mark_of_term() } else { 0 }
+    }
+
+    /// The ledger position that the endings of these items wait for.
+    pub(super) fn last_gate<'a>(&self, ids: impl Iterator<Item = &'a Id>) -> u64 {
+        if self.saved.endings.gates.is_empty() {
+            return 0;
         }
-        let is_counted = decision.votes.choice_of(seat, choice == Choice::Withdraw) == Some(choice);
-        is_counted.then(|| self.gated(Ok(Reply::Voted(decision.tally())), reveals))
+        let serials = ids.filter_map(|id| {
+            let decision = self.decisions.by_id(id).map(|decision| decision.serial);
+            decision.or_else(|| self.proposal_serials.get(id).copied())
+        });
+        serials.map(|serial| self.gate_of(serial)).max().unwrap_or(0)
     }
 
-    /// Roughly what an answer costs, in reads of the disk. It is 0 for one that is a lookup in memory.
-    pub fn effort(&self, request: &Request) -> u32 {
-        let may_be_archived =
-            |id: &Id| !self.could_be_accepted(id) && !self.serials.contains_key(id);
-        match request {
-            Request::Vote(Vote { id, .. }) | Request::Item { id, .. } => may_be_archived(id).into(),
-            Request::Open(open) => {
-                let Terms { submit_by_ms, generation, .. } = open.body.terms;
-                (submit_by_ms <= self.saved.time_ms || generation != self.saved.generation).into()
-            }
-            Request::Certificate { .. } | Request::History { .. } | Request::Chain { .. } => 4,
-            Request::Pending { .. } => 2,
-            Request::Events { after: Some(after), .. } => {
-                (self.saved.events.saturating_sub(after.sequence) > 1000).into()
-            }
-            _ => 0,
-        }
-    }
-
+    /// What happened after the cursor.
     pub fn answer_events(&self, topic: &Topic, after: Option<Cursor>) -> Gated {
-        let exists = topic.committee().map_or(Ok(0), |name| self.slot_of(name));
-        let events = exists.and_then(|_| self.events(topic, after));
+        let events = self.events(topic, after);
         let answer = events.map(|events| Reply::Events(Box::new(events))).map_err(Failure::from);
         self.gated(answer, self.reveals(topic.committee()))
     }
 
     /// The position of a committee's live epoch, or with no committee, of everything.
     fn reveals(&self, committee: Option<Name>) -> u64 {
-        match committee {
-            Some(name) => self.slot_of(name).map_or(0, |slot| self.committee(slot).live().position),
-            None => self.saved.ledger.last_change(),
-        }
-    }
-
-    fn live(&self, committee: Name) -> Result<&Arc<Epoch>, Failure> {
-        Ok(&self.committee(self.slot_of(committee)?).live().epoch)
+        let Some(name) = committee else { return self.saved.ledger.last_change() };
+        self.slot_of(name).map_or(0, |slot| self.committee(slot).live().ledger_position)
     }
 
     fn committee_reply(&self, epoch: &Arc<Epoch>) -> Reply {
         Reply::Committee(CommitteeView { epoch: epoch.clone(), generation: self.saved.generation })
     }
 
-    fn answer_open(
+    /// Only an answer about one decision is free of the live epoch, so only it need not wait for it.
+    fn answer_decision(
         &self,
-        found: Option<Found<'_>>,
-        open: &Open,
-        id: &Id,
+        request: &Request,
+        committee: Name,
+        id: Id,
         now: Clocks,
-        past: &impl ArchiveReader,
-    ) -> Standing {
-        let Some(Found { decision, captured, .. }) = found else {
-            let Err(refusal) = self.check_open(open, id, now) else { return Ok(None) };
-            return Err(self.ignorance(Subject::Decision, id, past).unwrap_or(refusal).into());
+    ) -> Result<Answering, Refusal> {
+        let slot = self.slot_of(committee)?;
+        let found = |decision: &Decision, reveals| {
+            let captured = self.epoch(slot, decision.epoch);
+            match captured.filter(|_| !matches!(request, Request::Certificate { .. })) {
+                Some(captured) => {
+                    Ok(self.done_at(about_decision(request, decision, captured), reveals))
+                }
+                None => {
+                    let search = Search::Resident(Box::new(decision.clone()), captured.cloned());
+                    self.lookup(committee, search, reveals)
+                }
+            }
         };
-        Ok(Some(Reply::Opened(Opened { epoch_hash: captured.hash(), tally: decision.tally() })))
+        if let Some(decision) = self.decisions.by_id(&id).filter(|it| it.slot == slot) {
+            return found(decision, decision.ledger_position.max(self.gate_of(decision.serial)));
+        }
+        if let Some(decision) = self.ended.find(slot, &id) {
+            return found(&decision, 0);
+        }
+        let is_new = self.could_be_accepted(&id) && !self.spent.contains(&id);
+        let otherwise = match request {
+            // It shares its fingerprint with another, and waits to be too late.
+            Request::Open(_) if self.could_be_accepted(&id) && !is_new => Unknown::Busy.into(),
+            Request::Open(open) => match self.check_open(&open.body, id, now) {
+                Ok(_) => return Ok(Answering::NotYet),
+                Err(refusal) => refusal.into(),
+            },
+            _ => Refusal::NoSuchItem.into(),
+        };
+        if is_new {
+            return Ok(self.done(request, Err(otherwise)));
+        }
+        let search = Search::Archived { subject: Subject::Decision, id, otherwise };
+        self.lookup(committee, search, self.reveals(Some(committee)))
     }
 
     fn answer_proposal_item(
         &self,
+        request: &Request,
         committee: Name,
-        id: &Id,
-        vote: Option<&Vote>,
-        past: &impl ArchiveReader,
-    ) -> Standing {
-        let rotation = self
-            .recall_proposal(committee, id, past)?
-            .ok_or_else(|| self.absence(Subject::Proposal, id, past))?;
-        let novelty = vote.map(|vote| rotation.check_vote(vote)).transpose()?;
-        if let (Some(vote), Some(Novelty::New)) = (vote, novelty) {
+        id: Id,
+        otherwise: Refusal,
+    ) -> Result<Answering, Refusal> {
+        let reveals = self.reveals(Some(committee));
+        let Some(proposal) = self.proposal_of(committee, &id) else {
+            let search =
+                Search::Archived { subject: Subject::Proposal, id, otherwise: otherwise.into() };
+            return self.lookup(committee, search, reveals);
+        };
+        let standing = about_proposal(request, proposal);
+        if let (Request::Vote(vote), Ok(None)) = (request, &standing) {
             self.check_signature(vote.endorsement(), &vote.message())?;
         }
-        Ok((novelty != Some(Novelty::New)).then(|| Reply::Proposal(Box::new(rotation.view()))))
+        Ok(self.done_at(standing, reveals.max(self.last_gate([&id].into_iter()))))
     }
 
     fn answer_proposal(
         &self,
+        request: &Request,
         signed: &Signed<Proposal>,
         now: Clocks,
-        past: &impl ArchiveReader,
-    ) -> Standing {
+    ) -> Result<Answering, Refusal> {
         let proposal = &signed.body;
         let Err(refusal) = self.check_proposal(proposal, now) else {
             self.check_signature(signed.endorsement(), &proposal.message())?;
-            return Ok(None);
+            return Ok(Answering::NotYet);
         };
-        let (committee, id) = (proposal.next.committee(), proposal.id());
-        let mut found = self.recall_proposal(committee, &id, past)?.map(|it| it.view());
-        if found.is_none() && matches!(refusal, Refusal::Stale { .. }) {
-            let winner = self.recall_winner(committee, proposal.next.number(), &id, past)?;
-            found = winner.map(|it| it.view());
-        }
-        let why = || match refusal {
-            // It may have run and been dropped, and then neither of these is the reason.
-            Refusal::TooLate { .. } | Refusal::Interrupted => {
-                self.ignorance(Subject::Proposal, &id, past).unwrap_or(refusal)
-            }
-            _ => refusal,
-        };
-        Ok(Some(Reply::Proposal(Box::new(found.ok_or_else(why)?))))
+        self.answer_proposal_item(request, proposal.next.committee(), proposal.id(), refusal)
     }
 
     fn answer_founding(&self, epoch: &Arc<Epoch>, now: Millis) -> Standing {
@@ -256,33 +271,24 @@ impl ShardState {
             self.saved.roster.as_ref().and_then(|roster| roster.version_made_by(&signed.order));
         Ok(Some(Reply::Ordered { roster_version: made.ok_or(refusal)? }))
     }
-
-    fn answer_chain(
-        &self,
-        committee: Name,
-        from: EpochNumber,
-        limit: u32,
-        times: bool,
-        past: &impl ArchiveReader,
-    ) -> Standing {
-        let live = self.live(committee)?.number();
-        let at_the_gate = |number| {
-            let mut links = self.saved.ledger.links();
-            links
-                .find(|link| {
-                    link.epoch().number() == number && link.epoch().committee() == committee
-                })
-                .cloned()
-        };
-        let mut witnessed = ReadAhead::new(past, committee);
-        let link = |number| at_the_gate(number).map_or_else(|| witnessed.link(number), Ok);
-        Ok(Some(Reply::Chain(Box::new(Chain::page(from, limit, times, live, link, |message| {
-            past.receipt(message)
-        })?))))
-    }
 }
 
-fn answer_vote(Found { decision, captured, .. }: &Found<'_>, vote: &Vote) -> Standing {
-    let (_, novelty) = decision.check_vote(captured, vote)?;
-    Ok((novelty == Novelty::Counted).then(|| Reply::Voted(decision.tally())))
+/// The answer to a vote, an open or a read, from its decision alone.
+pub(super) fn about_decision(request: &Request, decision: &Decision, captured: &Epoch) -> Standing {
+    let tally = decision.tally();
+    Ok(match request {
+        Request::Vote(vote) => {
+            let (_, novelty) = decision.check_vote(captured, vote)?;
+            (novelty == Novelty::Counted).then_some(Reply::Voted(tally))
+        }
+        Request::Open(_) => Some(Reply::Opened(Opened { epoch_hash: captured.hash(), tally })),
+        _ => Some(Reply::Decision(Box::new(decision.view(captured)))),
+    })
+}
+
+/// The answer to a vote, a proposal or a read, from its proposal alone.
+pub(super) fn about_proposal(request: &Request, proposal: &ProposalState) -> Standing {
+    let is_new =
+        matches!(request, Request::Vote(vote) if proposal.check_vote(vote)? == Novelty::New);
+    Ok((!is_new).then(|| Reply::Proposal(Box::new(proposal.view()))))
 }

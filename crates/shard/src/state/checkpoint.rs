@@ -1,129 +1,164 @@
-//! Saving and loading a book, and moving ended items out of memory.
+//! Saving and loading the state, and moving ended items to the archive.
+//!
+//! Every replica takes a checkpoint after the same entry, so no quorum could hide a pause. The state
+//! therefore only copies its open decisions, and shares the rest with a [`Snapshot`], which any
+//! thread can sort and encode.
 
+use super::arena::Arena;
+use super::decision::Decision;
+use super::ended::{Block, Ended};
+use super::ids::Spent;
+use super::lookup::Item;
 use super::retention::Horizon;
-use super::{Decision, FIRST_PROPOSAL, LogIndex, ProposalState, Saved, Settled, ShardState, Slot};
+use super::stored::{Image, Row};
+use super::{LogIndex, OutcomeNumber, ProposalState, Saved, Serial, ShardState, Slot};
 use quorate_protocol::Id;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::stored::Unreadable;
-use std::borrow::Cow;
+use std::ops::Range;
+use std::sync::Arc;
 
-/// A decision or a proposal, as the archive records it.
-pub(super) enum Item<'a> {
-    Decision(Cow<'a, Decision>),
-    Proposal(Cow<'a, ProposalState>),
+/// The state after one entry, and what leaves it for the archive there.
+pub struct Snapshot {
+    saved: Saved,
+    decisions: Vec<Decision>,
+    next_decision: Serial,
+    spent: Spent,
+    ended: Vec<Arc<Block>>,
+    /// The outcomes that go to the archive. Later ones stay in the checkpoint.
+    archiving: Range<OutcomeNumber>,
+    retired: Vec<Item>,
+    stamp: u64,
 }
 
-pub struct Checkpoint {
+/// What the store must know of an encoded [`Snapshot`].
+#[derive(Debug, Clone, Copy)]
+pub struct Encoded {
     /// See [`ShardState::forgotten_before`].
     pub stamp: u64,
-    /// The earliest entry that holds a signature of a decision still in memory.
+    /// The earliest entry that holds a signature of a decision that is not archived.
     pub oldest_needed: Option<LogIndex>,
+    /// The last outcome in the archive.
+    pub archived: OutcomeNumber,
+}
+
+impl Snapshot {
+    /// Hands each item that leaves to `archive`, and appends the state to `bytes`.
+    pub fn encode(self, bytes: &mut Vec<u8>, mut archive: impl FnMut(Slot, &Id, &[u8])) -> Encoded {
+        let Self { saved, decisions, next_decision, spent, archiving, stamp, .. } = self;
+        let (mut open, mut ended, mut record) = (Vec::new(), Vec::new(), Vec::new());
+        let mut in_order = Vec::from_iter(decisions.iter().map(|it| (it.serial, it)));
+        in_order.sort_unstable_by_key(|(serial, _)| *serial);
+        in_order.iter().for_each(|(_, decision)| Row::encode(decision, 0, &mut open));
+        let mut oldest_needed = in_order.first().map(|(_, decision)| decision.opened_at);
+        for (number, row) in self.ended.iter().flat_map(|block| block.rows()) {
+            if archiving.contains(&number) {
+                archive(row.slot(), row.id(), row.record());
+            } else if number >= archiving.end {
+                ended.extend_from_slice(row.as_bytes());
+                let opened_at = row.decode().expect("it was encoded or checked here").opened_at;
+                oldest_needed = Some(opened_at.min(oldest_needed.unwrap_or(LogIndex::MAX)));
+            }
+        }
+        for item in &self.retired {
+            record.clear();
+            item.encode(&mut record);
+            archive(item.slot(), item.id(), &record);
+        }
+        let archived = archiving.end - 1;
+        Image { saved, next_decision, open, archived, ended, spent }.encode(bytes);
+        Encoded { stamp, oldest_needed, archived }
+    }
 }
 
 impl ShardState {
-    /// Hands the items that memory no longer needs to `archive`, then appends the state to `bytes`.
-    ///
-    /// This changes the state, so every replica must do it at the same index.
-    pub fn checkpoint(
-        &mut self,
-        settled: Settled,
-        bytes: &mut Vec<u8>,
-        mut archive: impl FnMut(Slot, &Id, &[u8]),
-    ) -> Checkpoint {
-        let Saved {
-            time_ms,
-            generation,
-            ledger,
-            committees,
-            decisions,
-            proposals,
-            endings,
-            recovery,
-            ..
-        } = &mut self.saved;
-        let (now, witnessed) = (*time_ms, ledger.witnessed().length);
-        let mut buffer = Vec::new();
-        let mut retired = Vec::new();
-        let mut horizon = Horizon::default();
-        let mut retire = |slot, serial, id: &Id, item: Item<'_>| {
-            let submit_by_ms = id.submit_by_ms();
-            let opened_ms = match &item {
-                Item::Decision(decision) => decision.opened_ms,
-                Item::Proposal(_) => submit_by_ms.min(now),
-            };
-            horizon.include(Horizon { submit_by_ms, opened_ms });
-            buffer.clear();
-            item.encode(&mut buffer);
-            archive(slot, id, &buffer);
-            retired.push(serial);
-        };
-        // An item must stay while its request could be accepted again, or it would run twice. It also
-        // stays while it is at the gate, because the archive is read without asking the gate.
-        let could_recur = |id: &Id| id.submit_by_ms() > now && id.generation() == *generation;
-        let is_gated =
-            |serial| recovery.position > witnessed || endings.gates.contains_key(&serial);
-        decisions.retain(|decision| {
-            if could_recur(&decision.id) || !decision.ended_by(settled) || is_gated(decision.serial)
-            {
-                return true;
-            }
-            let pinned = committees[decision.slot as usize].pinned_mut(decision.epoch);
-            let keep = pinned.position > witnessed;
-            if !keep {
-                pinned.holders -= 1;
-                retire(
-                    decision.slot,
-                    decision.serial,
-                    &decision.id,
-                    Item::Decision(Cow::Borrowed(decision)),
-                );
-            }
-            keep
-        });
-        proposals.retain(|serial, rotation| {
-            let committee = &mut committees[rotation.slot as usize];
-            let live = committee.live();
-            let keep = rotation.outcome == Outcome::Open
-                || could_recur(&rotation.id) && rotation.parent == live.epoch
-                || live.position > witnessed
-                || is_gated(*serial);
-            if !keep {
-                committee.rivals.retain(|rival| rival != serial);
-                retire(
-                    rotation.slot,
-                    *serial,
-                    &rotation.id,
-                    Item::Proposal(Cow::Borrowed(rotation)),
-                );
-            }
-            keep
-        });
-        // One pass over the table costs less than a visit for each item, and most need no search:
-        // they are older than all that stay, or newer than all that left.
-        let oldest = decisions.first().map_or(FIRST_PROPOSAL, |decision| decision.serial);
-        let left_until =
-            retired.iter().copied().rfind(|serial| *serial < FIRST_PROPOSAL).unwrap_or(0);
-        self.serials.retain(|_, serial| {
-            let is_newer = (left_until + 1..FIRST_PROPOSAL).contains(serial);
-            *serial >= oldest && (is_newer || retired.binary_search(serial).is_err())
-        });
-        committees.iter_mut().for_each(super::Committee::free_unheld_epochs);
-        let oldest_needed = decisions.first().map(|decision| decision.opened_at);
-        let mut stamp = now;
-        if self.saved.ledger.has_marks() {
-            self.saved.retention.fresh.get_or_insert_default().include(horizon);
-            stamp = self.saved.retention.age_ms;
+    /// This changes the state, so every replica does it at the same index.
+    pub(super) fn checkpoint(&mut self, committed: OutcomeNumber) -> Snapshot {
+        let before = self.ended.archived();
+        if self.is_generation_witnessed() {
+            self.ended.archive(committed);
         }
-        self.saved.encode(bytes);
-        Checkpoint { stamp, oldest_needed }
+        let retired = self.retire_proposals();
+        let (now, retention) = (self.saved.time_ms, &mut self.saved.retention);
+        for submit_by_ms in retired.iter().map(|item| item.id().submit_by_ms()) {
+            retention.released.include(Horizon { submit_by_ms, opened_ms: submit_by_ms.min(now) });
+        }
+        retention.fresh.get_or_insert_default().include(retention.released);
+        self.snapshot(before, retired, self.saved.retention.age_ms)
     }
 
-    /// Replaces the state by one that [`ShardState::checkpoint`] wrote, in a release whose
+    /// The archive is read without asking the gate, and no recovery can take anything out of it.
+    fn is_generation_witnessed(&self) -> bool {
+        self.saved.recovery.position <= self.saved.ledger.witnessed().length
+    }
+
+    /// A proposal stays while its request could be accepted again, or it would run twice.
+    pub(super) fn retire_proposals(&mut self) -> Vec<Item> {
+        let may_leave = |(serial, proposal): &(&Serial, &ProposalState)| {
+            let live = self.committee(proposal.slot).live();
+            let could_recur = self.could_be_accepted(&proposal.id) && proposal.parent == live.epoch;
+            let is_gated = live.ledger_position > self.saved.ledger.witnessed().length
+                || self.gate_of(**serial) > 0
+                || !self.is_generation_witnessed();
+            proposal.outcome != Outcome::Open && !could_recur && !is_gated
+        };
+        let leaving = Vec::from_iter(self.saved.proposals.iter().filter(may_leave).map(|it| *it.0));
+        let retire = |serial| {
+            let proposal = self.saved.proposals.remove(&serial).expect("it was just found");
+            self.committee_mut(proposal.slot).rivals.retain(|rival| *rival != serial);
+            self.proposal_serials.remove(&proposal.id);
+            Item::Proposal(Box::new(proposal))
+        };
+        leaving.into_iter().map(retire).collect()
+    }
+
+    /// `before` is the last outcome that earlier checkpoints archived.
+    pub(super) fn snapshot(
+        &mut self,
+        before: OutcomeNumber,
+        retired: Vec<Item>,
+        stamp: u64,
+    ) -> Snapshot {
+        (0..self.saved.committees.len() as u32).for_each(|at| self.free_unheld_epochs(Slot(at)));
+        self.events.forget_unused_epochs(self.saved.events);
+        self.decisions.shrink();
+        Snapshot {
+            saved: self.saved.clone(),
+            decisions: self.decisions.all().to_vec(),
+            next_decision: self.decisions.next_serial(),
+            spent: self.spent.clone(),
+            ended: self.ended.blocks_after(before),
+            archiving: before + 1..self.ended.archived() + 1,
+            retired,
+            stamp,
+        }
+    }
+
+    /// Frees the archived outcomes up to `last`. Until then they are answered from memory.
+    pub fn forget_archived(&mut self, last: OutcomeNumber) {
+        self.ended.forget(last);
+    }
+
+    /// Replaces the state by one that a [`Snapshot`] wrote, in a release whose
     /// [`FORMAT`](super::FORMAT) was `format`.
     pub fn restore(&mut self, format: u8, bytes: &[u8]) -> Result<(), Unreadable> {
-        self.saved = Saved::decode(format, bytes)?;
+        let Image { saved, next_decision, open, archived, ended, spent } =
+            Image::decode(format, bytes)?;
+        let mut decisions = Row::decode_all(&open)?;
+        for decision in &mut decisions {
+            let committee = saved.committees.get(decision.slot.0 as usize);
+            let pinned = committee.and_then(|committee| committee.find(decision.epoch));
+            decision.ledger_position = pinned.map_or(0, |pinned| pinned.ledger_position);
+        }
+        Row::decode_all(&ended)?;
+        let mut unarchived = Ended::after(archived);
+        Row::all_in(&ended).for_each(|row| unarchived.push_row(row));
+        (self.saved, self.spent) = (saved, spent);
         self.events.clear();
-        self.reindex();
+        self.reindex(Arena::holding(decisions, next_decision), unarchived);
+        if self.is_v1() {
+            self.collect_spent();
+        }
         Ok(())
     }
 }

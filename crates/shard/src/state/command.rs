@@ -1,25 +1,10 @@
-//! What a shard's log holds.
+//! What a shard's log holds beside the votes and opens of decisions.
 
-use super::{LogIndex, Serial};
-use quorate_crypto::Signature;
 use quorate_protocol::fleet::{Roster, RosterReceipt, SignedOrder};
 use quorate_protocol::ledger::{Ballot, Head, Placement, Record};
 use quorate_protocol::stored::{V2, Write};
-use quorate_protocol::{
-    Choice, Epoch, Generation, Link, Millis, Open, Proposal, Seat, Signed, Vote,
-};
+use quorate_protocol::{Epoch, Generation, Link, Millis, Proposal, Signed, Vote};
 use std::sync::Arc;
-
-/// One log entry.
-#[derive(Debug, Clone, Default, PartialEq)]
-pub struct Batch {
-    pub clocks: Clocks,
-    /// Every replica takes a checkpoint after this entry.
-    pub checkpoint: Option<Settled>,
-    pub commands: Vec<Command>,
-    /// Release 0.1.0 wrote it.
-    pub is_v1: bool,
-}
 
 /// What a leader makes of its replicas' clocks. Either time is 0 if it has heard too few.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
@@ -38,28 +23,10 @@ impl Clocks {
     }
 }
 
-/// How far the log was committed when a checkpoint was proposed.
-///
-/// A recovery can commit a tail that a lost term had overwritten. It then mends what is in memory,
-/// but cannot mend the archive. So a checkpoint archives only what had ended before any such tail.
-#[derive(Debug, Clone, Copy, PartialEq)]
-pub struct Settled {
-    pub index: LogIndex,
-    pub time_ms: Millis,
-}
-
+/// A request other than a vote or an open, or something that a leader logs unasked.
 #[derive(Debug, Clone, PartialEq)]
+#[allow(missing_docs, reason = "the names say it, where no comment does")]
 pub enum Command {
-    /// A vote on a decision, in 73 bytes rather than 190. The leader may resolve the id and the key
-    /// beforehand, because a decision's serial and captured epoch never change.
-    Vote {
-        decision: Serial,
-        seat: Seat,
-        weight: u16,
-        choice: Choice,
-        signature: Signature,
-    },
-    Open(Box<Signed<Open>>),
     Propose(Box<Signed<Proposal>>),
     VoteOnProposal(Box<Vote>),
     Found(Arc<Link>),
@@ -95,24 +62,10 @@ pub enum Command {
     RosterReceipt(Box<RosterReceipt>),
 }
 
-/// What a logged vote is known by, without its id and key.
-#[derive(Debug, Clone, Copy)]
-pub struct LoggedVote {
-    pub(super) decision: Serial,
-    pub(super) seat: Seat,
-    pub(super) choice: Choice,
-}
-
-impl Command {
-    pub fn as_vote(&self) -> Option<LoggedVote> {
-        let Self::Vote { decision, seat, choice, .. } = *self else { return None };
-        Some(LoggedVote { decision, seat, choice })
-    }
-}
-
 /// The result of a sweep of the witnesses.
 #[derive(Debug, Clone, PartialEq)]
 pub struct Adoption {
+    /// What the sweep won.
     pub ballot: Ballot,
     /// The replicas that made the sweep.
     pub placement: Placement,
@@ -135,7 +88,9 @@ pub struct Salvage {
     pub generation: Generation,
     /// Every generation that the ledger records.
     pub generations: Vec<Generation>,
+    /// Its replicas.
     pub placement: Placement,
+    /// The roster that witnesses it.
     pub roster_version: u64,
     /// Only for the fleet committee's shard.
     pub roster: Option<Roster>,
@@ -151,6 +106,7 @@ pub struct Salvaged {
 }
 
 impl Salvaged {
+    /// Whether nothing is left.
     pub fn is_empty(&self) -> bool {
         self.tail.is_empty() && self.epochs.is_empty()
     }

@@ -1,10 +1,12 @@
 //! One committee: its live epoch, and the older ones that decisions still hold.
 
 use super::{Clocks, Rate, Saved, Serial, ShardState, Slot};
-use quorate_protocol::{Epoch, EpochNumber, MAX_SUBMIT_WINDOW_MS, Millis, Name, Refusal, Terms};
+use quorate_protocol::{
+    Epoch, EpochNumber, MAX_SUBMIT_WINDOW_MS, Millis, Name, Quorum, Refusal, Terms,
+};
 use std::sync::Arc;
 
-#[derive(Default)]
+#[derive(Default, Clone)]
 pub(super) struct Committee {
     /// Oldest first; the last is live. Empty only if the founding was lost before anyone heard of it.
     pub epochs: Vec<Pinned>,
@@ -13,14 +15,26 @@ pub(super) struct Committee {
     pub rotations: Rate,
 }
 
+#[derive(Clone)]
 pub(super) struct Pinned {
     pub epoch: Arc<Epoch>,
+    /// These two are copied from the epoch, so that a follower opens a decision without visiting it.
+    pub number: EpochNumber,
+    pub quorum: Quorum,
     /// Nothing may reveal the epoch until this much of the ledger is witnessed.
-    pub position: u64,
-    /// Decisions in memory that captured it.
+    pub ledger_position: u64,
+    /// Decisions in the arena that captured it.
     pub holders: u32,
     /// Those of them that are open, by the seat of their opener.
     pub open: Vec<u32>,
+}
+
+impl Pinned {
+    pub fn new(epoch: Arc<Epoch>, ledger_position: u64) -> Self {
+        let (number, quorum, open) =
+            (epoch.number(), epoch.quorum(), vec![0; epoch.members().len()]);
+        Self { epoch, number, quorum, ledger_position, holders: 0, open }
+    }
 }
 
 impl Committee {
@@ -32,43 +46,30 @@ impl Committee {
         self.epochs.last().expect("a committee with a name is founded")
     }
 
+    pub fn find(&self, number: EpochNumber) -> Option<&Pinned> {
+        Some(&self.epochs[self.place_of(number)?])
+    }
+
     pub fn pinned(&self, number: EpochNumber) -> &Pinned {
-        &self.epochs[self.place_of(number)]
+        self.find(number).expect("a decision pins its epoch")
     }
 
     pub fn pinned_mut(&mut self, number: EpochNumber) -> &mut Pinned {
-        let place = self.place_of(number);
+        let place = self.place_of(number).expect("a decision pins its epoch");
         &mut self.epochs[place]
     }
 
-    fn place_of(&self, number: EpochNumber) -> usize {
-        let place = self.epochs.binary_search_by_key(&number, |pinned| pinned.epoch.number());
-        place.expect("a decision pins its epoch")
+    fn place_of(&self, number: EpochNumber) -> Option<usize> {
+        self.epochs.binary_search_by_key(&number, |pinned| pinned.number).ok()
     }
 
     pub fn epochs(&self) -> impl Iterator<Item = &Arc<Epoch>> {
         self.epochs.iter().map(|pinned| &pinned.epoch)
     }
 
-    pub fn resident_epochs(&self) -> usize {
-        self.epochs.len()
-    }
-
-    /// Members and thresholds move together, since they are one value.
-    pub fn activate(&mut self, epoch: Arc<Epoch>, position: u64) {
-        let open = vec![0; epoch.members().len()];
-        self.epochs.push(Pinned { epoch, position, holders: 0, open });
-        self.free_unheld_epochs();
-    }
-
-    pub fn free_unheld_epochs(&mut self) {
-        let live = self.epochs.last().map(|live| live.epoch.number());
-        self.epochs.retain(|pinned| pinned.holders > 0 || Some(pinned.epoch.number()) == live);
-    }
-
     /// Forgets its decisions and proposals, and the epochs past `position` of the ledger.
     pub fn rewind(&mut self, position: u64) {
-        self.epochs.retain(|pinned| pinned.position <= position);
+        self.epochs.retain(|pinned| pinned.ledger_position <= position);
         for pinned in &mut self.epochs {
             pinned.holders = 0;
             pinned.open.fill(0);
@@ -78,6 +79,20 @@ impl Committee {
 }
 
 impl ShardState {
+    /// Members and thresholds move together, since they are one value.
+    pub(super) fn activate(&mut self, slot: Slot, epoch: Arc<Epoch>, ledger_position: u64) {
+        self.committee_mut(slot).epochs.push(Pinned::new(epoch, ledger_position));
+        self.free_unheld_epochs(slot);
+    }
+
+    pub(super) fn free_unheld_epochs(&mut self, slot: Slot) {
+        let epochs = &mut self.saved.committees[slot.0 as usize].epochs;
+        let before_live = ..epochs.len().saturating_sub(1);
+        for freed in epochs.extract_if(before_live, |pinned| pinned.holders == 0) {
+            self.events.keep_epoch(slot, freed.epoch, self.saved.events);
+        }
+    }
+
     pub(super) fn slot_of(&self, name: Name) -> Result<Slot, Refusal> {
         self.slots.get(&name).copied().ok_or(Refusal::NoSuchCommittee)
     }

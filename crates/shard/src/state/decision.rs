@@ -1,33 +1,41 @@
 //! Decisions. Each is judged only by the epoch that was live at its place in the log.
 
-use super::votes::{Counted, Votes};
-use super::{Clocks, Command, LogIndex, Novelty, Serial, Settled, ShardState, Slot};
-use quorate_protocol::reply::{Cast, Change, DecisionView, Outcome, Tally};
+use super::arena::Place;
+use super::batch::{OpenEffect, VoteEffect};
+use super::retention::Horizon;
+use super::votes::{Mark, Votes};
+use super::{Clocks, Draft, Gated, LogIndex, Novelty, Serial, ShardState, Slot};
+use quorate_protocol::reply::{Cast, DecisionView, Opened, Outcome, Tally};
 use quorate_protocol::{
-    Choice, Epoch, EpochNumber, Id, Millis, Name, Open, Quorum, Refusal, Seat, Subject, Vote,
+    Choice, Epoch, EpochNumber, Id, Millis, Name, Open, Quorum, Refusal, Reply, Seat, Signed, Vote,
     Weight,
 };
+use std::hint::black_box;
 
+/// Three cache lines, of which a vote touches the first two.
 #[derive(Clone)]
-#[repr(C)]
+#[repr(C, align(64))]
 pub(super) struct Decision {
-    // What a vote reads and writes comes first, and in order.
-    pub serial: Serial,
-    pub opened_at: LogIndex,
-    pub votes: Votes,
     pub approvals: Weight,
     pub rejections: Weight,
-    /// Copied from the captured epoch, so that a follower counts a vote without visiting it.
+    /// Copied from the captured epoch, so that a vote is counted without visiting it.
     pub quorum: Quorum,
     pub outcome: Outcome,
     pub opener: Seat,
     pub slot: Slot,
     /// The captured epoch.
     pub epoch: EpochNumber,
+    /// Nothing may reveal the captured epoch until this much of the ledger is witnessed.
+    pub ledger_position: u64,
+    pub opened_at: LogIndex,
+    pub votes: Votes,
+    pub serial: Serial,
     pub id: Id,
     pub opened_ms: Millis,
     pub deadline_ms: Millis,
 }
+
+const _: () = assert!(size_of::<Decision>() == 192);
 
 impl Decision {
     pub fn tally(&self) -> Tally {
@@ -35,27 +43,16 @@ impl Decision {
         Tally { epoch, outcome, approvals, rejections, threshold: self.quorum.threshold }
     }
 
-    /// Whether it had ended by then.
-    pub fn ended_by(&self, Settled { index, time_ms }: Settled) -> bool {
-        let last_vote = self.votes.iter().next_back().map_or(0, |vote| vote.offset);
-        match self.outcome {
-            Outcome::Open => false,
-            Outcome::Expired => self.deadline_ms <= time_ms && self.opened_at + last_vote <= index,
-            _ => self.opened_at + last_vote <= index,
-        }
-    }
-
-    /// Reads both ends of what a vote needs.
-    pub fn touch(&self) -> u64 {
-        self.serial ^ self.epoch ^ u64::from(self.approvals)
+    pub fn horizon(&self) -> Horizon {
+        Horizon { submit_by_ms: self.id.submit_by_ms(), opened_ms: self.opened_ms }
     }
 
     pub fn view(&self, captured: &Epoch) -> DecisionView {
         let member = |seat: Seat| &captured.members()[usize::from(seat)];
-        let cast = |vote: Counted| Cast {
-            voter: member(vote.seat).name,
-            key: member(vote.seat).key,
-            choice: vote.choice,
+        let cast = |(Mark { seat, choice }, _)| Cast {
+            voter: member(seat).name,
+            key: member(seat).key,
+            choice,
         };
         DecisionView {
             committee: captured.committee(),
@@ -76,10 +73,10 @@ impl Decision {
             return Err(Refusal::WrongEpoch { epoch: self.epoch });
         }
         let weight = captured.members()[usize::from(seat)].weight;
-        Ok((seat, self.check_seat(seat, weight, vote.choice)?))
+        Ok((seat, self.check_mark(Mark { seat, choice: vote.choice }, weight)?))
     }
 
-    pub fn check_seat(&self, seat: Seat, weight: u16, choice: Choice) -> Result<Novelty, Refusal> {
+    pub fn check_mark(&self, Mark { seat, choice }: Mark, weight: u16) -> Result<Novelty, Refusal> {
         let withdrawing = choice == Choice::Withdraw;
         if withdrawing && seat != self.opener {
             return Err(Refusal::NotTheAuthor);
@@ -97,22 +94,9 @@ impl Decision {
 }
 
 impl ShardState {
-    /// Where a decision is if none after it has left memory, as is nearly always so. It is never before.
-    pub(super) fn likely_place(&self, serial: Serial) -> Option<usize> {
-        let newer = self.saved.next_decision.checked_sub(serial)?;
-        Some(self.saved.decisions.len().saturating_sub(newer as usize))
-    }
-
-    pub(super) fn find_decision(&self, serial: Serial) -> Option<usize> {
-        let (decisions, guess) = (&self.saved.decisions, self.likely_place(serial)?);
-        if decisions.get(guess)?.serial == serial {
-            return Some(guess);
-        }
-        decisions[guess..].binary_search_by_key(&serial, |it| it.serial).ok().map(|at| guess + at)
-    }
-
+    /// A decision that is open, or whose ending waits for the witnesses.
     pub(super) fn decision_of(&self, committee: Name, id: &Id) -> Option<(&Decision, &Epoch)> {
-        let decision = &self.saved.decisions[self.find_decision(*self.serials.get(id)?)?];
+        let decision = self.decisions.by_id(id)?;
         let captured = self.captured_by(decision);
         (captured.committee() == committee).then_some((decision, captured))
     }
@@ -121,126 +105,198 @@ impl ShardState {
         &self.committee(decision.slot).pinned(decision.epoch).epoch
     }
 
-    /// The committee and the opener's seat, if this would open a new decision.
+    /// The effect of `open`, if it would open a new decision.
     pub(super) fn check_open(
         &self,
         open: &Open,
-        id: &Id,
+        id: Id,
         now: Clocks,
-    ) -> Result<(Slot, Seat), Refusal> {
+    ) -> Result<OpenEffect, Refusal> {
         let slot = self.slot_of(open.committee)?;
-        let pinned = self.committee(slot).live();
-        let (live, epoch) = (&pinned.epoch, pinned.epoch.number());
+        let live = &self.committee(slot).live().epoch;
+        let epoch = live.number();
         if open.genesis != live.genesis() {
             return Err(Refusal::NameTaken { genesis: live.genesis() });
         }
-        if self.serials.contains_key(id) {
+        self.check_terms(&open.terms, live, now)?;
+        if self.spent.contains(&id) {
             return Err(Refusal::invalid("it has been opened before"));
         }
-        self.check_terms(&open.terms, live, now)?;
         let seat =
             live.seat_of(&open.opener).filter(|seat| live.members()[usize::from(*seat)].may_open);
-        let seat = seat.ok_or(Refusal::NotAnOpener { epoch })?;
+        let opener = seat.ok_or(Refusal::NotAnOpener { epoch })?;
         if live.config().frozen {
             return Err(Refusal::Frozen { epoch });
         }
-        if pinned.open[usize::from(seat)] >= self.limits.open_per_member {
-            return Err(Refusal::limit("open_per_member", self.limits.open_per_member));
-        }
-        if self.saved.decisions.len() >= self.limits.decisions_per_shard as usize {
-            return Err(Refusal::limit("decisions_per_shard", self.limits.decisions_per_shard));
-        }
-        Ok((slot, seat))
+        self.check_room(slot, opener)?;
+        let (deadline_ms, payload_bytes) = (open.terms.deadline_ms, open.payload.0.len() as u32);
+        Ok(OpenEffect { id, slot, epoch, opener, deadline_ms, payload_bytes })
     }
 
-    pub(super) fn apply_open(&mut self, index: LogIndex, open: &Open, clocks: Clocks) {
-        let (id, opened_ms, deadline_ms) = (open.id(), self.saved.time_ms, open.terms.deadline_ms);
-        let Ok((slot, opener)) = self.check_open(open, &id, self.no_earlier(clocks)) else {
-            return;
-        };
-        let captured = self.committee(slot).live().epoch.clone();
-        let pinned = self.committee_mut(slot).pinned_mut(captured.number());
+    fn check_room(&self, slot: Slot, opener: Seat) -> Result<(), Refusal> {
+        let limits = &self.limits;
+        if self.committee(slot).live().open[usize::from(opener)] >= limits.open_per_member {
+            return Err(Refusal::limit("open_per_member", limits.open_per_member));
+        }
+        let spent = if self.is_v1() { 0 } else { self.spent.len() };
+        if self.decisions.len().max(spent) >= limits.decisions_per_shard as usize {
+            return Err(Refusal::limit("decisions_per_shard", limits.decisions_per_shard));
+        }
+        Ok(())
+    }
+
+    pub(super) fn prepare_open(&self, open: &Signed<Open>, now: Clocks, draft: &mut Draft) -> bool {
+        let effect = self.check_open(&open.body, open.body.id(), now);
+        effect.map(|effect| draft.push_open(effect, open)).is_ok()
+    }
+
+    /// Checks again whatever may have changed since the leader did. Returns whether it opened.
+    pub(super) fn apply_open(&mut self, index: LogIndex, effect: &OpenEffect) -> bool {
+        let OpenEffect { id, slot, epoch, opener, deadline_ms, .. } = *effect;
+        // A rotation that came first may have removed the opener.
+        let is_seated = self.saved.committees.get(slot.0 as usize).is_some_and(|committee| {
+            let is_live = |live: &super::Pinned| live.number == epoch;
+            committee.epochs.last().is_some_and(|it| is_live(it) && it.open.len() > opener.into())
+        });
+        if !is_seated
+            || !self.could_be_accepted(&id)
+            || self.check_room(slot, opener).is_err()
+            || !self.spent.insert(&id)
+        {
+            return false;
+        }
+        let pinned = self.saved.committees[slot.0 as usize].pinned_mut(epoch);
         pinned.holders += 1;
         pinned.open[usize::from(opener)] += 1;
-
-        let serial = self.saved.next_decision;
-        self.saved.next_decision += 1;
-        self.saved.decisions.push(Decision {
-            serial,
-            id,
-            slot,
-            epoch: captured.number(),
-            opener,
-            outcome: Outcome::Open,
+        let serial = self.decisions.next_serial();
+        self.decisions.push(Decision {
             approvals: 0,
             rejections: 0,
-            opened_ms,
-            deadline_ms,
+            quorum: pinned.quorum,
+            outcome: Outcome::Open,
+            opener,
+            slot,
+            epoch,
+            ledger_position: pinned.ledger_position,
             opened_at: index,
-            quorum: captured.quorum(),
-            votes: Votes::with_room_for(
-                captured.members().len().min(captured.config().threshold as usize + 1),
-            ),
+            votes: Votes::new(),
+            serial,
+            id,
+            opened_ms: self.saved.time_ms,
+            deadline_ms,
         });
-        self.serials.insert(id, serial);
-        self.deadlines.insert((deadline_ms, serial));
-        self.announce(
-            captured,
-            None,
-            Change::Item { subject: Subject::Decision, id, outcome: Outcome::Open },
-        );
+        self.deadlines.insert(deadline_ms, serial);
+        self.announce_decision(slot, epoch, id, Outcome::Open);
+        true
     }
 
-    pub(super) fn prepare_vote(&self, vote: &Vote) -> Option<Command> {
-        let (decision, captured) = self.decision_of(vote.committee, &vote.id)?;
-        let Ok((seat, Novelty::New)) = decision.check_vote(captured, vote) else { return None };
-        let weight = captured.members()[usize::from(seat)].weight;
-        Some(Command::Vote {
-            decision: decision.serial,
-            seat,
-            weight,
-            choice: vote.choice,
-            signature: vote.signature,
+    /// The answer to the open that was applied last.
+    pub(super) fn answer_opened(&self) -> Gated {
+        let decision = self.decisions.all().last().expect("one has just opened");
+        let opened =
+            Opened { epoch_hash: self.captured_by(decision).hash(), tally: decision.tally() };
+        self.gated_by(Ok(Reply::Opened(opened)), decision.ledger_position)
+    }
+
+    pub(super) fn prepare_vote(&self, vote: &Vote, draft: &mut Draft) -> bool {
+        let Some((decision, captured)) = self.decision_of(vote.committee, &vote.id) else {
+            return false;
+        };
+        let Ok((seat, Novelty::New)) = decision.check_vote(captured, vote) else { return false };
+        let (mark, weight) =
+            (Mark { seat, choice: vote.choice }, captured.members()[usize::from(seat)].weight);
+        draft.push_vote(VoteEffect { decision: decision.serial, mark, weight }, &vote.signature);
+        true
+    }
+
+    /// If the vote counts, returns the tally and the ledger position that it reveals.
+    pub(super) fn apply_vote(&mut self, index: LogIndex, vote: VoteEffect) -> Option<(Tally, u64)> {
+        let VoteEffect { decision, mark, weight } = vote;
+        let place = self.decisions.find(decision)?;
+        let decision = &mut self.decisions[place];
+        if !matches!(decision.check_mark(mark, weight), Ok(Novelty::New)) {
+            return None;
+        }
+        decision.votes.push(mark, index - decision.opened_at);
+        match mark.choice {
+            Choice::Approve => decision.approvals += Weight::from(weight),
+            Choice::Reject => decision.rejections += Weight::from(weight),
+            Choice::Withdraw => return Some(self.end_decision(place, Outcome::Withdrawn)),
+            Choice::Veto => unreachable!("admission refuses a veto on a decision"),
+        }
+        Some(match decision.quorum.judge(decision.approvals, decision.rejections) {
+            Outcome::Open => (decision.tally(), decision.ledger_position),
+            outcome => self.end_decision(place, outcome),
         })
     }
 
-    pub(super) fn apply_vote(
-        &mut self,
-        index: LogIndex,
-        serial: Serial,
-        seat: Seat,
-        weight: u16,
-        choice: Choice,
-    ) {
-        let Some(at) = self.find_decision(serial) else { return };
-        let decision = &mut self.saved.decisions[at];
-        if !matches!(decision.check_seat(seat, weight, choice), Ok(Novelty::New)) {
-            return;
+    /// Returns the final tally, and the ledger position that it reveals.
+    pub(super) fn end_decision(&mut self, place: Place, outcome: Outcome) -> (Tally, u64) {
+        let Decision { serial, deadline_ms, slot, epoch, id, opener, .. } = self.decisions[place];
+        let gate = self.gate_decision(serial, deadline_ms, outcome);
+        let outcome = self.saved.recovery.verdict(serial, outcome);
+        let decision = &mut self.decisions[place];
+        assert_eq!(decision.outcome, Outcome::Open, "outcomes are final");
+        decision.outcome = outcome;
+        let (tally, reveals) = (decision.tally(), decision.ledger_position.max(gate));
+        self.deadlines.count_ending();
+        self.committee_mut(slot).pinned_mut(epoch).open[usize::from(opener)] -= 1;
+        self.announce_decision(slot, epoch, id, outcome);
+        if reveals <= self.saved.ledger.witnessed().length && !self.is_v1() {
+            self.release(place);
+        } else {
+            self.held.insert(serial);
         }
-        decision.votes.push(Counted { seat, choice, offset: index - decision.opened_at });
-        match choice {
-            Choice::Approve => decision.approvals += Weight::from(weight),
-            Choice::Reject => decision.rejections += Weight::from(weight),
-            Choice::Withdraw => return self.end_decision(at, Outcome::Withdrawn),
-            Choice::Veto => unreachable!("admission refuses a veto on a decision"),
-        }
-        match decision.quorum.judge(decision.approvals, decision.rejections) {
-            Outcome::Open => {}
-            outcome => self.end_decision(at, outcome),
+        (tally, reveals)
+    }
+
+    /// Releases the decisions whose endings have passed the gate.
+    pub(super) fn release_witnessed(&mut self) {
+        let witnessed = self.saved.ledger.witnessed().length;
+        for serial in std::mem::take(&mut self.held) {
+            let place = self.decisions.find(serial).expect("held decisions are in the arena");
+            if self.decisions[place].ledger_position.max(self.gate_of(serial)) <= witnessed {
+                self.release(place);
+            } else {
+                self.held.insert(serial);
+            }
         }
     }
 
-    pub(super) fn end_decision(&mut self, at: usize, outcome: Outcome) {
-        let Decision { serial, deadline_ms, .. } = self.saved.decisions[at];
-        self.gate_decision(serial, deadline_ms, outcome);
-        let outcome = self.saved.recovery.verdict(serial, outcome);
-        let decision = &mut self.saved.decisions[at];
-        assert_eq!(decision.outcome, Outcome::Open, "outcomes are final");
-        decision.outcome = outcome;
-        self.deadlines.remove(&(deadline_ms, serial));
-        let pinned = self.saved.committees[decision.slot as usize].pinned_mut(decision.epoch);
-        pinned.open[usize::from(decision.opener)] -= 1;
-        let (captured, id) = (pinned.epoch.clone(), decision.id);
-        self.announce(captured, None, Change::Item { subject: Subject::Decision, id, outcome });
+    /// From here on the decision is only bytes, which are read without asking the gate.
+    fn release(&mut self, place: Place) {
+        let decision = &self.decisions[place];
+        self.ended.push(decision);
+        self.saved.retention.released.include(decision.horizon());
+        self.drop_decision(place);
+    }
+
+    pub(super) fn drop_decision(&mut self, place: Place) -> Decision {
+        let decision = self.decisions.remove(place);
+        self.committee_mut(decision.slot).pinned_mut(decision.epoch).holders -= 1;
+        decision
+    }
+
+    /// Loads what [`ShardState::prepare`] will need for these votes into the processor's cache.
+    ///
+    /// A vote is mostly a chain of waits for memory. Each loop takes one link of that chain for all
+    /// the votes, so that the waits overlap. This changes no result.
+    pub fn warm<'a>(&self, votes: impl Iterator<Item = &'a Vote>) {
+        let places = Vec::from_iter(votes.filter_map(|vote| self.decisions.likely_place(&vote.id)));
+        self.warm_decisions(places.iter().copied());
+        for place in places {
+            let captured = self.captured_by(&self.decisions[place]);
+            let name = captured.committee().as_str().len();
+            black_box((captured.hash().0[0], name, captured.seat_tags().first().copied()));
+        }
+    }
+
+    pub(super) fn warm_effects(&self, votes: &[VoteEffect]) {
+        self.warm_decisions(votes.iter().filter_map(|vote| self.decisions.find(vote.decision)));
+    }
+
+    fn warm_decisions(&self, places: impl Iterator<Item = Place>) {
+        let each_line = |it: &Decision| it.epoch ^ it.votes.as_bytes().len() as u64 ^ it.serial.0;
+        black_box(places.fold(0, |sum, place| sum ^ each_line(&self.decisions[place])));
     }
 }

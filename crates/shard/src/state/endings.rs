@@ -17,7 +17,7 @@ use quorate_protocol::Millis;
 use quorate_protocol::reply::Outcome;
 use std::collections::BTreeMap;
 
-#[derive(Default)]
+#[derive(Default, Clone)]
 pub(super) struct Endings {
     /// The ledger position that each ending waits for, until the log marks that as witnessed.
     pub gates: BTreeMap<Serial, u64>,
@@ -33,10 +33,16 @@ impl ShardState {
         self.saved.endings.gates.get(&serial).copied().unwrap_or(0)
     }
 
-    pub(super) fn gate_decision(&mut self, serial: Serial, deadline_ms: Millis, outcome: Outcome) {
+    /// Returns the position that the ending waits for.
+    pub(super) fn gate_decision(
+        &mut self,
+        serial: Serial,
+        deadline_ms: Millis,
+        outcome: Outcome,
+    ) -> u64 {
         let (ledger, endings) = (&mut self.saved.ledger, &mut self.saved.endings);
         if !ledger.has_marks() {
-            return;
+            return 0;
         }
         // Within a lease, one term may expire a decision in a tail that is never committed, while
         // the next approves it. A rollback would bring that tail back. So each term shows itself first.
@@ -48,11 +54,12 @@ impl ShardState {
             }
             (Outcome::Withdrawn, _) => ledger.owe_mark(),
             (_, true) => ledger.owe_mark_of_term(),
-            (_, false) => return,
+            (_, false) => return 0,
         };
         if position > ledger.witnessed().length {
             endings.gates.insert(serial, position);
         }
+        position
     }
 
     /// A winner and its stale rivals need no mark, because they wait for the new epoch.

@@ -3,36 +3,72 @@
 //! Events are numbered by the log, so a cursor from one replica is good on another. Only the newest
 //! are kept; a watcher that falls further behind is told so, and is never handed a gap.
 
-use super::ShardState;
+use super::{ShardState, Slot};
+use foldhash::HashMap;
 use quorate_crypto::PublicKey;
-use quorate_protocol::reply::{Change, Event, Events};
-use quorate_protocol::{Cursor, Epoch, MAX_PAGE, Refusal, Topic};
+use quorate_protocol::reply::{Change, Event, Events, Outcome};
+use quorate_protocol::{Cursor, Epoch, EpochNumber, Id, MAX_PAGE, Refusal, Subject, Topic};
 use std::{collections::VecDeque, sync::Arc};
 
 /// Events kept by each replica of a shard.
 const KEPT_EVENTS: usize = 1 << 16;
 
-pub(super) type EventRing = VecDeque<EventRecord>;
+#[derive(Default)]
+pub(super) struct EventRing {
+    records: VecDeque<EventRecord>,
+    /// Epochs that the state has let go, each with the number of events at that time.
+    freed_epochs: HashMap<(Slot, EpochNumber), (u64, Arc<Epoch>)>,
+}
+
+enum EventRecord {
+    /// It names its epoch by number, since a count of references would cost a wait for memory.
+    Decision {
+        slot: Slot,
+        epoch: EpochNumber,
+        id: Id,
+        outcome: Outcome,
+    },
+    Governance(Box<(Arc<Epoch>, Option<Arc<Epoch>>, Change)>),
+}
+
+impl EventRing {
+    pub fn clear(&mut self) {
+        *self = Self::default();
+    }
+
+    pub fn keep_epoch(&mut self, slot: Slot, epoch: Arc<Epoch>, events: u64) {
+        self.freed_epochs.insert((slot, epoch.number()), (events, epoch));
+    }
+
+    pub fn forget_unused_epochs(&mut self, events: u64) {
+        let dropped = events - self.records.len() as u64;
+        self.freed_epochs.retain(|_, (last_event, _)| *last_event > dropped);
+    }
+}
 
 /// An event, with the epochs that say whom it concerns.
-pub struct EventRecord {
-    pub epoch: Arc<Epoch>,
+pub struct EventView<'a> {
+    /// The epoch that was captured, named or activated.
+    pub epoch: &'a Arc<Epoch>,
     /// The other side of a rotation.
-    other: Option<Arc<Epoch>>,
+    other: Option<&'a Arc<Epoch>>,
+    /// What happened.
     pub change: Change,
 }
 
-impl EventRecord {
+impl EventView<'_> {
     /// The keys whose inbox it belongs to. Some may appear twice.
     pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
-        let epochs = std::iter::once(&self.epoch).chain(&self.other);
+        let epochs = std::iter::once(self.epoch).chain(self.other);
         epochs.flat_map(|epoch| epoch.members()).map(|member| &member.key)
     }
 
     fn concerns(&self, topic: &Topic) -> bool {
         match topic {
             Topic::Committee(name) => self.epoch.committee() == *name,
-            Topic::Inbox { key, .. } => self.keys().any(|member| member == key),
+            Topic::Inbox { key, .. } => {
+                std::iter::once(self.epoch).chain(self.other).any(|it| it.member(key).is_some())
+            }
         }
     }
 }
@@ -44,11 +80,31 @@ impl ShardState {
         other: Option<Arc<Epoch>>,
         change: Change,
     ) {
-        if self.events.len() == KEPT_EVENTS {
-            self.events.pop_front();
+        self.record_event(EventRecord::Governance(Box::new((epoch, other, change))));
+    }
+
+    pub(super) fn announce_decision(
+        &mut self,
+        slot: Slot,
+        epoch: EpochNumber,
+        id: Id,
+        outcome: Outcome,
+    ) {
+        self.record_event(EventRecord::Decision { slot, epoch, id, outcome });
+    }
+
+    fn record_event(&mut self, record: EventRecord) {
+        if self.events.records.len() == KEPT_EVENTS {
+            self.events.records.pop_front();
         }
-        self.events.push_back(EventRecord { epoch, other, change });
+        self.events.records.push_back(record);
         self.saved.events += 1;
+    }
+
+    /// An epoch that is live, or that a decision holds or a kept event names.
+    pub(super) fn epoch(&self, slot: Slot, number: EpochNumber) -> Option<&Arc<Epoch>> {
+        let pinned = self.committee(slot).find(number).map(|pinned| &pinned.epoch);
+        pinned.or_else(|| self.events.freed_epochs.get(&(slot, number)).map(|(_, epoch)| epoch))
     }
 
     /// The cursor of the newest event.
@@ -57,35 +113,45 @@ impl ShardState {
     }
 
     /// Every event after `cursor`, with its own cursor.
-    pub fn happenings(
+    pub fn events_after(
         &self,
         cursor: Cursor,
-    ) -> Result<impl Iterator<Item = (Cursor, &EventRecord)>, Refusal> {
-        let newer = self
-            .saved
-            .events
-            .checked_sub(cursor.sequence)
-            .filter(|_| cursor.generation == self.saved.generation);
-        let first = newer.and_then(|newer| self.events.len().checked_sub(newer as usize));
+    ) -> Result<impl Iterator<Item = (Cursor, EventView<'_>)>, Refusal> {
+        let records = &self.events.records;
+        let newer = self.saved.events.checked_sub(cursor.sequence);
+        let newer = newer.filter(|_| cursor.generation == self.saved.generation);
+        let first = newer.and_then(|newer| records.len().checked_sub(newer as usize));
         let cursors =
             (cursor.sequence..).map(move |before| Cursor { sequence: before + 1, ..cursor });
-        Ok(cursors.zip(self.events.range(first.ok_or(Refusal::CursorExpired)?..)))
+        let views = records.range(first.ok_or(Refusal::CursorExpired)?..).map(|it| self.view(it));
+        Ok(cursors.zip(views))
+    }
+
+    fn view<'a>(&'a self, record: &'a EventRecord) -> EventView<'a> {
+        match *record {
+            EventRecord::Decision { slot, epoch, id, outcome } => EventView {
+                epoch: self.epoch(slot, epoch).expect("an epoch is kept as long as its events"),
+                other: None,
+                change: Change::Item { subject: Subject::Decision, id, outcome },
+            },
+            EventRecord::Governance(ref event) => {
+                EventView { epoch: &event.0, other: event.1.as_ref(), change: event.2 }
+            }
+        }
     }
 
     pub(super) fn events(&self, topic: &Topic, after: Option<Cursor>) -> Result<Events, Refusal> {
-        let event = |(cursor, EventRecord { epoch, change, .. }): (Cursor, &EventRecord)| Event {
+        topic.committee().map(|name| self.slot_of(name)).transpose()?;
+        let event = |(cursor, EventView { epoch, change, .. })| Event {
             cursor,
             committee: epoch.committee(),
             epoch: epoch.number(),
             epoch_hash: epoch.hash(),
-            change: *change,
+            change,
         };
-        let happenings = self.happenings(after.unwrap_or(self.cursor()))?;
-        let events: Vec<_> = happenings
-            .filter(|(_, it)| it.concerns(topic))
-            .take(MAX_PAGE as usize)
-            .map(event)
-            .collect();
+        let all = self.events_after(after.unwrap_or(self.cursor()))?;
+        let wanted = all.filter(|(_, it)| it.concerns(topic)).take(MAX_PAGE as usize);
+        let events = Vec::from_iter(wanted.map(event));
         let cursor = events.get(MAX_PAGE as usize - 1).map_or(self.cursor(), |last| last.cursor);
         Ok(Events { events, cursor, time_ms: self.saved.time_ms })
     }

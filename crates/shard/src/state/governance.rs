@@ -34,7 +34,7 @@ impl ShardState {
     pub(super) fn slot_for(&mut self, name: Name) -> Slot {
         *self.slots.entry(name).or_insert_with(|| {
             self.saved.committees.push(Committee::default());
-            self.saved.committees.len() as Slot - 1
+            Slot(self.saved.committees.len() as u32 - 1)
         })
     }
 
@@ -55,7 +55,7 @@ impl ShardState {
 
     /// What a leader logs right after `command`, if that is an order. It shares the order's entry,
     /// so that no roster is made without the receipt of a node that was trusted before it.
-    pub fn receipt_for(
+    pub(super) fn receipt_for(
         &self,
         command: &Command,
         sign: impl FnOnce(&[u8]) -> Receipt,

@@ -5,6 +5,8 @@ use quorate_protocol::ledger::{Ballot, EntryId, Head, Placement, Record};
 use quorate_protocol::{Link, NodeId};
 use std::{collections::VecDeque, sync::Arc};
 
+/// See the [module's documentation](self).
+#[derive(Clone)]
 pub struct Ledger {
     pub(super) ballot: Ballot,
     pub(super) needs_sweep: bool,
@@ -21,7 +23,7 @@ pub struct Ledger {
 
 /// A term's first record is a mark. Two terms can write the same link, each after other entries,
 /// so without it a ledger would not tell which of their logs it belongs to.
-#[derive(Default)]
+#[derive(Default, Clone)]
 pub(super) struct Marks {
     /// The entry that is being applied, or was last.
     pub entry: EntryId,
@@ -60,6 +62,7 @@ impl Ledger {
         self.witnessed
     }
 
+    /// The end of the ledger, witnessed or not.
     pub fn head(&self) -> Head {
         self.tail.back().map_or(self.witnessed, |(head, _)| *head)
     }
@@ -77,6 +80,7 @@ impl Ledger {
         other.length < self.witnessed.length || self.head_at(other.length) == Some(other)
     }
 
+    /// The unwitnessed records past `length`.
     pub fn records_after(&self, length: u64) -> impl Iterator<Item = &Record> {
         self.tail.iter().filter(move |(head, _)| head.length > length).map(|(_, record)| record)
     }
@@ -97,10 +101,12 @@ impl Ledger {
         )
     }
 
+    /// The voters that it last recorded.
     pub fn placement(&self) -> &Placement {
         &self.placement
     }
 
+    /// The roster that witnesses it.
     pub fn roster_version(&self) -> u64 {
         self.roster_version
     }

@@ -1,139 +1,191 @@
 //! Pages of decisions and proposals.
 
-use super::checkpoint::Item;
-use super::past::{ReadAhead, decode};
-use super::{ArchiveReader, Decision, Novelty, ProposalState, ShardState, Slot};
+use super::decision::Decision;
+use super::ended::Block;
+use super::lookup::{ArchiveReader, Item, ReadAhead};
+use super::retention::Recall;
+use super::votes::Mark;
+use super::{Novelty, ProposalState, ShardState, Slot};
 use quorate_crypto::Hash;
 use quorate_protocol::reply::{Gap, Items, Outcome};
-use quorate_protocol::{Choice, Epoch, Failure, Id, MAX_PAGE_SEATS, Name, Reply, Topic};
-use std::borrow::Cow;
+use quorate_protocol::{Answer, Choice, Cursor, Epoch, Failure, Id, MAX_PAGE_SEATS, Reply, Topic};
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::sync::Arc;
+
+/// Which part of a list is wanted.
+#[derive(Clone, Copy)]
+pub(super) struct Window {
+    pub after: Option<Id>,
+    pub limit: u32,
+}
 
 fn order(id: &Id) -> (u64, Hash) {
     (id.stamp(), id.hash())
 }
 
-impl Item<'_> {
+#[derive(Clone, Copy)]
+enum Listed<'a> {
+    Decision(&'a Decision),
+    Proposal(&'a ProposalState),
+}
+
+impl<'a> Listed<'a> {
+    fn of(item: &'a Item) -> Self {
+        match item {
+            Item::Decision(decision) => Self::Decision(decision),
+            Item::Proposal(proposal) => Self::Proposal(proposal),
+        }
+    }
+
     fn id(&self) -> &Id {
         match self {
             Self::Decision(decision) => &decision.id,
-            Self::Proposal(rotation) => &rotation.id,
+            Self::Proposal(proposal) => &proposal.id,
+        }
+    }
+
+    fn to_item(self) -> Item {
+        match self {
+            Self::Decision(decision) => Item::Decision(Box::new(decision.clone())),
+            Self::Proposal(proposal) => Item::Proposal(Box::new(proposal.clone())),
         }
     }
 }
 
-impl ShardState {
-    pub(super) fn pending(
-        &self,
-        topic: &Topic,
-        after: Option<Id>,
-        limit: u32,
-    ) -> Result<Reply, Failure> {
-        let is_open = |outcome| outcome == Outcome::Open;
-        let items = match topic {
-            Topic::Committee(name) => {
-                let slot = self.slot_of(*name)?;
-                self.resident(
-                    |it| it.slot == slot && is_open(it.outcome),
-                    |it| it.slot == slot && is_open(it.outcome),
-                )
-            }
-            Topic::Inbox { key, .. } => {
-                let seated = |epoch: &Arc<Epoch>| epoch.member(key).is_some();
-                let concerned: Vec<_> =
-                    self.saved.committees.iter().map(|it| it.epochs().any(seated)).collect();
-                let awaits = |decision: &Decision| {
-                    let captured = self.captured_by(decision);
-                    let novelty = captured.seat_of(key).map(|seat| {
-                        decision.check_seat(seat, captured.weight_of(key) as u16, Choice::Approve)
-                    });
-                    novelty == Some(Ok(Novelty::New))
-                };
-                self.resident(
-                    |it| concerned[it.slot as usize] && is_open(it.outcome) && awaits(it),
-                    |it| {
-                        is_open(it.outcome)
-                            && it.check_key(key, Choice::Approve) == Ok(Novelty::New)
-                    },
-                )
-            }
-        };
-        self.page(items, after, limit, Vec::new(), |decision| {
-            Ok(self.committee(decision.slot).pinned(decision.epoch).epoch.clone())
-        })
-    }
-
-    pub(super) fn history(
-        &self,
-        name: Name,
-        after: Option<Id>,
-        limit: u32,
-        past: &impl ArchiveReader,
-    ) -> Result<Reply, Failure> {
-        let slot: Slot = self.slot_of(name)?;
-        let mut items = self.resident(|it| it.slot == slot, |it| it.slot == slot);
-        for record in past.archived_after(slot, after.as_ref(), limit as usize + 1)? {
-            items.push(decode(past, &record)?);
+impl Window {
+    /// The items of the page, in order, and the one after them.
+    fn select<T>(self, items: impl Iterator<Item = T>, id: impl Fn(&T) -> &Id) -> Vec<T> {
+        let (after, kept) = (self.after.as_ref().map(order), self.limit as usize + 1);
+        let mut items = Vec::from_iter(items.filter(|item| Some(order(id(item))) > after));
+        if items.len() > kept {
+            items.select_nth_unstable_by_key(kept, |item| order(id(item)));
+            items.truncate(kept);
         }
-        let mut epochs: BTreeMap<_, _> =
-            self.committee(slot).epochs().map(|it| (it.number(), it.clone())).collect();
-        let mut witnessed = ReadAhead::new(past, name);
-        self.page(items, after, limit, self.gaps(past), |decision| {
-            match epochs.entry(decision.epoch) {
-                Entry::Occupied(known) => Ok(known.get().clone()),
-                Entry::Vacant(place) => {
-                    Ok(place.insert(witnessed.link(decision.epoch)?.epoch().clone()).clone())
-                }
-            }
-        })
+        items.sort_unstable_by_key(|item| order(id(item)));
+        items
     }
 
-    fn resident(
-        &self,
-        decision: impl Fn(&Decision) -> bool,
-        proposal: impl Fn(&ProposalState) -> bool,
-    ) -> Vec<Item<'_>> {
-        let decisions = self.saved.decisions.iter().filter(|it| decision(it)).map(Cow::Borrowed);
-        let proposals = self.saved.proposals.values().filter(|it| proposal(it)).map(Cow::Borrowed);
-        decisions.map(Item::Decision).chain(proposals.map(Item::Proposal)).collect()
-    }
-
-    fn page(
-        &self,
-        mut items: Vec<Item<'_>>,
-        after: Option<Id>,
-        limit: u32,
+    fn page<'a>(
+        self,
+        items: impl Iterator<Item = Listed<'a>>,
+        cursor: Cursor,
         gaps: Vec<Gap>,
         mut captured_by: impl FnMut(&Decision) -> Result<Arc<Epoch>, Failure>,
-    ) -> Result<Reply, Failure> {
-        items.retain(|item| Some(order(item.id())) > after.as_ref().map(order));
-        items.sort_unstable_by_key(|item| order(item.id()));
-        let mut page = Items {
-            decisions: Vec::new(),
-            proposals: Vec::new(),
-            next: None,
-            cursor: self.cursor(),
-            gaps,
-        };
+    ) -> Answer {
+        let mut page =
+            Items { decisions: Vec::new(), proposals: Vec::new(), next: None, cursor, gaps };
         let (mut last, mut seats) = (None, 0);
-        for (count, item) in (0..).zip(&items) {
-            if count == limit || seats >= MAX_PAGE_SEATS {
+        for (count, item) in (0..).zip(self.select(items, Listed::id)) {
+            if count == self.limit || seats >= MAX_PAGE_SEATS {
                 page.next = last;
                 break;
             }
             last = Some(*item.id());
             match item {
-                Item::Decision(decision) => {
-                    seats += decision.votes.iter().len();
-                    page.decisions.push(decision.view(&*captured_by(decision)?));
+                Listed::Decision(decision) => {
+                    let view = decision.view(&*captured_by(decision)?);
+                    seats += view.votes.len();
+                    page.decisions.push(view);
                 }
-                Item::Proposal(rotation) => {
-                    seats += rotation.next().members().len() + rotation.votes.len();
-                    page.proposals.push(rotation.view());
+                Listed::Proposal(proposal) => {
+                    seats += proposal.next().members().len() + proposal.votes.len();
+                    page.proposals.push(proposal.view());
                 }
             }
         }
         Ok(Reply::Items(Box::new(page)))
+    }
+}
+
+/// What memory holds of a page of a committee's history.
+pub(super) struct HistoryPage {
+    window: Window,
+    resident: Vec<Item>,
+    ended: Vec<Arc<Block>>,
+    epochs: Vec<Arc<Epoch>>,
+    cursor: Cursor,
+    recoveries: Vec<Gap>,
+}
+
+impl ShardState {
+    pub(super) fn pending(&self, topic: &Topic, window: Window) -> Answer {
+        let open_in =
+            |slot| self.decisions.of_committee(slot).filter(|it| it.outcome == Outcome::Open);
+        let proposals = self.saved.proposals.values().filter(|it| it.outcome == Outcome::Open);
+        let items: Vec<_> = match topic {
+            Topic::Committee(name) => {
+                let slot = self.slot_of(*name)?;
+                let proposals = proposals.filter(|it| it.slot == slot).map(Listed::Proposal);
+                open_in(slot).map(Listed::Decision).chain(proposals).collect()
+            }
+            Topic::Inbox { key, .. } => {
+                let committees = (0..).map(Slot).zip(&self.saved.committees);
+                let seated =
+                    committees.filter(|(_, it)| it.epochs().any(|it| it.member(key).is_some()));
+                let awaits = |decision: &&Decision| {
+                    let captured = self.captured_by(decision);
+                    captured.seat_of(key).is_some_and(|seat| {
+                        let weight = captured.members()[usize::from(seat)].weight;
+                        let approval = Mark { seat, choice: Choice::Approve };
+                        decision.check_mark(approval, weight) == Ok(Novelty::New)
+                    })
+                };
+                let decisions = seated.flat_map(|(slot, _)| open_in(slot)).filter(awaits);
+                let proposals =
+                    proposals.filter(|it| it.check_key(key, Choice::Approve) == Ok(Novelty::New));
+                decisions.map(Listed::Decision).chain(proposals.map(Listed::Proposal)).collect()
+            }
+        };
+        window.page(items.into_iter(), self.cursor(), Vec::new(), |decision| {
+            Ok(self.committee(decision.slot).pinned(decision.epoch).epoch.clone())
+        })
+    }
+
+    /// Also returns the ledger position that the endings on the page wait for.
+    pub(super) fn begin_history(&self, slot: Slot, window: Window) -> (HistoryPage, u64) {
+        let proposals = self.saved.proposals.values().filter(|it| it.slot == slot);
+        let decisions = self.decisions.of_committee(slot).map(Listed::Decision);
+        let resident = window.select(decisions.chain(proposals.map(Listed::Proposal)), Listed::id);
+        let gate = self.last_gate(resident.iter().map(Listed::id));
+        let page = HistoryPage {
+            window,
+            resident: resident.into_iter().map(Listed::to_item).collect(),
+            ended: self.ended.blocks_after(self.ended.archived()),
+            epochs: self.committee(slot).epochs().cloned().collect(),
+            cursor: self.cursor(),
+            recoveries: self.saved.recovery.gaps.clone(),
+        };
+        (page, gate)
+    }
+}
+
+impl HistoryPage {
+    pub fn finish(
+        &self,
+        slot: Slot,
+        recall: &Recall,
+        links: &mut ReadAhead<'_, impl ArchiveReader>,
+    ) -> Answer {
+        let (archive, window) = (links.archive, self.window);
+        let rows = self.ended.iter().flat_map(|block| block.rows()).map(|(_, row)| row);
+        let rows = window.select(rows.filter(|row| row.slot() == slot), |row| row.id());
+        let records =
+            archive.archived_after(slot, window.after.as_ref(), window.limit as usize + 1)?;
+        let records = records.iter().map(|(id, record)| (id, &record[..]));
+        let ended = rows.iter().map(|row| (row.id(), row.record())).chain(records);
+        let ended = ended.map(|(id, record)| Item::decode(slot, id, record));
+        let ended = ended.collect::<Result<Vec<_>, _>>().map_err(|why| archive.unreadable(why))?;
+
+        // A checkpoint may have archived some since. The page shows them as memory did, at its cursor.
+        let by_id = ended.iter().chain(&self.resident).map(|item| (order(item.id()), item));
+        let items = BTreeMap::from_iter(by_id).into_values().map(Listed::of);
+        let gaps = recall.retention_gap(archive.is_whole()).into_iter();
+        let gaps = gaps.chain(self.recoveries.iter().copied()).collect();
+        let mut epochs =
+            BTreeMap::from_iter(self.epochs.iter().map(|it| (it.number(), it.clone())));
+        window.page(items, self.cursor, gaps, |decision| match epochs.entry(decision.epoch) {
+            Entry::Occupied(known) => Ok(known.get().clone()),
+            Entry::Vacant(place) => Ok(place.insert(links.epoch(decision.epoch)?).clone()),
+        })
     }
 }

@@ -3,83 +3,122 @@
 //! Every request is safe to send twice, so the reply to a request is the reply to its retry. That
 //! leaves one path for each:
 //!
-//! 1. [`ShardState::prepare`] gives the [`Command`] to log, if the request would change anything.
-//! 2. [`ShardState::apply`] runs committed commands on every replica. It checks each again, since the log
-//!    may have moved on, and skips those that no longer fit.
+//! 1. [`ShardState::prepare`] adds the request to a [`Draft`] of an entry, if it would change anything.
+//! 2. [`ShardState::apply`] runs committed entries on every replica. It checks again what may have
+//!    changed since, and skips what no longer fits.
 //! 3. [`ShardState::answer`] says how things stand for the request, and changes nothing.
 //!
-//! A book holds no signature of a decision, only the log indexes at which they stand. Ended items
-//! leave memory at a [checkpoint](ShardState::checkpoint); answers reach them through a [`ArchiveReader`].
+//! # The life of a decision
+//!
+//! While it is open it lies in the `arena`, with no signature or payload, only the log indexes at
+//! which they stand. When it has ended, and the witnesses have what its ending reveals, it is encoded
+//! and moves to `ended`. The next [`Snapshot`] takes it to the archive, where a [`Lookup`] finds it.
+//! Until its request is too late, `ids` keeps eight bytes so that it cannot open again.
 
 mod answer;
+mod arena;
+mod batch;
+mod certificate;
 mod checkpoint;
 mod command;
 mod committee;
+mod deadlines;
 mod decision;
+mod ended;
 mod endings;
 mod events;
 mod governance;
+mod ids;
 mod ledger;
 mod lists;
-mod past;
+mod lookup;
 mod proposal;
 mod rate;
 mod recovery;
 mod retention;
 mod stored;
+mod v1;
 mod votes;
-mod warm;
 
-pub use answer::Gated;
-pub use checkpoint::Checkpoint;
-pub use command::{Adoption, Batch, Clocks, Command, LoggedVote, Salvage, Salvaged, Settled};
-pub use events::EventRecord;
+pub use answer::{Answering, Gated};
+pub use batch::Draft;
+pub use checkpoint::{Encoded, Snapshot};
+pub use command::{Adoption, Clocks, Command, Salvage, Salvaged};
+pub use ended::OutcomeNumber;
+pub use events::EventView;
 pub use ledger::Ledger;
-pub use past::ArchiveReader;
+pub use lookup::{ArchiveReader, Lookup};
 pub use recovery::MAX_TIME_AHEAD_MS;
 pub use retention::PARTS_OF_RETENTION;
-pub use stored::FORMAT;
+pub use stored::{FORMAT, commands_in};
 
-use committee::Committee;
-use decision::Decision;
+use arena::Arena;
+use batch::Batch;
+use committee::{Committee, Pinned};
+use deadlines::Deadlines;
+use ended::Ended;
 use endings::Endings;
 use events::EventRing;
 use foldhash::HashMap;
+use ids::Spent;
 use ledger::Marks;
 use proposal::ProposalState;
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::fleet::{Charter, Roster};
 use quorate_protocol::ledger::{EntryId, Placement};
-use quorate_protocol::reply::{GapCause, Outcome};
+use quorate_protocol::proof::Receipt;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::stored::Unreadable;
 use quorate_protocol::{
-    Epoch, Generation, Id, Limits, Millis, Name, Request, ShardId, Subject, Terms,
+    Epoch, Generation, Id, Limits, Millis, Name, Reply, Request, ShardId, Subject, Terms,
 };
 use rate::Rate;
 use recovery::{Recovery, Times};
 use retention::Retention;
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use stored::Logged;
 
 /// A place in the shard's log.
 pub type LogIndex = u64;
-/// Numbers a shard's decisions and proposals in the order they opened.
-pub type Serial = u64;
-/// Numbers a shard's committees in the order they were founded.
-pub type Slot = u32;
 
+/// Numbers a shard's decisions and proposals in the order they opened.
+#[derive(
+    Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+struct Serial(u64);
+
+impl Serial {
+    /// Proposals take their serials from here up, so that those of decisions are dense.
+    const FIRST_PROPOSAL: Self = Self(1 << 63);
+}
+
+/// Numbers a shard's committees in the order they were founded.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Slot(pub u32);
+
+/// See the [module's documentation](self).
 pub struct ShardState {
+    // A checkpoint holds these four. They are the same on every replica at the same index.
     saved: Saved,
+    decisions: Arena,
+    ended: Ended,
+    spent: Spent,
+
     limits: Limits,
     fleet_genesis: Arc<Epoch>,
     verifier: Arc<BulkVerifier>,
     slots: HashMap<Name, Slot>,
-    serials: HashMap<Id, Serial>,
-    /// One entry for each item that is still open.
-    deadlines: BTreeSet<(Millis, Serial)>,
+    proposal_serials: HashMap<Id, Serial>,
+    /// The decisions in the arena that have ended.
+    held: BTreeSet<Serial>,
+    deadlines: Deadlines,
     events: EventRing,
 }
 
-/// What a checkpoint holds. It is the same on every replica at the same index.
+/// The state, but for its decisions.
+#[derive(Clone)]
 struct Saved {
     /// The greatest time in the log. It only ends things, and goes back only with a new generation.
     time_ms: Millis,
@@ -89,10 +128,7 @@ struct Saved {
     roster: Option<Roster>,
     foundings: Rate,
     committees: Vec<Committee>,
-    /// In order of their serials.
-    decisions: Vec<Decision>,
     proposals: BTreeMap<Serial, ProposalState>,
-    next_decision: Serial,
     next_proposal: Serial,
     events: u64,
     endings: Endings,
@@ -100,11 +136,29 @@ struct Saved {
     retention: Retention,
 }
 
-/// Proposals take their serials from here up, so that those of decisions are dense.
-const FIRST_PROPOSAL: Serial = 1 << 63;
+/// What [`ShardState::prepare`] added to the draft.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Prepared {
+    /// A vote on a decision.
+    Vote,
+    /// An open.
+    Open,
+    /// A command, or nothing.
+    Other,
+}
+
+/// The answers to an entry's votes and opens, in the order they were prepared. They spare a search
+/// for each id and key. One that was skipped has none, and needs [`ShardState::answer`].
+#[derive(Default)]
+pub struct Answers {
+    /// For each [`Prepared::Vote`].
+    pub votes: Vec<Option<Gated>>,
+    /// For each [`Prepared::Open`].
+    pub opens: Vec<Option<Gated>>,
+}
 
 impl ShardState {
-    /// The book of a shard whose log is empty.
+    /// The state of a shard whose log is empty.
     pub fn new(
         charter: &Charter,
         first_roster: &Roster,
@@ -118,10 +172,8 @@ impl ShardState {
             roster: (Name::fleet().shard(charter.shards) == shard).then(|| first_roster.clone()),
             foundings: Rate::default(),
             committees: Vec::new(),
-            decisions: Vec::new(),
             proposals: BTreeMap::new(),
-            next_decision: 0,
-            next_proposal: FIRST_PROPOSAL,
+            next_proposal: Serial::FIRST_PROPOSAL,
             events: 0,
             endings: Endings::default(),
             recovery: Recovery::default(),
@@ -129,35 +181,53 @@ impl ShardState {
         };
         Self {
             saved,
+            decisions: Arena::default(),
+            ended: Ended::default(),
+            spent: Spent::default(),
             limits: charter.limits,
             fleet_genesis: Arc::new(charter.fleet_genesis()),
             verifier,
             slots: HashMap::default(),
-            serials: HashMap::default(),
-            deadlines: BTreeSet::new(),
+            proposal_serials: HashMap::default(),
+            held: BTreeSet::new(),
+            deadlines: Deadlines::default(),
             events: EventRing::default(),
         }
     }
 
-    /// The command that would carry out `request`, unless it is a read, a retry or refused.
-    pub fn prepare(&self, request: &Request, clocks: Clocks) -> Option<Command> {
-        let now = self.no_earlier(clocks);
+    /// Builds or frees the indexes by id, without which it can only apply entries.
+    pub fn set_indexed(&mut self, is_wanted: bool) {
+        self.decisions.set_indexed(is_wanted);
+        self.ended.set_indexed(is_wanted);
+    }
+
+    /// Adds to `draft` what would carry out `request`, unless it is a read, a retry or refused.
+    /// `sign` makes this node's receipt.
+    pub fn prepare(
+        &self,
+        request: &Request,
+        draft: &mut Draft,
+        sign: impl FnOnce(&[u8]) -> Receipt,
+    ) -> Prepared {
+        let now = self.no_earlier(draft.batch.clocks);
         // Only the log's time makes a request too late, and that refusal is the one that is final.
         let has_lapsed =
             |terms: &Terms| (self.saved.time_ms + 1..=now.reached_ms).contains(&terms.submit_by_ms);
-        match request {
-            Request::Vote(vote) if vote.subject == Subject::Decision => self.prepare_vote(vote),
-            Request::Open(open) if has_lapsed(&open.body.terms) => Some(Command::Tick),
-            Request::Propose(proposal) if has_lapsed(&proposal.body.terms) => Some(Command::Tick),
-            Request::Vote(vote) => {
-                let is_new = self.proposal_of(vote.committee, &vote.id)?.check_vote(vote)
-                    == Ok(Novelty::New);
-                is_new.then(|| Command::VoteOnProposal(Box::new(vote.clone())))
+        let command = match request {
+            Request::Vote(vote) if vote.subject == Subject::Decision => {
+                return if self.prepare_vote(vote, draft) {
+                    Prepared::Vote
+                } else {
+                    Prepared::Other
+                };
             }
-            Request::Open(open) => self
-                .check_open(&open.body, &open.body.id(), now)
-                .ok()
-                .map(|_| Command::Open(open.clone())),
+            Request::Open(open) if has_lapsed(&open.body.terms) => Some(Command::Tick),
+            Request::Open(open) if self.prepare_open(open, now, draft) => return Prepared::Open,
+            Request::Propose(proposal) if has_lapsed(&proposal.body.terms) => Some(Command::Tick),
+            Request::Vote(vote) => self
+                .proposal_of(vote.committee, &vote.id)
+                .filter(|proposal| proposal.check_vote(vote) == Ok(Novelty::New))
+                .map(|_| Command::VoteOnProposal(Box::new(vote.clone()))),
             Request::Propose(proposal) => self
                 .check_proposal(&proposal.body, now)
                 .ok()
@@ -170,7 +240,10 @@ impl ShardState {
                 self.check_order(order, now.reached_ms).ok().map(|_| Command::Order(order.clone()))
             }
             _ => None,
-        }
+        };
+        let receipt = command.as_ref().and_then(|command| self.receipt_for(command, sign));
+        draft.batch.commands.extend(command.into_iter().chain(receipt));
+        Prepared::Other
     }
 
     /// Applies a leader's first entry. After an election by every replica, the log may be older
@@ -179,7 +252,7 @@ impl ShardState {
         self.saved.ledger.enter(entry);
         if unanimous {
             self.saved.ledger.require_sweep();
-            self.saved.recovery.elections += u64::from(self.saved.ledger.has_marks());
+            self.saved.recovery.elections += u64::from(!self.is_v1());
         }
     }
 
@@ -189,54 +262,72 @@ impl ShardState {
         self.saved.ledger.place(placement);
     }
 
-    /// Applies an entry that holds a batch.
-    pub fn apply(&mut self, entry: EntryId, batch: Batch) {
-        if !batch.is_v1 && !self.saved.ledger.has_marks() {
+    /// Applies an entry that a [`Draft`] made. If it asks for a checkpoint, returns that.
+    pub fn apply(
+        &mut self,
+        entry: EntryId,
+        data: &[u8],
+        answers: Option<&mut Answers>,
+    ) -> Result<Option<Snapshot>, Unreadable> {
+        let snapshot = match Logged::decode(data)? {
+            Logged::V1(batch) => self.apply_v1(entry.index, batch),
+            Logged::V2(batch, _evidence) => self.apply_batch(entry, batch, answers),
+        };
+        self.skip_ended_deadlines();
+        Ok(snapshot)
+    }
+
+    fn apply_batch(
+        &mut self,
+        entry: EntryId,
+        Batch { clocks, checkpoint, votes, opens, commands }: Batch,
+        mut answers: Option<&mut Answers>,
+    ) -> Option<Snapshot> {
+        if self.is_v1() {
             self.leave_v1();
         }
         self.saved.ledger.enter(entry);
-        let index = entry.index;
-        let times = Times { before_ms: self.saved.time_ms, clocks_ms: batch.clocks.likely_ms };
-        self.advance_time(batch.clocks.reached_ms);
-        self.warm_commands(&batch.commands);
-        for command in batch.commands {
-            match command {
-                Command::Vote { decision, seat, weight, choice, .. } => {
-                    self.apply_vote(index, decision, seat, weight, choice)
-                }
-                Command::Open(open) => self.apply_open(index, &open.body, batch.clocks),
-                Command::Propose(proposal) => self.apply_proposal(*proposal, batch.clocks),
-                Command::VoteOnProposal(vote) => self.apply_proposal_vote(&vote),
-                Command::Found(link) => self.apply_founding(link),
-                Command::Order(order) => self.apply_order(order),
-                Command::RosterReceipt(receipt) => self.apply_roster_receipt(*receipt),
-                Command::Adopt(adoption) => self.apply_adoption(*adoption, times),
-                Command::Witnessed { ballot, length } => {
-                    self.saved.ledger.mark_witnessed(ballot, length);
-                    self.forget_passed_gates();
-                }
-                Command::WitnessBy { roster_version } => {
-                    self.saved.ledger.witness_by(roster_version)
-                }
-                Command::Stage { ballot, piece } => self.apply_stage(ballot, *piece),
-                Command::Mark { lease_ms } => self.apply_mark(lease_ms),
-                Command::Age { lived_ms, retention_ms } => {
-                    self.saved.retention.grow_older(self.saved.time_ms, lived_ms, retention_ms)
-                }
-                Command::Tick => {}
-                Command::SetTimeBack => self.apply_time_set_back(times),
+        let times = Times { before_ms: self.saved.time_ms, clocks };
+        self.advance_time(clocks.reached_ms);
+        self.warm_effects(&votes);
+        for vote in votes {
+            let counted = self.apply_vote(entry.index, vote);
+            if let Some(answers) = &mut answers {
+                let answer = |(tally, reveals)| self.gated_by(Ok(Reply::Voted(tally)), reveals);
+                answers.votes.push(counted.map(answer));
             }
         }
+        for open in &opens {
+            let has_opened = self.apply_open(entry.index, open);
+            if let Some(answers) = &mut answers {
+                answers.opens.push(has_opened.then(|| self.answer_opened()));
+            }
+        }
+        commands.into_iter().for_each(|command| self.apply_command(command, times));
+        checkpoint.map(|committed| self.checkpoint(committed))
     }
 
-    /// A new shard passes through here too, at its first entry.
-    fn leave_v1(&mut self) {
-        let saved = &mut self.saved;
-        saved.ledger.marks = Some(Marks::default());
-        saved.retention = Retention::inheriting(saved.time_ms);
-        saved.recovery.used.extend(0..saved.generation);
-        if saved.generation > 0 {
-            saved.recovery.add_gap(0, saved.time_ms, GapCause::Loss);
+    fn apply_command(&mut self, command: Command, times: Times) {
+        match command {
+            Command::Propose(proposal) => self.apply_proposal(*proposal, times.clocks),
+            Command::VoteOnProposal(vote) => self.apply_proposal_vote(&vote),
+            Command::Found(link) => self.apply_founding(link),
+            Command::Order(order) => self.apply_order(order),
+            Command::RosterReceipt(receipt) => self.apply_roster_receipt(*receipt),
+            Command::Adopt(adoption) => self.apply_adoption(*adoption, times),
+            Command::Witnessed { ballot, length } => {
+                self.saved.ledger.mark_witnessed(ballot, length);
+                if !self.is_v1() {
+                    self.forget_passed_gates();
+                    self.release_witnessed();
+                }
+            }
+            Command::WitnessBy { roster_version } => self.saved.ledger.witness_by(roster_version),
+            Command::Stage { ballot, piece } => self.apply_stage(ballot, *piece),
+            Command::Mark { lease_ms } => self.apply_mark(lease_ms),
+            Command::Age { lived_ms, retention_ms } => self.apply_age(lived_ms, retention_ms),
+            Command::Tick => {}
+            Command::SetTimeBack => self.apply_time_set_back(times),
         }
     }
 
@@ -246,72 +337,62 @@ impl ShardState {
         Clocks { reached_ms, likely_ms: likely_ms.max(reached_ms) }
     }
 
+    /// Whether a request with this id is in time, and of this generation.
+    fn could_be_accepted(&self, id: &Id) -> bool {
+        id.submit_by_ms() > self.saved.time_ms && id.generation() == self.saved.generation
+    }
+
     /// The greatest time in the log.
     pub fn time_ms(&self) -> Millis {
         self.saved.time_ms
     }
 
-    fn advance_time(&mut self, time_ms: Millis) {
-        self.saved.time_ms = self.saved.time_ms.max(time_ms);
-        while let Some(&(deadline, serial)) = self.deadlines.first()
-            && deadline <= self.saved.time_ms
-        {
-            if serial >= FIRST_PROPOSAL {
-                self.end_proposal(serial, Outcome::Expired);
-            } else {
-                self.end_decision(
-                    self.find_decision(serial).expect("open decisions are in memory"),
-                    Outcome::Expired,
-                );
-            }
-        }
-    }
-
-    /// When the next item expires. It does so only once an entry carries that time.
-    pub fn next_deadline(&self) -> Option<Millis> {
-        self.deadlines.first().map(|(deadline, _)| *deadline)
-    }
-
+    /// The shard's own end of its ledger.
     pub fn ledger(&self) -> &Ledger {
         &self.saved.ledger
     }
 
-    /// Decisions and proposals that are open.
-    pub fn open_items(&self) -> usize {
-        self.deadlines.len()
+    /// The number of the latest outcome.
+    pub fn outcomes(&self) -> OutcomeNumber {
+        self.ended.last()
     }
 
-    /// Decisions and proposals in memory, open or not.
+    /// Decisions and proposals that no checkpoint has archived, open or not.
     pub fn resident_items(&self) -> usize {
-        self.serials.len()
+        let ended = (self.ended.last() - self.ended.archived()) as usize;
+        self.decisions.len() + ended + self.saved.proposals.len()
     }
 
-    /// Epochs in memory, live ones included.
+    /// Whether a later checkpoint would free anything.
+    pub fn holds_ended(&self) -> bool {
+        self.resident_items() > self.open_items() || self.spent.len() > self.decisions.len()
+    }
+
+    /// Epochs that are live, or that a decision holds.
     pub fn resident_epochs(&self) -> usize {
-        self.saved.committees.iter().map(Committee::resident_epochs).sum()
+        self.saved.committees.iter().map(|committee| committee.epochs.len()).sum()
     }
 
     fn committee(&self, slot: Slot) -> &Committee {
-        &self.saved.committees[slot as usize]
+        &self.saved.committees[slot.0 as usize]
     }
 
     fn committee_mut(&mut self, slot: Slot) -> &mut Committee {
-        &mut self.saved.committees[slot as usize]
+        &mut self.saved.committees[slot.0 as usize]
     }
 
-    /// Derives the lookup tables from the state.
-    fn reindex(&mut self) {
-        let Saved { committees, decisions, proposals, .. } = &self.saved;
-        let founded = (0..).zip(committees).filter(|(_, committee)| committee.is_founded());
-        self.slots =
-            founded.map(|(slot, committee)| (committee.live().epoch.committee(), slot)).collect();
-        let items = decisions.iter().map(|it| (it.id, it.serial, it.outcome, it.deadline_ms));
-        let items = items.chain(
-            proposals.iter().map(|(serial, it)| (it.id, *serial, it.outcome, it.deadline_ms())),
-        );
-        self.serials = items.clone().map(|(id, serial, ..)| (id, serial)).collect();
-        let open = items.filter(|(_, _, outcome, _)| *outcome == Outcome::Open);
-        self.deadlines = open.map(|(_, serial, _, deadline)| (deadline, serial)).collect();
+    /// Replaces the decisions, and derives every lookup table from the state.
+    fn reindex(&mut self, decisions: Arena, ended: Ended) {
+        let is_indexed = self.decisions.is_indexed();
+        (self.decisions, self.ended) = (decisions, ended);
+        self.set_indexed(is_indexed);
+        let Saved { committees, proposals, .. } = &self.saved;
+        let founded = (0..).map(Slot).zip(committees).filter(|(_, it)| it.is_founded());
+        self.slots = founded.map(|(slot, it)| (it.live().epoch.committee(), slot)).collect();
+        self.proposal_serials = proposals.iter().map(|(serial, it)| (it.id, *serial)).collect();
+        self.held =
+            BTreeSet::from_iter(self.decisions.serials_where(|it| it.outcome != Outcome::Open));
+        self.collect_deadlines();
     }
 }
 

@@ -98,7 +98,7 @@ impl ShardState {
     pub(super) fn proposal_of(&self, committee: Name, id: &Id) -> Option<&ProposalState> {
         self.saved
             .proposals
-            .get(self.serials.get(id)?)
+            .get(self.proposal_serials.get(id)?)
             .filter(|rotation| rotation.parent.committee() == committee)
     }
 
@@ -115,7 +115,7 @@ impl ShardState {
         if !proposal.next.follows(live) {
             return Err(Refusal::WrongParent { live: live.number() });
         }
-        if self.serials.contains_key(&proposal.id()) {
+        if self.proposal_serials.contains_key(&proposal.id()) {
             return Err(Refusal::invalid("it has been proposed before"));
         }
         self.check_terms(&proposal.terms, live, now)?;
@@ -149,19 +149,19 @@ impl ShardState {
             return;
         }
         let (id, serial) = (proposal.body.id(), self.saved.next_proposal);
-        self.saved.next_proposal += 1;
+        self.saved.next_proposal.0 += 1;
         let parent = self.committee(slot).live().epoch.clone();
         let rotation =
             ProposalState { id, slot, outcome: Outcome::Open, parent, proposal, votes: Vec::new() };
         self.committee_mut(slot).rivals.push(serial);
-        self.serials.insert(id, serial);
-        self.deadlines.insert((rotation.deadline_ms(), serial));
+        self.proposal_serials.insert(id, serial);
+        self.deadlines.insert(rotation.deadline_ms(), serial);
         self.saved.proposals.insert(serial, rotation);
         self.announce_proposal(serial);
     }
 
     pub(super) fn apply_proposal_vote(&mut self, vote: &Vote) {
-        let Some(&serial) = self.serials.get(&vote.id) else { return };
+        let Some(&serial) = self.proposal_serials.get(&vote.id) else { return };
         let Some(rotation) = self.saved.proposals.get(&serial) else { return };
         if rotation.check_vote(vote) != Ok(Novelty::New)
             || self.check_signature(vote.endorsement(), &vote.message()).is_err()
@@ -215,7 +215,7 @@ impl ShardState {
             );
         }
         let position = self.saved.ledger.append(Record::Link(link));
-        self.committee_mut(slot).activate(epoch.clone(), position);
+        self.activate(slot, epoch.clone(), position);
         self.announce(epoch, parent, Change::EpochActivated);
     }
 
@@ -225,7 +225,7 @@ impl ShardState {
         let rotation = self.saved.proposals.get_mut(&serial).expect("open proposals are in memory");
         assert_eq!(rotation.outcome, Outcome::Open, "outcomes are final");
         rotation.outcome = outcome;
-        self.deadlines.remove(&(rotation.deadline_ms(), serial));
+        self.deadlines.count_ending();
         self.announce_proposal(serial);
     }
 

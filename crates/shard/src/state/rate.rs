@@ -5,7 +5,7 @@ use quorate_protocol::Millis;
 const MINUTE_MS: Millis = 60_000;
 
 /// Counts events in the current minute of the clock.
-#[derive(Default)]
+#[derive(Default, Clone)]
 pub(super) struct Rate {
     pub minute: u64,
     pub count: u32,

@@ -10,7 +10,11 @@
 //! Either way, no request signed before is accepted after, and an id that is not found reads as
 //! interrupted. `journal/rollbacks.md` has the argument, and the schedule that needs each rule.
 
-use super::{Adoption, FIRST_PROPOSAL, Salvage, Salvaged, Serial, ShardState};
+use super::arena::Arena;
+use super::decision::Decision;
+use super::ended::Ended;
+use super::ids::Spent;
+use super::{Adoption, Clocks, Salvage, Salvaged, Serial, ShardState};
 use quorate_protocol::ledger::{Ballot, Record};
 use quorate_protocol::reply::{Gap, GapCause, Outcome};
 use quorate_protocol::{Generation, Link, MAX_SUBMIT_WINDOW_MS, Millis, Name};
@@ -21,7 +25,7 @@ pub const MAX_TIME_AHEAD_MS: Millis = 10_000;
 /// Past this many gaps, the oldest two become one.
 const MAX_GAPS: usize = 256;
 
-#[derive(Default)]
+#[derive(Default, Clone)]
 pub(super) struct Recovery {
     /// The generations before the present one.
     pub used: BTreeSet<Generation>,
@@ -37,18 +41,18 @@ pub(super) struct Recovery {
     pub staged: Option<(Ballot, Salvaged)>,
 }
 
-/// The log's time before the entry that is being applied, and the likely time in that entry.
+/// The log's time before the entry that is being applied, and the clocks in that entry.
 #[derive(Clone, Copy)]
 pub(super) struct Times {
     pub before_ms: Millis,
-    pub clocks_ms: Millis,
+    pub clocks: Clocks,
 }
 
 impl Recovery {
     /// What becomes of an item that would end in `outcome`.
     pub fn verdict(&self, serial: Serial, outcome: Outcome) -> Outcome {
         let is_doubted = serial < self.doubted_decisions
-            || (FIRST_PROPOSAL..self.doubted_proposals).contains(&serial);
+            || (Serial::FIRST_PROPOSAL..self.doubted_proposals).contains(&serial);
         if is_doubted && excludes_nothing(outcome) { Outcome::Interrupted } else { outcome }
     }
 
@@ -87,7 +91,7 @@ impl ShardState {
         let ledger = &self.saved.ledger;
         let reported = found.max(ledger.witnessed().length);
         let has_served = ledger.established || reported > 0 || self.saved.generation != 0;
-        if !ledger.has_marks() {
+        if self.is_v1() {
             self.recover_as_v1(ballot, salvage);
         } else if let Some(mut salvage) = salvage {
             let last = std::mem::replace(&mut salvage.rest, staged.unwrap_or_default().1);
@@ -109,30 +113,18 @@ impl ShardState {
         }
     }
 
-    /// Release 0.1.0 counted generations, began one only at a salvage, and renumbered its events.
-    fn recover_as_v1(&mut self, ballot: Ballot, salvage: Option<Salvage>) {
-        if let Some(salvage) = salvage {
-            let generation = self.saved.generation.max(salvage.generation) + 1;
-            self.salvage(salvage);
-            self.saved.generation = generation;
-            self.saved.ledger.append(Record::Generation(generation));
-        }
-        self.saved.events = self.saved.events.max(ballot.round.saturating_mul(1 << 40));
-        self.events.clear();
-    }
-
     /// Keeps the state of a log that holds the first `reported` records, which are all that
     /// anyone can have heard of.
     fn doubt(&mut self, reported: u64) {
         let saved = &mut self.saved;
-        saved.recovery.doubted_decisions = saved.next_decision;
+        saved.recovery.doubted_decisions = self.decisions.next_serial();
         saved.recovery.doubted_proposals = saved.next_proposal;
 
         // Nobody has heard of these endings, and a lost term may have approved the item.
         let unheard = saved.endings.gates.iter().filter(|(_, position)| **position > reported);
         for serial in Vec::from_iter(unheard.map(|(serial, _)| *serial)) {
-            let outcome = match self.find_decision(serial) {
-                Some(at) => &mut self.saved.decisions[at].outcome,
+            let outcome = match self.decisions.find(serial) {
+                Some(place) => &mut self.decisions[place].outcome,
                 None => &mut self.saved.proposals.get_mut(&serial).expect("it is gated").outcome,
             };
             if excludes_nothing(*outcome) {
@@ -141,27 +133,20 @@ impl ShardState {
         }
 
         // A lost term may have opened the same request before the rotation that this log puts first.
-        let is_unheard = |book: &Self, at: usize| {
-            let decision = &book.saved.decisions[at];
-            book.committee(decision.slot).pinned(decision.epoch).position > reported
-        };
-        let mut dropped = BTreeSet::new();
-        for at in 0..self.saved.decisions.len() {
-            let (is_unheard, decision) = (is_unheard(self, at), &self.saved.decisions[at]);
-            let (serial, slot, epoch) = (decision.serial, decision.slot, decision.epoch);
-            let may_have_expired = decision.deadline_ms <= self.saved.endings.leased_until_ms;
-            if decision.outcome == Outcome::Open && (is_unheard || may_have_expired) {
-                self.end_decision(at, Outcome::Interrupted);
+        let leased_until_ms = self.saved.endings.leased_until_ms;
+        let in_doubt =
+            |it: &Decision| it.ledger_position > reported || it.deadline_ms <= leased_until_ms;
+        for serial in self.decisions.serials_where(in_doubt) {
+            let place = self.decisions.find(serial).expect("it was just found");
+            let Decision { outcome, ledger_position, .. } = self.decisions[place];
+            if outcome == Outcome::Open {
+                self.end_decision(place, Outcome::Interrupted);
             }
-            if is_unheard {
-                self.committee_mut(slot).pinned_mut(epoch).holders -= 1;
+            if ledger_position > reported {
+                self.drop_decision(place);
+                self.held.remove(&serial);
                 self.saved.endings.gates.remove(&serial);
-                dropped.insert(serial);
             }
-        }
-        if !dropped.is_empty() {
-            self.saved.decisions.retain(|decision| !dropped.contains(&decision.serial));
-            self.reindex();
         }
     }
 
@@ -170,29 +155,34 @@ impl ShardState {
     /// Whatever is in memory may have ended otherwise in the part of the log that was lost, even if it
     /// has ended here: this log's last entries need never have been committed before. So all of it is
     /// dropped. Its id names an old generation, so it reads as interrupted and cannot be opened again.
-    fn salvage(&mut self, salvage: Salvage) {
+    pub(super) fn salvage(&mut self, salvage: Salvage) {
         let trusted = self.saved.ledger.witnessed().length;
         self.saved.committees.iter_mut().for_each(|committee| committee.rewind(trusted));
-        self.saved.decisions.clear();
         self.saved.proposals.clear();
         self.saved.endings = Default::default();
 
         let position = self.saved.ledger.replace(&salvage);
         for epoch in salvage.rest.epochs {
             let slot = self.slot_for(epoch.committee());
-            let committee = self.committee_mut(slot);
+            let committee = self.committee(slot);
             if !committee.is_founded() || committee.live().epoch.number() < epoch.number() {
-                committee.activate(epoch, position);
+                self.activate(slot, epoch, position);
             }
         }
         self.saved.roster = salvage.roster;
         self.saved.recovery.used.extend(salvage.generations);
-        self.reindex();
+        let decisions = Arena::holding(Vec::new(), self.decisions.next_serial());
+        self.reindex(decisions, Ended::after(self.ended.last()));
     }
 
     /// No item in memory opened before this.
     fn earliest_resident_ms(&self) -> Millis {
-        let decisions = self.saved.decisions.iter().map(|decision| decision.opened_ms);
+        let ended = self.ended.blocks_after(self.ended.archived());
+        let ended = ended.iter().flat_map(|block| block.rows());
+        let ended = ended.filter(|(number, _)| *number > self.ended.archived());
+        let ended =
+            ended.map(|(_, row)| row.decode().expect("it was encoded or checked here").opened_ms);
+        let decisions = self.decisions.all().iter().map(|decision| decision.opened_ms).chain(ended);
         let proposals = self.saved.proposals.values().map(|rotation| rotation.id.submit_by_ms());
         let proposals = proposals.map(|submit_by| submit_by.saturating_sub(MAX_SUBMIT_WINDOW_MS));
         decisions.chain(proposals).min().unwrap_or(Millis::MAX)
@@ -201,9 +191,17 @@ impl ShardState {
     /// Most clocks ran ahead, and have been corrected. Requests that the wrong time had made too
     /// late would be in time again, and those already archived would run twice, but for the new generation.
     pub(super) fn apply_time_set_back(&mut self, times: Times) {
-        if times.clocks_ms + MAX_TIME_AHEAD_MS <= self.saved.time_ms {
-            self.saved.recovery.add_gap(times.clocks_ms, self.saved.time_ms, GapCause::Restart);
-            self.saved.time_ms = times.clocks_ms;
+        if times.clocks.likely_ms + MAX_TIME_AHEAD_MS <= self.saved.time_ms {
+            tracing::warn!(
+                ahead_ms = self.saved.time_ms - times.clocks.likely_ms,
+                "most clocks are behind a shard's time; setting it back under a new generation"
+            );
+            self.saved.recovery.add_gap(
+                times.clocks.likely_ms,
+                self.saved.time_ms,
+                GapCause::Restart,
+            );
+            self.saved.time_ms = times.clocks.likely_ms;
             self.saved.endings.leased_until_ms = 0;
             self.begin_generation(times);
         }
@@ -212,14 +210,16 @@ impl ShardState {
     /// Counting would not do. Copy a stopped fleet at generation 4, start it, and it serves under 5.
     /// Put the copy back, and it would serve under 5 again, with no trace of the first 5's decisions.
     /// So the number comes from the clock, which the copy does not hold.
-    fn begin_generation(&mut self, Times { clocks_ms, .. }: Times) {
+    fn begin_generation(&mut self, Times { clocks, .. }: Times) {
         let saved = &mut self.saved;
         saved.recovery.used.extend([0, saved.generation]);
-        let mut candidates = (0..=Generation::MAX).map(|step| step.wrapping_add(clocks_ms as u16));
+        let mut candidates =
+            (0..=Generation::MAX).map(|step| step.wrapping_add(clocks.likely_ms as u16));
         saved.generation = candidates
             .find(|generation| !saved.recovery.used.contains(generation))
             .expect("a generation used twice would let old requests run again");
         saved.recovery.position = saved.ledger.append(Record::Generation(saved.generation));
+        self.spent = Spent::default();
         self.events.clear();
     }
 }

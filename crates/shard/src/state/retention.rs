@@ -7,20 +7,22 @@
 //! Each checkpoint is stamped with the age. The log says which stamps are past the retention, so
 //! all replicas drop the same history, and all know which ids they can no longer speak for.
 
-use super::{ArchiveReader, ShardState};
-use quorate_protocol::Millis;
+use super::ShardState;
 use quorate_protocol::reply::{Gap, GapCause};
+use quorate_protocol::{Generation, Id, MAX_SUBMIT_WINDOW_MS, Millis, Refusal};
 use std::collections::VecDeque;
 
 /// History is dropped in about this many parts of the retention.
 pub const PARTS_OF_RETENTION: u64 = 16;
 
-#[derive(Default)]
+#[derive(Default, Clone)]
 pub(super) struct Retention {
     pub age_ms: Millis,
     /// The log's time when the age last rose.
     pub aged_at_ms: Millis,
-    /// What has been archived since then, if there was a checkpoint.
+    /// Everything that has left for the archive, or is about to.
+    pub released: Horizon,
+    /// What has been archived since the age rose, if there was a checkpoint.
     pub fresh: Option<Horizon>,
     /// Oldest first.
     pub cohorts: VecDeque<Cohort>,
@@ -32,12 +34,13 @@ pub(super) struct Retention {
 }
 
 /// Checkpoints that pass the retention together.
+#[derive(Clone)]
 pub(super) struct Cohort {
     /// The age when its first checkpoint was counted.
     pub began_ms: Millis,
     /// The stamp of its last checkpoint.
     pub stamp: u64,
-    /// An age that the shard reached only after that checkpoint.
+    /// An age that the shard reached only after that checkpoint, and after its requests were too late.
     pub since_ms: Millis,
     pub horizon: Horizon,
 }
@@ -64,8 +67,9 @@ impl Retention {
         Self { age_ms: time_ms, aged_at_ms: time_ms, fresh, inherited, ..Self::default() }
     }
 
-    pub fn grow_older(&mut self, now: Millis, lived_ms: Millis, retention_ms: Millis) {
-        let by_the_clocks = now.saturating_sub(std::mem::replace(&mut self.aged_at_ms, now));
+    fn grow_older(&mut self, now: Millis, lived_ms: Millis, retention_ms: Millis) {
+        let last_aged_ms = std::mem::replace(&mut self.aged_at_ms, now);
+        let by_the_clocks = now.saturating_sub(last_aged_ms);
         let stamp = self.age_ms;
         // By one at least, so that later checkpoints have a later stamp.
         self.age_ms += lived_ms.min(by_the_clocks).max(1);
@@ -78,6 +82,11 @@ impl Retention {
             let began_ms = last.map_or(age_ms, |last| last.began_ms);
             self.cohorts.push_back(Cohort { began_ms, stamp, since_ms: age_ms, horizon });
         }
+        // Dropped ids are known only by their latest submit-by time. Were that recent, requests that
+        // never ran would read as past the retention. Only a time that was set back is further ahead.
+        let in_time = last_aged_ms + 1..now + 2 * MAX_SUBMIT_WINDOW_MS;
+        let unripe = self.cohorts.iter_mut().filter(|it| in_time.contains(&it.horizon.submit_by_ms));
+        unripe.for_each(|cohort| cohort.since_ms = age_ms);
         while let Some(old) = self.cohorts.pop_front_if(|it| it.since_ms + retention_ms <= age_ms) {
             self.forgotten_before = old.stamp + 1;
             self.forgotten.include(old.horizon);
@@ -86,6 +95,16 @@ impl Retention {
 }
 
 impl ShardState {
+    pub(super) fn apply_age(&mut self, lived_ms: Millis, retention_ms: Millis) {
+        let before = self.forgotten_before();
+        self.saved.retention.grow_older(self.saved.time_ms, lived_ms, retention_ms);
+        // A replica that catches up would otherwise answer from memory what the others have dropped.
+        if self.forgotten_before() > before {
+            self.forget_archived(self.outcomes());
+        }
+    }
+
+    /// The time that the shard has lived through.
     pub fn age_ms(&self) -> Millis {
         self.saved.retention.age_ms
     }
@@ -95,20 +114,41 @@ impl ShardState {
         self.saved.retention.forgotten_before
     }
 
-    /// Items up to here may have been dropped.
-    pub(super) fn horizon(&self, past: &impl ArchiveReader) -> Horizon {
-        let mut horizon = self.saved.retention.forgotten;
-        if !past.is_whole() {
-            horizon.include(self.saved.retention.inherited);
+    pub(super) fn recall(&self) -> Recall {
+        let Retention { forgotten, inherited, .. } = self.saved.retention;
+        Recall { forgotten, inherited, generation: self.saved.generation }
+    }
+}
+
+/// How far the shard can speak for items that it does not find.
+pub(super) struct Recall {
+    forgotten: Horizon,
+    inherited: Horizon,
+    pub generation: Generation,
+}
+
+impl Recall {
+    /// Items up to here may have been dropped. `is_whole` says whether this node's log was never trimmed.
+    fn horizon(&self, is_whole: bool) -> Horizon {
+        let mut horizon = self.forgotten;
+        if !is_whole {
+            horizon.include(self.inherited);
         }
         horizon
     }
 
-    /// When items may have opened that a history lacks.
-    pub(super) fn gaps(&self, past: &impl ArchiveReader) -> Vec<Gap> {
-        let until_ms = self.horizon(past).opened_ms;
-        let dropped = Gap { from_ms: 0, until_ms, cause: GapCause::Retention };
-        let recoveries = self.saved.recovery.gaps.iter().copied();
-        (until_ms > 0).then_some(dropped).into_iter().chain(recoveries).collect()
+    /// Why an item that was not found may have existed, if it may.
+    pub fn ignorance(&self, id: &Id, is_whole: bool) -> Option<Refusal> {
+        if (1..=self.horizon(is_whole).submit_by_ms).contains(&id.submit_by_ms()) {
+            return Some(Refusal::PastRetention);
+        }
+        let may_be_lost = self.generation != 0 && id.generation() != self.generation;
+        may_be_lost.then_some(Refusal::Interrupted)
+    }
+
+    /// When items may have opened that the retention has taken from a history.
+    pub fn retention_gap(&self, is_whole: bool) -> Option<Gap> {
+        let until_ms = self.horizon(is_whole).opened_ms;
+        (until_ms > 0).then_some(Gap { from_ms: 0, until_ms, cause: GapCause::Retention })
     }
 }

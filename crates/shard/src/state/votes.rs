@@ -1,65 +1,99 @@
-//! The votes that a decision has counted.
+//! The votes that a decision has counted, and where in the log their signatures stand.
 //!
-//! Every replica does this for every vote, and saves it at every checkpoint. So the votes are kept
-//! as the bytes that a checkpoint holds, behind a filter that spares reading them for a new voter.
+//! They are kept as the bytes that the archive holds, two or three for a vote, behind a filter that
+//! spares reading them for a new voter.
 
+use super::LogIndex;
 use quorate_protocol::{Choice, MAX_MEMBERS, Seat};
+use smallvec::SmallVec;
 
-/// From the lowest bit: the choice, the seat and the offset.
-const VOTE_BYTES: usize = 7;
 const CHOICE_BITS: u32 = 2;
 const SEAT_BITS: u32 = 10;
 const _: () = assert!(MAX_MEMBERS <= 1 << SEAT_BITS);
+/// The bits of a packed [`Mark`].
+pub(super) const MARK_BITS: u32 = SEAT_BITS + CHOICE_BITS;
 
-#[derive(Clone, Copy)]
-pub(super) struct Counted {
+/// Who voted, and how.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Mark {
     pub seat: Seat,
     pub choice: Choice,
-    /// How many entries after the open its signature stands in the log. 44 bits last for centuries.
-    pub offset: u64,
+}
+
+impl Mark {
+    /// Under 128 for the first 32 seats, so that it takes one byte.
+    pub fn pack(self) -> u16 {
+        self.seat << CHOICE_BITS | self.choice as u16
+    }
+
+    /// Reads the lowest [`MARK_BITS`].
+    pub fn unpack(bits: u64) -> Self {
+        let choice = match bits % (1 << CHOICE_BITS) {
+            1 => Choice::Approve,
+            2 => Choice::Reject,
+            _ => Choice::Withdraw,
+        };
+        Self { seat: ((bits >> CHOICE_BITS) % (1 << SEAT_BITS)) as Seat, choice }
+    }
 }
 
 #[derive(Clone)]
+#[repr(C)]
 pub(super) struct Votes {
     /// Bit `seat % 64` is set for each vote.
-    pub filter: u64,
-    pub packed: Vec<u8>,
+    filter: u64,
+    /// How many entries after the open the last vote stands.
+    last_offset: u64,
+    /// For each vote, its mark and how many entries it stands after the one before, as varints.
+    packed: SmallVec<[u8; 56]>,
 }
 
 impl Votes {
-    pub fn with_room_for(votes: usize) -> Self {
-        Self { filter: 0, packed: Vec::with_capacity(votes * VOTE_BYTES) }
+    pub fn new() -> Self {
+        Self { filter: 0, last_offset: 0, packed: SmallVec::new() }
     }
 
-    pub fn push(&mut self, Counted { seat, choice, offset }: Counted) {
-        self.filter |= 1 << (seat % 64);
-        let bits = (offset << SEAT_BITS | u64::from(seat)) << CHOICE_BITS | choice as u64;
-        self.packed.extend_from_slice(&bits.to_le_bytes()[..VOTE_BYTES]);
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        let mut votes = Self { packed: SmallVec::from_slice(bytes), ..Self::new() };
+        (votes.filter, votes.last_offset) = votes
+            .iter()
+            .fold((0, 0), |(filter, _), (mark, offset)| (filter | bit_of(mark.seat), offset));
+        votes
     }
 
-    /// In the order they were counted.
-    pub fn iter(&self) -> impl DoubleEndedIterator<Item = Counted> + ExactSizeIterator {
-        self.packed.as_chunks::<VOTE_BYTES>().0.iter().map(|vote| {
-            let mut bytes = [0; 8];
-            bytes[..VOTE_BYTES].copy_from_slice(vote);
-            let bits = u64::from_le_bytes(bytes);
-            let choice = match bits % (1 << CHOICE_BITS) {
-                1 => Choice::Approve,
-                2 => Choice::Reject,
-                _ => Choice::Withdraw,
-            };
-            let rest = bits >> CHOICE_BITS;
-            Counted { seat: (rest % (1 << SEAT_BITS)) as Seat, choice, offset: rest >> SEAT_BITS }
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.packed
+    }
+
+    /// `offset` is the number of entries since the open.
+    pub fn push(&mut self, mark: Mark, offset: LogIndex) {
+        self.filter |= bit_of(mark.seat);
+        let gap = offset.wrapping_sub(std::mem::replace(&mut self.last_offset, offset));
+        let mut room = [0; 13];
+        let vote = postcard::to_slice(&(mark.pack(), gap), &mut room).expect("two varints fit");
+        vote.iter().for_each(|byte| self.packed.push(*byte));
+    }
+
+    /// In the order they were counted, each with the number of entries since the open.
+    pub fn iter(&self) -> impl Iterator<Item = (Mark, LogIndex)> {
+        let (mut rest, mut offset) = (&self.packed[..], 0u64);
+        std::iter::from_fn(move || {
+            let ((mark, gap), after) = postcard::take_from_bytes::<(u16, u64)>(rest).ok()?;
+            (rest, offset) = (after, offset.wrapping_add(gap));
+            Some((Mark::unpack(mark.into()), offset))
         })
     }
 
     /// The seat's vote, or its withdrawal: an opener who has voted may still withdraw.
     pub fn choice_of(&self, seat: Seat, withdrawal: bool) -> Option<Choice> {
-        if self.filter & 1 << (seat % 64) == 0 {
+        if self.filter & bit_of(seat) == 0 {
             return None;
         }
-        let is_it =
-            |vote: &Counted| vote.seat == seat && (vote.choice == Choice::Withdraw) == withdrawal;
-        self.iter().rfind(is_it).map(|vote| vote.choice)
+        let is_it = |it: &Mark| it.seat == seat && (it.choice == Choice::Withdraw) == withdrawal;
+        self.iter().map(|(mark, _)| mark).find(is_it).map(|mark| mark.choice)
     }
+}
+
+fn bit_of(seat: Seat) -> u64 {
+    1 << (seat % 64)
 }

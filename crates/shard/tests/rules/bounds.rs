@@ -98,10 +98,10 @@ fn an_old_epoch_leaves_memory_with_its_last_decision() {
     shard.open('a').unwrap();
     (0..5).for_each(|_| shard.rotate(config("ab", 2)));
     shard.restart();
-    assert_eq!((shard.book.resident_epochs(), shard.book.resident_items()), (2, 1));
+    assert_eq!((shard.state.resident_epochs(), shard.state.resident_items()), (2, 1));
     shard.wait(LIFE_MS);
     shard.restart();
-    assert_eq!((shard.book.resident_epochs(), shard.book.resident_items()), (1, 0));
+    assert_eq!((shard.state.resident_epochs(), shard.state.resident_items()), (1, 0));
 }
 
 fn page(shard: &mut Shard, request: Request) -> Items {
@@ -153,7 +153,7 @@ fn an_inbox_holds_what_a_key_can_still_vote_on() {
 #[test]
 fn a_watch_resumes_exactly_or_says_that_it_cannot() {
     let mut shard = Shard::new("a", 1);
-    let (topic, start) = (Topic::Committee(shard.name), shard.book.cursor());
+    let (topic, start) = (Topic::Committee(shard.name), shard.state.cursor());
     let decision = shard.open('a').unwrap();
     shard.rotate(config("a", 1));
     shard.approve(&decision, "a");

@@ -1,6 +1,7 @@
-//! The rules, tested through a book as a leader drives it.
+//! The rules, tested through a state as a leader drives it.
 
 mod bounds;
+mod effects;
 mod model;
 mod proofs;
 mod public_bugs;

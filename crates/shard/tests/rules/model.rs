@@ -1,4 +1,4 @@
-//! Races the book against a model that keeps everything and recounts at every question.
+//! Races the state against a model that keeps everything and recounts at every question.
 
 use crate::shard::{Item, LIFE_MS, Shard, config};
 use proptest::prelude::*;

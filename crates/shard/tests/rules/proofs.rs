@@ -79,7 +79,7 @@ fn a_tampered_certificate_fails_and_a_true_one_survives_the_archive() {
     shard.rotate(config("xy", 1));
     shard.wait(60_000);
     shard.restart();
-    assert_eq!(shard.book.resident_items(), 0);
+    assert_eq!(shard.state.resident_items(), 0);
     assert_eq!(shard.certificate(&decision), fresh);
 
     let verify = |change: fn(&mut Certificate)| {

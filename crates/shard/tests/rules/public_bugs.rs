@@ -31,7 +31,7 @@ fn one_key_of_a_one_of_five_committee_cannot_take_it_over() {
 
 /// cw-plus 193 and 139.
 #[test]
-fn log_order_picks_the_epoch_within_one_entry() {
+fn log_order_picks_the_epoch_among_entries_in_flight() {
     for (open_first, epoch, threshold) in [(true, 1, 2), (false, 2, 3)] {
         let mut shard = Shard::new("abc", 2);
         let rotation = shard.propose('a', config("abc", 3)).unwrap();
@@ -39,7 +39,7 @@ fn log_order_picks_the_epoch_within_one_entry() {
         let open = shard.opening('a');
         let mut requests = vec![Request::Open(Box::new(open.clone())), rotation.vote('c', Approve)];
         requests.rotate_left(usize::from(!open_first));
-        shard.run_together(requests);
+        shard.log_in_flight(&requests);
         let decision = shard.submit_open(&open).unwrap();
         let tally = shard.tally(&decision);
         assert_eq!((tally.epoch, tally.threshold), (epoch, threshold));

@@ -1,14 +1,14 @@
-//! One shard's book with its past in memory, driven as a leader drives it.
+//! One shard's state with its past in memory, driven as a leader drives it.
 
+use bytes::Bytes;
 use quorate_crypto::{BulkVerifier, Hash, SecretKey};
 use quorate_protocol::fleet::{Charter, Node};
 use quorate_protocol::ledger::{Ballot, EntryId, Record};
 use quorate_protocol::proof::{Certificate, Chain, Receipt, Trust};
 use quorate_protocol::reply::{Outcome, Tally};
 use quorate_protocol::*;
-use quorate_shard::state::Command;
 use quorate_shard::state::{
-    ArchiveReader, Batch, Clocks, FORMAT, LogIndex, Settled, ShardState, Slot,
+    Answering, ArchiveReader, Clocks, Command, Draft, FORMAT, LogIndex, ShardState, Slot, Snapshot,
 };
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -31,7 +31,7 @@ pub fn config(members: &str, threshold: Weight) -> Config {
 }
 
 pub struct Shard {
-    pub book: ShardState,
+    pub state: ShardState,
     pub charter: Charter,
     pub now: Millis,
     /// The committee that the helpers below act on.
@@ -42,7 +42,7 @@ pub struct Shard {
 
 #[derive(Default)]
 struct Disk {
-    log: Vec<Batch>,
+    log: Vec<Bytes>,
     archive: BTreeMap<(Slot, u64, Hash), Vec<u8>>,
     links: BTreeMap<(Name, EpochNumber), Arc<Link>>,
 }
@@ -57,13 +57,16 @@ impl ArchiveReader for Disk {
         slot: Slot,
         after: Option<&Id>,
         limit: usize,
-    ) -> Result<Vec<Vec<u8>>, Failure> {
+    ) -> Result<Vec<(Id, Vec<u8>)>, Failure> {
         let after = after.map(|id| (id.stamp(), id.hash()));
         let later = self
             .archive
             .iter()
             .filter(|((of, stamp, hash), _)| *of == slot && Some((*stamp, *hash)) > after);
-        Ok(later.take(limit).map(|(_, record)| record.clone()).collect())
+        Ok(later
+            .take(limit)
+            .map(|((_, stamp, hash), it)| (Id::from_parts(*hash, *stamp), it.clone()))
+            .collect())
     }
 
     fn links(
@@ -77,7 +80,7 @@ impl ArchiveReader for Disk {
             .collect())
     }
 
-    fn batch(&self, index: LogIndex) -> Result<Batch, Failure> {
+    fn entry(&self, index: LogIndex) -> Result<Bytes, Failure> {
         Ok(self.log[index as usize - 1].clone())
     }
 
@@ -92,6 +95,12 @@ impl ArchiveReader for Disk {
     fn receipt(&self, message: &[u8]) -> Receipt {
         Receipt::new(key('#'), message)
     }
+}
+
+fn empty_state(charter: &Charter) -> ShardState {
+    let mut state = ShardState::new(charter, &charter.roster(), 0, VERIFIER.clone());
+    state.set_indexed(true);
+    state
 }
 
 impl Shard {
@@ -118,10 +127,10 @@ impl Shard {
             fleet: config("z", 1),
             nodes,
         };
-        let book = ShardState::new(&charter, &charter.roster(), 0, VERIFIER.clone());
+        let state = empty_state(&charter);
         let name = "treasury".parse().unwrap();
         let mut shard =
-            Self { book, charter, now: 1_800_000_000_000, name, disk: Disk::default(), nonces: 0 };
+            Self { state, charter, now: 1_800_000_000_000, name, disk: Disk::default(), nonces: 0 };
         shard.run(shard.founding(first)).unwrap();
         shard
     }
@@ -135,30 +144,26 @@ impl Shard {
     /// Puts the requests into one entry, and answers them after it.
     pub fn run_together(&mut self, requests: Vec<Request>) -> Vec<Result<Reply, Refusal>> {
         let admitted: Vec<_> = admit(requests, &VERIFIER).collect();
-        self.log(
-            admitted
-                .iter()
-                .flatten()
-                .filter_map(|request| self.book.prepare(request, Clocks::at(self.now)))
-                .collect(),
-        );
+        self.log(self.draft(admitted.iter().flatten().map(|request| &**request)));
         let mut answer = |request: Verified| loop {
-            match self
-                .book
-                .answer(&request, Clocks::at(self.now), &self.disk)
-                .map(|gated| gated.answer)
-            {
+            match self.answer(&request) {
                 Some(Ok(reply)) => return Ok(reply),
                 Some(Err(Failure::Refused(refusal))) => return Err(refusal),
                 Some(Err(unknown)) => panic!("{unknown}"),
-                None => self.log(vec![
-                    self.book
-                        .prepare(&request, Clocks::at(self.now))
-                        .expect("an unanswered request can run"),
-                ]),
+                None => {
+                    let index = self.disk.log.len();
+                    self.log(self.draft([&*request].into_iter()));
+                    assert!(self.answer(&request).is_some(), "entry {index} leaves it unanswered");
+                }
             }
         };
         admitted.into_iter().map(|request| answer(request?)).collect()
+    }
+
+    /// Prepares an entry for each request before any is applied, and then applies them in order.
+    pub fn log_in_flight(&mut self, requests: &[Request]) {
+        let drafts = Vec::from_iter(requests.iter().map(|it| self.draft([it].into_iter())));
+        drafts.into_iter().for_each(|draft| drop(self.log(draft)));
     }
 
     pub fn run(&mut self, request: Request) -> Result<Reply, Refusal> {
@@ -167,53 +172,68 @@ impl Shard {
 
     /// Runs a request whose signature the node where it entered has wrongly let through.
     pub fn run_unchecked(&mut self, request: &Request) -> Option<Answer> {
-        self.log(self.book.prepare(request, Clocks::at(self.now)).into_iter().collect());
-        self.book.answer(request, Clocks::at(self.now), &self.disk).map(|gated| gated.answer)
+        self.log(self.draft([request].into_iter()));
+        self.answer(request)
     }
 
-    /// Applies one entry, and has the fleet witness it at once.
-    fn log(&mut self, mut commands: Vec<Command>) {
-        commands.insert(
-            0,
-            Command::Witnessed {
-                ballot: Ballot::default(),
-                length: self.book.ledger().head().length,
-            },
-        );
-        if self.book.ledger().owes_mark() {
-            commands.insert(1, Command::Mark { lease_ms: 0 });
+    fn answer(&self, request: &Request) -> Option<Answer> {
+        match self.state.answer(request, Clocks::at(self.now)) {
+            Answering::Done(gated) => Some(gated.answer),
+            Answering::NotYet => None,
+            Answering::Lookup(lookup) => Some(lookup.run(request, &self.disk).answer),
         }
-        let batch = Batch { clocks: Clocks::at(self.now), commands, ..Batch::default() };
-        self.disk.log.push(batch.clone());
-        self.book.apply(EntryId { term: 1, index: self.disk.log.len() as LogIndex }, batch);
-        for record in self.book.ledger().records_after(0) {
+    }
+
+    /// An entry for these requests. It also says that the fleet has witnessed everything so far.
+    pub fn draft<'a>(&self, requests: impl Iterator<Item = &'a Request>) -> Draft {
+        let ledger = self.state.ledger();
+        let witnessed =
+            Command::Witnessed { ballot: Ballot::default(), length: ledger.head().length };
+        let mark = ledger.owes_mark().then_some(Command::Mark { lease_ms: 0 });
+        let mut draft =
+            Draft::new(Clocks::at(self.now), [witnessed].into_iter().chain(mark).collect());
+        for request in requests {
+            self.state.prepare(request, &mut draft, |message| self.disk.receipt(message));
+        }
+        draft
+    }
+
+    pub fn log(&mut self, draft: Draft) -> Option<Snapshot> {
+        let data = Bytes::from(draft.encode());
+        self.disk.log.push(data.clone());
+        let entry = EntryId { term: 1, index: self.disk.log.len() as LogIndex };
+        let snapshot = self.state.apply(entry, &data, None).unwrap();
+        for record in self.state.ledger().records_after(0) {
             if let Record::Link(link) = record {
                 self.disk
                     .links
                     .insert((link.epoch().committee(), link.epoch().number()), link.clone());
             }
         }
+        snapshot
     }
 
     pub fn wait(&mut self, span_ms: Millis) {
         self.now += span_ms;
-        self.log(Vec::new());
+        self.log(self.draft([].into_iter()));
     }
 
-    /// Takes a checkpoint, and carries on with a new book that knows only that.
+    /// Takes a checkpoint, and carries on with a new state that knows only that.
     pub fn restart(&mut self) {
         // One entry for a mark that is owed, and one to say that it was witnessed.
         (0..2).for_each(|_| self.wait(0));
-        let settled = Settled { index: self.disk.log.len() as LogIndex, time_ms: self.now };
+        let mut draft = self.draft([].into_iter());
+        draft.ask_for_checkpoint(self.state.outcomes());
+        let snapshot = self.log(draft).expect("the entry asks for one");
         let (mut bytes, archive) = (Vec::new(), &mut self.disk.archive);
-        self.book.checkpoint(settled, &mut bytes, |slot, id, record| {
+        snapshot.encode(&mut bytes, |slot, id, record| {
             assert!(
                 archive.insert((slot, id.stamp(), id.hash()), record.to_vec()).is_none(),
                 "archived twice"
             );
         });
-        self.book = ShardState::new(&self.charter, &self.charter.roster(), 0, VERIFIER.clone());
-        self.book.restore(FORMAT, &bytes).unwrap();
+        self.state = empty_state(&self.charter);
+        self.state.restore(FORMAT, &bytes).unwrap();
     }
 
     pub fn live(&mut self) -> Arc<Epoch> {

@@ -1,71 +1,111 @@
-//! How a book's entries, checkpoints and archive records are stored. See [`quorate_protocol::stored`].
+//! How entries, checkpoints and archive records are stored. See [`quorate_protocol::stored`].
 //!
 //! A shard's format rises with its first entry in the new one. That entry follows an election by
 //! every replica, and only nodes that read the format can take part in one, so none is left behind.
 //! Entries before it are applied by the rules that they were written under.
 
+mod row;
 mod v1;
 mod v2;
 
-use super::checkpoint::Item;
-use super::{Batch, Saved};
-use quorate_protocol::stored::{Unreadable, V1, V2};
+pub(super) use row::Row;
+
+use super::ids::Spent;
+use super::lookup::Item;
+use super::v1::{BatchV1, CommandV1};
+use super::{Batch, Command, OutcomeNumber, Saved, Serial, Slot};
+use quorate_protocol::Id;
+use quorate_protocol::stored::{Unreadable, V1};
 
 /// The version that this release writes.
 pub const FORMAT: u8 = 2;
 
+/// The data of a log entry. It starts with a byte of version.
+pub(super) enum Logged<'a> {
+    V1(BatchV1),
+    /// With its evidence.
+    V2(Batch, &'a [u8]),
+}
+
 impl Batch {
-    /// Appends the entry to `to`: a byte of version, and the batch.
+    /// Starts an entry. The evidence follows.
     pub fn encode(&self, to: &mut Vec<u8>) {
         to.push(FORMAT);
-        V2::encode(self, to);
+        v2::encode_batch(self, to);
     }
+}
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, Unreadable> {
+impl<'a> Logged<'a> {
+    pub fn decode(bytes: &'a [u8]) -> Result<Self, Unreadable> {
         match bytes {
-            [1, body @ ..] => V1::decode(body).map(|batch| Self { is_v1: true, ..batch }),
-            [2, body @ ..] => V2::decode(body),
+            [1, body @ ..] => v1::decode_batch(body).map(Self::V1),
+            [2, body @ ..] => v2::decode_batch(body).map(|(batch, rest)| Self::V2(batch, rest)),
             [] | [0, ..] => Err(Unreadable::NoVersion),
             [newer, ..] => Err(Unreadable::Newer(*newer)),
         }
     }
 }
 
-impl Saved {
-    pub(super) fn encode(&self, to: &mut Vec<u8>) {
-        V2::encode(self, to);
+/// The commands in the data of a log entry.
+pub fn commands_in(data: &[u8]) -> Result<Vec<Command>, Unreadable> {
+    let other = |it| if let CommandV1::Other(command) = it { Some(command) } else { None };
+    Ok(match Logged::decode(data)? {
+        Logged::V1(batch) => batch.commands.into_iter().filter_map(other).collect(),
+        Logged::V2(batch, _) => batch.commands,
+    })
+}
+
+/// What a checkpoint holds.
+pub(super) struct Image {
+    pub saved: Saved,
+    pub next_decision: Serial,
+    /// A [`Row`] for each decision of the arena, in the order they opened.
+    pub open: Vec<u8>,
+    pub archived: OutcomeNumber,
+    /// A [`Row`] for each later outcome.
+    pub ended: Vec<u8>,
+    pub spent: Spent,
+}
+
+impl Image {
+    pub fn encode(&self, to: &mut Vec<u8>) {
+        quorate_protocol::stored::V2::encode(self, to);
     }
 
-    pub(super) fn decode(format: u8, bytes: &[u8]) -> Result<Self, Unreadable> {
+    pub fn decode(format: u8, bytes: &[u8]) -> Result<Self, Unreadable> {
         match format {
             0 => Err(Unreadable::NoVersion),
-            1 => V1::decode(bytes),
-            2 => V2::decode(bytes),
+            1 => v1::decode_image(bytes),
+            2 => quorate_protocol::stored::V2::decode(bytes),
             newer => Err(Unreadable::Newer(newer)),
         }
     }
 }
 
-/// A record starts with its kind. A new layout would be a new kind.
-impl Item<'_> {
-    pub(super) fn encode(&self, to: &mut Vec<u8>) {
+/// An archive record starts with its kind. A new layout would be a new kind.
+const DECISION_V1: u8 = 0;
+const PROPOSAL: u8 = 1;
+const DECISION: u8 = 2;
+
+impl Item {
+    pub fn encode(&self, to: &mut Vec<u8>) {
         match self {
-            Self::Decision(decision) => {
-                to.push(0);
-                V1::encode(&**decision, to)
-            }
-            Self::Proposal(rotation) => {
-                to.push(1);
-                V1::encode(&**rotation, to)
+            Self::Decision(decision) => row::encode_record(decision, 0, to),
+            Self::Proposal(proposal) => {
+                to.push(PROPOSAL);
+                V1::encode(proposal, to)
             }
         }
     }
 
-    pub(super) fn decode(record: &[u8]) -> Result<Self, Unreadable> {
-        use std::borrow::Cow::Owned;
+    /// The slot and the id are the record's key.
+    pub fn decode(slot: Slot, id: &Id, record: &[u8]) -> Result<Self, Unreadable> {
         match record {
-            [0, body @ ..] => Ok(Self::Decision(Owned(V1::decode(body)?))),
-            [1, body @ ..] => Ok(Self::Proposal(Owned(V1::decode(body)?))),
+            [DECISION_V1, body @ ..] => Ok(Self::Decision(Box::new(v1::decode_decision(body)?))),
+            [PROPOSAL, body @ ..] => Ok(Self::Proposal(V1::decode(body)?)),
+            [DECISION, body @ ..] => {
+                Ok(Self::Decision(Box::new(row::decode_body(slot, id, body)?)))
+            }
             [] => Err(Unreadable::NoVersion),
             [newer, ..] => Err(Unreadable::Newer(*newer)),
         }

@@ -1,68 +1,49 @@
-//! A book as release 0.1.0 stored it. Never edit a definition.
+//! A shard as release 0.1.0 stored it. Never edit a definition.
 //!
 //! A skipped field came with a later version, and starts at its default.
 
-use crate::state::{self, committee, decision, proposal, rate, votes};
+use super::{Image, Row};
+use crate::state::batch::VoteEffect;
+use crate::state::v1::{BatchV1, CommandV1};
+use crate::state::votes::{MARK_BITS, Mark, Votes};
+use crate::state::{self, Serial, Slot, committee, decision, proposal, rate};
 use quorate_crypto::Signature;
 use quorate_protocol::ledger::{Ballot, Head, Placement, Record};
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::stored::{V1, layouts};
+use quorate_protocol::stored::{Read, Unreadable, V1, Write, layouts};
 use quorate_protocol::{
     Choice, Endorsement, Epoch, Id, Link, Open, Proposal, Quorum, Signed, Vote, fleet,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 layouts! {
     every version:
     rate::Rate => Rate,
-    committee::Pinned => Pinned,
     committee::Committee => Committee,
-    votes::Votes => Votes,
-    decision::Decision => Decision,
     proposal::ProposalState => ProposalState,
 }
 
 layouts! {
     old version 1:
-    state::Batch => Batch,
-    state::Command => Command,
     state::Adoption => Adoption,
     state::Salvage => Salvage,
     state::Salvaged => Salvaged,
-    state::Saved => Saved,
     state::Ledger => Ledger,
 }
 
 #[derive(Deserialize)]
-#[serde(remote = "state::Batch")]
 struct Batch {
-    #[serde(deserialize_with = "one_time")]
-    clocks: state::Clocks,
-    #[serde(deserialize_with = "checkpoint_of_everything")]
-    checkpoint: Option<state::Settled>,
-    #[serde(with = "V1")]
-    commands: Vec<state::Command>,
-    #[serde(skip)]
-    is_v1: bool,
-}
-
-fn one_time<'de, D: serde::Deserializer<'de>>(from: D) -> Result<state::Clocks, D::Error> {
-    u64::deserialize(from).map(state::Clocks::at)
-}
-
-fn checkpoint_of_everything<'de, D: serde::Deserializer<'de>>(
-    from: D,
-) -> Result<Option<state::Settled>, D::Error> {
-    Ok(bool::deserialize(from)?.then_some(state::Settled { index: u64::MAX, time_ms: u64::MAX }))
+    time_ms: u64,
+    checkpoint: bool,
+    commands: Vec<Command>,
 }
 
 #[derive(Deserialize)]
-#[serde(remote = "state::Command")]
 enum Command {
     Vote {
-        decision: u64,
+        decision: Serial,
         seat: u16,
         weight: u16,
         #[serde(with = "V1")]
@@ -83,6 +64,25 @@ enum Command {
     WitnessBy {
         roster_version: u64,
     },
+}
+
+pub(super) fn decode_batch(bytes: &[u8]) -> Result<BatchV1, Unreadable> {
+    use {CommandV1::Other, state::Command as Now};
+    let Batch { time_ms, checkpoint, commands } = postcard::from_bytes(bytes)?;
+    let commands = commands.into_iter().map(|command| match command {
+        Command::Vote { decision, seat, weight, choice, signature } => {
+            CommandV1::Vote(VoteEffect { decision, mark: Mark { seat, choice }, weight }, signature)
+        }
+        Command::Open(open) => CommandV1::Open(open),
+        Command::Propose(proposal) => Other(Now::Propose(proposal)),
+        Command::VoteOnProposal(vote) => Other(Now::VoteOnProposal(vote)),
+        Command::Found(link) => Other(Now::Found(link)),
+        Command::Order(order) => Other(Now::Order(order)),
+        Command::Adopt(adoption) => Other(Now::Adopt(adoption)),
+        Command::Witnessed { ballot, length } => Other(Now::Witnessed { ballot, length }),
+        Command::WitnessBy { roster_version } => Other(Now::WitnessBy { roster_version }),
+    });
+    Ok(BatchV1 { time_ms, checkpoint, commands: commands.collect() })
 }
 
 #[derive(Deserialize)]
@@ -127,8 +127,7 @@ struct Salvaged {
 }
 
 #[derive(Deserialize)]
-#[serde(remote = "state::Saved")]
-struct Saved {
+struct State<'a> {
     time_ms: u64,
     generation: u16,
     #[serde(with = "V1")]
@@ -139,19 +138,41 @@ struct Saved {
     foundings: rate::Rate,
     #[serde(with = "V1")]
     committees: Vec<committee::Committee>,
+    #[serde(borrow)]
+    decisions: Vec<Decision<'a>>,
     #[serde(with = "V1")]
-    decisions: Vec<decision::Decision>,
-    #[serde(with = "V1")]
-    proposals: BTreeMap<u64, proposal::ProposalState>,
-    next_decision: u64,
-    next_proposal: u64,
+    proposals: BTreeMap<Serial, proposal::ProposalState>,
+    next_decision: Serial,
+    next_proposal: Serial,
     events: u64,
-    #[serde(skip)]
-    endings: state::Endings,
-    #[serde(skip)]
-    recovery: state::Recovery,
-    #[serde(skip)]
-    retention: state::Retention,
+}
+
+pub(super) fn decode_image(bytes: &[u8]) -> Result<Image, Unreadable> {
+    let old: State<'_> = postcard::from_bytes(bytes)?;
+    let saved = state::Saved {
+        time_ms: old.time_ms,
+        generation: old.generation,
+        ledger: old.ledger,
+        roster: old.roster,
+        foundings: old.foundings,
+        committees: old.committees,
+        proposals: old.proposals,
+        next_proposal: old.next_proposal,
+        events: old.events,
+        endings: Default::default(),
+        recovery: Default::default(),
+        retention: Default::default(),
+    };
+    let (next_decision, mut open) = (old.next_decision, Vec::new());
+    old.decisions.into_iter().for_each(|decision| Row::encode(&decision.into(), 0, &mut open));
+    Ok(Image {
+        saved,
+        next_decision,
+        open,
+        archived: 0,
+        ended: Vec::new(),
+        spent: Default::default(),
+    })
 }
 
 #[derive(Deserialize)]
@@ -184,55 +205,16 @@ struct Rate {
 struct Committee {
     #[serde(with = "V1")]
     epochs: Vec<committee::Pinned>,
-    rivals: Vec<u64>,
+    rivals: Vec<Serial>,
     #[serde(with = "V1")]
     rotations: rate::Rate,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "committee::Pinned")]
-struct Pinned {
-    #[serde(with = "V1")]
-    epoch: Arc<Epoch>,
-    position: u64,
-    holders: u32,
-    open: Vec<u32>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "votes::Votes")]
-struct Votes {
-    filter: u64,
-    #[serde(with = "serde_bytes")]
-    packed: Vec<u8>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "decision::Decision")]
-struct Decision {
-    serial: u64,
-    opened_at: u64,
-    #[serde(with = "V1")]
-    votes: votes::Votes,
-    approvals: u32,
-    rejections: u32,
-    #[serde(with = "V1")]
-    quorum: Quorum,
-    #[serde(with = "V1")]
-    outcome: Outcome,
-    opener: u16,
-    slot: u32,
-    epoch: u64,
-    id: Id,
-    opened_ms: u64,
-    deadline_ms: u64,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "proposal::ProposalState")]
 struct ProposalState {
     id: Id,
-    slot: u32,
+    slot: Slot,
     #[serde(with = "V1")]
     outcome: Outcome,
     #[serde(with = "V1")]
@@ -241,4 +223,79 @@ struct ProposalState {
     proposal: Signed<Proposal>,
     #[serde(with = "V1")]
     votes: Vec<(Choice, Endorsement)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Pinned {
+    #[serde(with = "V1")]
+    epoch: Arc<Epoch>,
+    ledger_position: u64,
+    holders: u32,
+    open: Vec<u32>,
+}
+
+impl<const N: u8> Write<N> for committee::Pinned {
+    fn write<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Self { epoch, ledger_position, holders, open, number: _, quorum: _ } = self.clone();
+        Pinned { epoch, ledger_position, holders, open }.serialize(to)
+    }
+}
+
+impl<const N: u8> Read<N> for committee::Pinned {
+    fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let Pinned { epoch, ledger_position, holders, open } = Pinned::deserialize(from)?;
+        Ok(Self { holders, open, ..Self::new(epoch, ledger_position) })
+    }
+}
+
+#[derive(Deserialize)]
+struct Decision<'a> {
+    serial: Serial,
+    opened_at: u64,
+    _voter_filter: u64,
+    /// Seven bytes each. From the lowest bit: the mark, and the entries since the open.
+    #[serde(with = "serde_bytes")]
+    votes: &'a [u8],
+    approvals: u32,
+    rejections: u32,
+    #[serde(with = "V1")]
+    quorum: Quorum,
+    #[serde(with = "V1")]
+    outcome: Outcome,
+    opener: u16,
+    slot: Slot,
+    epoch: u64,
+    id: Id,
+    opened_ms: u64,
+    deadline_ms: u64,
+}
+
+impl From<Decision<'_>> for decision::Decision {
+    fn from(old: Decision<'_>) -> Self {
+        let mut votes = Votes::new();
+        for &[a, b, c, d, e, f, g] in old.votes.as_chunks().0 {
+            let bits = u64::from_le_bytes([a, b, c, d, e, f, g, 0]);
+            votes.push(Mark::unpack(bits), bits >> MARK_BITS);
+        }
+        Self {
+            approvals: old.approvals,
+            rejections: old.rejections,
+            quorum: old.quorum,
+            outcome: old.outcome,
+            opener: old.opener,
+            slot: old.slot,
+            epoch: old.epoch,
+            ledger_position: 0,
+            opened_at: old.opened_at,
+            votes,
+            serial: old.serial,
+            id: old.id,
+            opened_ms: old.opened_ms,
+            deadline_ms: old.deadline_ms,
+        }
+    }
+}
+
+pub(super) fn decode_decision(bytes: &[u8]) -> Result<decision::Decision, Unreadable> {
+    Ok(postcard::from_bytes::<Decision<'_>>(bytes)?.into())
 }

@@ -1,19 +1,22 @@
-//! A book as this release stores it. Types that are not here have the layout of version 1.
+//! A shard as this release stores it. Types that are not here have the layout of version 1.
 
-use crate::state::{self, committee, decision, proposal, rate, retention};
-use quorate_crypto::Signature;
+use super::Image;
+use crate::state::batch::{OpenEffect, VoteEffect};
+use crate::state::ids::Spent;
+use crate::state::votes::{MARK_BITS, Mark};
+use crate::state::{self, Serial, Slot, committee, proposal, rate, retention};
 use quorate_protocol::ledger::{Ballot, EntryId, Head, Placement, Record};
-use quorate_protocol::stored::{V2, layouts};
-use quorate_protocol::{Choice, Epoch, Link, Open, Proposal, Signed, Vote, fleet, reply};
-use serde::{Deserialize, Serialize};
+use quorate_protocol::stored::{Unreadable, V2, layouts};
+use quorate_protocol::{Epoch, Id, Link, Proposal, Signed, Vote, fleet, reply};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_bytes::ByteBuf;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 layouts! {
     version 2:
-    state::Batch => Batch,
+    Image => StoredImage,
     state::Clocks => Clocks,
-    state::Settled => Settled,
     state::Command => Command,
     state::Adoption => Adoption,
     state::Salvage => Salvage,
@@ -29,16 +32,97 @@ layouts! {
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "state::Batch")]
 struct Batch {
     #[serde(with = "V2")]
     clocks: state::Clocks,
-    #[serde(with = "V2")]
-    checkpoint: Option<state::Settled>,
+    checkpoint: Option<u64>,
+    /// The highest serial that a vote names.
+    newest: u64,
+    /// How far before that its decision opened; and its mark, under its weight less one.
+    votes: Vec<(u64, u32)>,
+    opens: Vec<Open>,
     #[serde(with = "V2")]
     commands: Vec<state::Command>,
-    #[serde(skip)]
-    is_v1: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Open {
+    id: Id,
+    slot: Slot,
+    epoch: u64,
+    opener: u16,
+    deadline_after_submit_by_ms: u64,
+    payload_bytes: u32,
+}
+
+pub(super) fn encode_batch(batch: &state::Batch, to: &mut Vec<u8>) {
+    let newest = batch.votes.iter().map(|vote| vote.decision.0).max().unwrap_or(0);
+    let vote = |&VoteEffect { decision, mark, weight }| {
+        (
+            newest - decision.0,
+            u32::from(weight.wrapping_sub(1)) << MARK_BITS | u32::from(mark.pack()),
+        )
+    };
+    let open = |&OpenEffect { id, slot, epoch, opener, deadline_ms, payload_bytes }| {
+        let deadline_after_submit_by_ms = deadline_ms.wrapping_sub(id.submit_by_ms());
+        Open { id, slot, epoch, opener, deadline_after_submit_by_ms, payload_bytes }
+    };
+    let stored = Batch {
+        clocks: batch.clocks,
+        checkpoint: batch.checkpoint,
+        newest,
+        votes: batch.votes.iter().map(vote).collect(),
+        opens: batch.opens.iter().map(open).collect(),
+        commands: batch.commands.clone(),
+    };
+    *to = postcard::to_extend(&stored, std::mem::take(to)).expect("stored values serialise");
+}
+
+/// Also returns the bytes that follow it.
+pub(super) fn decode_batch(bytes: &[u8]) -> Result<(state::Batch, &[u8]), Unreadable> {
+    let (Batch { clocks, checkpoint, newest, votes, opens, commands }, evidence) =
+        postcard::take_from_bytes(bytes)?;
+    let vote = |(before, bits): (u64, u32)| VoteEffect {
+        decision: Serial(newest.wrapping_sub(before)),
+        mark: Mark::unpack(bits.into()),
+        weight: ((bits >> MARK_BITS) as u16).wrapping_add(1),
+    };
+    let open = |Open { id, slot, epoch, opener, deadline_after_submit_by_ms, payload_bytes }| {
+        let deadline_ms = id.submit_by_ms().wrapping_add(deadline_after_submit_by_ms);
+        OpenEffect { id, slot, epoch, opener, deadline_ms, payload_bytes }
+    };
+    let (votes, opens) =
+        (votes.into_iter().map(vote).collect(), opens.into_iter().map(open).collect());
+    Ok((state::Batch { clocks, checkpoint, votes, opens, commands }, evidence))
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Image")]
+struct StoredImage {
+    #[serde(with = "V2")]
+    saved: state::Saved,
+    next_decision: Serial,
+    #[serde(with = "serde_bytes")]
+    open: Vec<u8>,
+    archived: u64,
+    #[serde(with = "serde_bytes")]
+    ended: Vec<u8>,
+    #[serde(serialize_with = "write_spent", deserialize_with = "read_spent")]
+    spent: Spent,
+}
+
+/// Each second, and its fingerprints in eight bytes each.
+fn write_spent<S: Serializer>(spent: &Spent, to: S) -> Result<S::Ok, S::Error> {
+    let bytes =
+        |all: Vec<u64>| ByteBuf::from(Vec::from_iter(all.iter().flat_map(|it| it.to_le_bytes())));
+    Vec::from_iter(spent.sorted().map(|(second, all)| (second, bytes(all)))).serialize(to)
+}
+
+fn read_spent<'de, D: Deserializer<'de>>(from: D) -> Result<Spent, D::Error> {
+    let numbers =
+        |bytes: ByteBuf| bytes.as_chunks().0.iter().map(|it| u64::from_le_bytes(*it)).collect();
+    let seconds = Vec::<(u64, ByteBuf)>::deserialize(from)?.into_iter();
+    Ok(Spent::from_sorted(seconds.map(|(second, bytes)| (second, numbers(bytes)))))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,24 +133,8 @@ struct Clocks {
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "state::Settled")]
-struct Settled {
-    index: u64,
-    time_ms: u64,
-}
-
-#[derive(Serialize, Deserialize)]
 #[serde(remote = "state::Command")]
 enum Command {
-    Vote {
-        decision: u64,
-        seat: u16,
-        weight: u16,
-        #[serde(with = "V2")]
-        choice: Choice,
-        signature: Signature,
-    },
-    Open(#[serde(with = "V2")] Box<Signed<Open>>),
     Propose(#[serde(with = "V2")] Box<Signed<Proposal>>),
     VoteOnProposal(#[serde(with = "V2")] Box<Vote>),
     Found(#[serde(with = "V2")] Arc<Link>),
@@ -150,11 +218,8 @@ struct Saved {
     #[serde(with = "V2")]
     committees: Vec<committee::Committee>,
     #[serde(with = "V2")]
-    decisions: Vec<decision::Decision>,
-    #[serde(with = "V2")]
-    proposals: BTreeMap<u64, proposal::ProposalState>,
-    next_decision: u64,
-    next_proposal: u64,
+    proposals: BTreeMap<Serial, proposal::ProposalState>,
+    next_proposal: Serial,
     events: u64,
     #[serde(with = "V2")]
     endings: state::Endings,
@@ -194,7 +259,7 @@ struct Marks {
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "state::Endings")]
 struct Endings {
-    gates: BTreeMap<u64, u64>,
+    gates: BTreeMap<Serial, u64>,
     leased_until_ms: u64,
     lease_position: u64,
     wants_lease: bool,
@@ -206,8 +271,8 @@ struct Recovery {
     used: BTreeSet<u16>,
     position: u64,
     elections: u64,
-    doubted_decisions: u64,
-    doubted_proposals: u64,
+    doubted_decisions: Serial,
+    doubted_proposals: Serial,
     #[serde(with = "V2")]
     gaps: Vec<reply::Gap>,
     #[serde(with = "V2")]
@@ -219,6 +284,8 @@ struct Recovery {
 struct Retention {
     age_ms: u64,
     aged_at_ms: u64,
+    #[serde(with = "V2")]
+    released: retention::Horizon,
     #[serde(with = "V2")]
     fresh: Option<retention::Horizon>,
     #[serde(with = "V2")]

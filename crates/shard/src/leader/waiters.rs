@@ -1,11 +1,11 @@
 //! Reads that asked to wait for a change.
 
-use crate::host::Pending;
+use crate::Pending;
+use crate::state::ShardState;
 use foldhash::{HashMap, HashMapExt};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Change, Outcome};
 use quorate_protocol::{Answer, Cursor, Id, Name, Reply, Request, Topic};
-use quorate_shard::state::ShardState;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Waiting reads on one shard. Past this, a read is answered with how things stand.
@@ -50,13 +50,13 @@ pub(super) struct Waiters {
 pub(super) type Woken = (Pending, Cursor);
 
 impl Waiters {
-    pub fn new(book: &ShardState) -> Self {
+    pub fn new(state: &ShardState) -> Self {
         Self {
             by_deadline: BTreeMap::new(),
             by_interest: HashMap::new(),
             on_keys: 0,
             count: 0,
-            seen: book.cursor(),
+            seen: state.cursor(),
         }
     }
 
@@ -80,7 +80,7 @@ impl Waiters {
             && !is_news()
     }
 
-    /// The book must be as the last call of [`Waiters::wake`] saw it.
+    /// The state must be as the last call of [`Waiters::wake`] saw it.
     pub fn park(&mut self, pending: Pending) {
         let interest = Interest::of(&pending.request).expect("only such requests would wait");
         let place = (pending.caller.waits_until(), self.count);
@@ -91,23 +91,23 @@ impl Waiters {
     }
 
     /// Removes the waiters that have news, or whose time is up.
-    pub fn wake(&mut self, now: u64, book: &ShardState) -> Vec<Woken> {
-        let mut before = std::mem::replace(&mut self.seen, book.cursor());
+    pub fn wake(&mut self, now: u64, state: &ShardState) -> Vec<Woken> {
+        let mut before = std::mem::replace(&mut self.seen, state.cursor());
         let mut woken = Vec::new();
         if self.by_deadline.is_empty() {
             return woken;
         }
-        let Ok(happenings) = book.happenings(before) else {
+        let Ok(events) = state.events_after(before) else {
             return self.drain().map(|pending| (pending, before)).collect();
         };
-        for (cursor, happening) in happenings {
-            let item = if let Change::Item { id, .. } = happening.change {
+        for (cursor, event) in events {
+            let item = if let Change::Item { id, .. } = event.change {
                 Some(Interest::Item(id))
             } else {
                 None
             };
-            let keys = happening.keys().take(if self.on_keys > 0 { usize::MAX } else { 0 });
-            let committee = Interest::Committee(happening.epoch.committee());
+            let keys = event.keys().take(if self.on_keys > 0 { usize::MAX } else { 0 });
+            let committee = Interest::Committee(event.epoch.committee());
             for interest in keys.map(|key| Interest::Key(*key)).chain(item).chain([committee]) {
                 for place in self.by_interest.remove(&interest).unwrap_or_default() {
                     woken.push((self.remove(place), before));

@@ -4,10 +4,10 @@
 //! 1,499 machines that burn, and a survivor reads N - 1. So an answer that reveals N waits here
 //! until a majority of the fleet holds N. It is never replaced by an older answer.
 
-use crate::host::{Caller, Host};
+use crate::state::Gated;
+use crate::{Caller, Output};
 use quorate_protocol::ledger::Head;
 use quorate_protocol::{ShardId, Unknown};
-use quorate_shard::state::Gated;
 
 pub(super) struct Gate {
     witnessed: Head,
@@ -33,28 +33,28 @@ impl Gate {
         self.held.len()
     }
 
-    pub fn pass(&mut self, host: &mut Host, caller: Caller, gated: Gated) {
+    pub fn pass(&mut self, caller: Caller, gated: Gated, out: &mut Output) {
         if gated.reveals <= self.witnessed.length {
-            host.reply(caller, gated.answer);
+            out.replies.push((caller, gated.answer));
         } else {
             self.waits_for = self.waits_for.max(gated.reveals);
             self.held.push((caller, gated));
         }
     }
 
-    pub fn open_to(&mut self, host: &mut Host, witnessed: Head) {
+    pub fn open_to(&mut self, witnessed: Head, out: &mut Output) {
         if witnessed.length > self.witnessed.length {
             self.witnessed = witnessed;
             for (caller, gated) in std::mem::take(&mut self.held) {
-                self.pass(host, caller, gated);
+                self.pass(caller, gated, out);
             }
         }
     }
 
     /// Gives up on the answers that are due by `time`.
-    pub fn expire(&mut self, host: &mut Host, shard: ShardId, time: u64) {
+    pub fn expire(&mut self, shard: ShardId, time: u64, out: &mut Output) {
         for (caller, _) in self.held.extract_if(.., |(caller, _)| caller.until <= time) {
-            host.reply(caller, Err(Unknown::WaitingForWitnesses { shard }.into()));
+            out.give_up(caller, Unknown::WaitingForWitnesses { shard });
         }
     }
 }

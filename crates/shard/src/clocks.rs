@@ -1,47 +1,57 @@
 //! What a shard makes of its replicas' clocks. No minority of them can move anything.
 
-use super::Replicated;
-use crate::host::Host;
+use crate::Context;
+use crate::replicated::Replicated;
+use crate::state::{Clocks, MAX_TIME_AHEAD_MS};
 use quorate_protocol::{Millis, NodeId};
-use quorate_shard::state::{Clocks, MAX_TIME_AHEAD_MS};
 
 /// A clock that has not been heard for this long says nothing about the present.
 const RECENT_MS: u64 = 1000;
 /// A longer step of the monotonic clock is a pause or a jump, and is not counted.
 const MAX_STEP_MS: u64 = 1000;
 
-fn clock_of(host: &Host, node: NodeId) -> Option<Millis> {
-    if node == host.id() { Some(host.now.wall_ms) } else { host.peers.clock_of(host.now, node) }
+fn clock_of(cx: &Context<'_>, node: NodeId) -> Option<Millis> {
+    if node == cx.id() { Some(cx.now.wall_ms) } else { cx.peers.clock_of(cx.now, node) }
 }
 
-fn recent_clock_of(host: &Host, node: NodeId) -> Option<Millis> {
-    let is_running = node == host.id() || host.peers.heard_within(host.clock(), node, RECENT_MS);
-    clock_of(host, node).filter(|_| is_running)
+fn recent_clock_of(cx: &Context<'_>, node: NodeId) -> Option<Millis> {
+    let is_running = node == cx.id() || cx.peers.heard_within(cx.clock(), node, RECENT_MS);
+    clock_of(cx, node).filter(|_| is_running)
 }
 
 impl Replicated {
+    /// The time that a quorum's clocks have reached.
+    pub(crate) fn time_reached(&self, cx: &Context<'_>) -> Millis {
+        let clock = |node| clock_of(cx, node).unwrap_or(0);
+        self.raft.membership().map_or(0, |voters| voters.reached_by_quorum(clock))
+    }
+
     /// What the next entry would be stamped with.
-    pub(super) fn clocks(&self, host: &Host) -> Clocks {
+    pub(crate) fn clocks(&self, cx: &Context<'_>) -> Clocks {
         let Some(membership) = self.raft.membership() else { return Clocks::default() };
-        let reached_ms = membership.reached_by_quorum(|node| clock_of(host, node).unwrap_or(0));
+        let reached_ms = self.time_reached(cx);
+        // After a pause it may have heard nobody, and its own clock may be the wrong one.
+        if !membership.is_quorum(|node| recent_clock_of(cx, node).is_some()) {
+            return Clocks::at(reached_ms);
+        }
         let voters = membership.voters.union(&membership.outgoing);
-        let mut running = Vec::from_iter(voters.filter_map(|node| recent_clock_of(host, *node)));
+        let mut running = Vec::from_iter(voters.filter_map(|node| recent_clock_of(cx, *node)));
         running.sort_unstable();
         Clocks { reached_ms, likely_ms: running.get(running.len() / 2).copied().unwrap_or(0) }
     }
 
     /// Whether a quorum's clocks are far behind the log's time, which must then have been wrong.
-    pub(super) fn is_time_ahead(&self, host: &Host) -> bool {
+    pub(crate) fn is_time_ahead(&self, cx: &Context<'_>) -> bool {
         let is_behind = |node| {
-            recent_clock_of(host, node)
-                .is_some_and(|clock| clock + MAX_TIME_AHEAD_MS <= self.book.time_ms())
+            recent_clock_of(cx, node)
+                .is_some_and(|clock| clock + MAX_TIME_AHEAD_MS <= self.state.time_ms())
         };
         self.raft.membership().is_some_and(|voters| voters.is_quorum(is_behind))
     }
 }
 
 /// How long this replica has run since its shard last grew older.
-pub(super) struct Lifetime {
+pub(crate) struct Lifetime {
     lived_ms: u64,
     counted_at: u64,
     /// The shard's age while this was counted.

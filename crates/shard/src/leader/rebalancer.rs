@@ -3,13 +3,11 @@
 //! Each step of a move is read off the present membership, so a new leader carries on where the last
 //! one stopped: add learners, wait until they are sure, go joint, have that witnessed, leave joint.
 
-use super::Replicated;
-use crate::frame::Message;
-use crate::host::Host;
+use crate::replicated::Replicated;
+use crate::{Context, Effect, Output};
 use quorate_consensus::{FollowerStatus, Membership};
 use quorate_protocol::NodeId;
-use quorate_protocol::ledger::Head;
-use rand::Rng;
+use quorate_protocol::ledger::{Head, Placement};
 use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -23,7 +21,7 @@ const SPARES: usize = 6;
 /// How long the preferred leader must have been fit before it is handed the shard.
 const SETTLED_MS: u64 = 2000;
 
-pub(super) struct Mover {
+pub(super) struct Rebalancer {
     since: u64,
     /// Differs between shards, so that an outage does not set them all moving at once.
     heal_after_ms: u64,
@@ -32,46 +30,45 @@ pub(super) struct Mover {
 }
 
 /// Whether the shard is anywhere but on its planned nodes, or on stand-ins for the dead among them.
-pub(super) fn is_away(host: &Host, core: &Replicated) -> bool {
-    let (roster, gone) = (host.witness.roster(), host.witness.written_off());
-    let is_wanted = |node: &NodeId| {
-        !gone.contains(node) && host.peers.heard_within(host.clock(), *node, ALIVE_MS)
-    };
-    core.raft.membership().is_some_and(|it| {
+pub(crate) fn is_away(cx: &Context<'_>, shard: &Replicated, recorded: &Placement) -> bool {
+    let (roster, gone) = (cx.roster, cx.written_off);
+    let is_wanted =
+        |node: &NodeId| !gone.contains(node) && cx.peers.heard_within(cx.clock(), *node, ALIVE_MS);
+    shard.raft.membership().is_some_and(|it| {
         it.is_joint()
             || !it.learners.is_empty()
             || it.voters.iter().any(|node| roster.node(*node).is_none())
             || roster
-                .planned(core.group.shard)
+                .planned(shard.group.shard)
                 .iter()
                 .any(|node| is_wanted(node) && !it.voters.contains(node))
-            || host.witness.placement(core.group.shard).nodes().collect::<BTreeSet<_>>()
-                != it.voters
+            || recorded.nodes().collect::<BTreeSet<_>>() != it.voters
     })
 }
 
-impl Mover {
-    pub fn new(host: &mut Host) -> Self {
-        let least = host.settings.tuning.heal_after_ms;
-        let heal_after_ms = host.rng.random_range(least..=2 * least);
-        Self { since: host.clock(), heal_after_ms, pinged_at: 0, successor: None }
+impl Rebalancer {
+    pub fn new(cx: &Context<'_>, random: u64) -> Self {
+        let least = cx.settings.heal_after_ms;
+        let heal_after_ms = least + random % (least + 1);
+        Self { since: cx.clock(), heal_after_ms, pinged_at: 0, successor: None }
     }
 
     /// Takes at most one step. A step that consensus refuses is simply tried again next time.
     pub fn advance(
         &mut self,
-        host: &mut Host,
-        core: &mut Replicated,
+        cx: &Context<'_>,
+        shard: &mut Replicated,
         witnessed: Head,
         moves: &mut usize,
+        out: &mut Output,
     ) {
-        let Some(membership) = core.raft.membership().cloned() else { return };
-        let followers = core.raft.status().followers;
-        let target = self.target(host, core, &membership);
-        if self.hand_over(host, core, &membership, &target, &followers) {
+        let Some(membership) = shard.raft.membership().cloned() else { return };
+        let followers = shard.raft.status().followers;
+        let target = self.target(cx, shard, &membership, out);
+        if self.hand_over(cx, shard, &membership, &target, &followers) {
             return;
         }
-        let (raft, ledger) = (&mut core.raft, core.book.ledger());
+        let (raft, ledger) = (&mut shard.raft, shard.state.ledger());
         let newcomers = || target.iter().copied().filter(|node| !membership.voters.contains(node));
         let step = if membership.is_joint() {
             if ledger.placement().outgoing.is_empty() || ledger.moves_after(witnessed.length) {
@@ -93,49 +90,49 @@ impl Mover {
             raft.enter_joint(target.iter().copied())
         };
         if step.is_ok() {
-            tracing::info!(shard = core.group.shard, membership = ?core.raft.membership(), "moving");
+            tracing::info!(shard = shard.group.shard, membership = ?shard.raft.membership(), "moving");
         }
     }
 
     /// The voters that the shard should have, the preferred leader first.
     fn target(
         &mut self,
-        host: &mut Host,
-        core: &Replicated,
+        cx: &Context<'_>,
+        shard: &Replicated,
         membership: &Membership,
+        out: &mut Output,
     ) -> Vec<NodeId> {
-        let (now, own, roster) = (host.clock(), host.id(), host.witness.roster().clone());
-        let planned = roster.planned(core.group.shard);
-        let is_fit = |host: &Host, node: NodeId| {
-            let in_service =
-                roster.node(node).is_some() && !host.witness.written_off().contains(&node);
+        let (now, own, roster) = (cx.clock(), cx.id(), cx.roster);
+        let planned = roster.planned(shard.group.shard);
+        let is_fit = |node: NodeId| {
+            let in_service = roster.node(node).is_some() && !cx.written_off.contains(&node);
             let is_alive = if membership.voters.contains(&node) {
-                now < host.peers.heard_at(node).unwrap_or(0).max(self.since) + self.heal_after_ms
+                now < cx.peers.heard_at(node).unwrap_or(0).max(self.since) + self.heal_after_ms
             } else {
                 // A dead learner would block an election by every replica, so one must answer first.
-                host.peers.heard_within(now, node, ALIVE_MS)
+                cx.peers.heard_within(now, node, ALIVE_MS)
             };
-            in_service && (is_alive || node == host.id())
+            in_service && (is_alive || node == cx.id())
         };
         let mut candidates: Vec<_> =
             planned.iter().chain(&membership.voters).chain(&membership.learners).copied().collect();
-        let fit = |host: &Host, candidates: &[NodeId]| {
+        let fit = |candidates: &[NodeId]| {
             let mut seen = BTreeSet::new();
             Vec::from_iter(
-                candidates.iter().copied().filter(|node| is_fit(host, *node) && seen.insert(*node)),
+                candidates.iter().copied().filter(|node| is_fit(*node) && seen.insert(*node)),
             )
         };
         // The planned nodes get the first chance to answer, so that no stand-in is copied to in vain.
-        if fit(host, &candidates).len() < planned.len() && now >= self.since + ALIVE_MS {
-            candidates.extend(spares(host, core, &candidates));
+        if fit(&candidates).len() < planned.len() && now >= self.since + ALIVE_MS {
+            candidates.extend(spares(cx, shard, &candidates));
         }
-        let mut target = fit(host, &candidates);
+        let mut target = fit(&candidates);
         if now >= self.pinged_at + PING_EVERY_MS {
             self.pinged_at = now;
             for node in
                 candidates.iter().filter(|node| **node != own && !membership.contains(**node))
             {
-                host.outbox.send(*node, Message::Ping);
+                out.effects.push(Effect::Ping(*node));
             }
         }
         // With no fit node to take its place, a replica stays, so that the quorum never shrinks.
@@ -149,23 +146,23 @@ impl Mover {
     /// Gives the shard to its preferred leader, or to anyone fit if this node should not lead.
     fn hand_over(
         &mut self,
-        host: &Host,
-        core: &mut Replicated,
+        cx: &Context<'_>,
+        shard: &mut Replicated,
         membership: &Membership,
         target: &[NodeId],
         followers: &[FollowerStatus],
     ) -> bool {
-        let (now, must_go) = (host.clock(), host.handing_over || host.disk.is_low);
+        let (now, must_go) = (cx.clock(), cx.is_handing_over || cx.disk_is_low);
         let is_ready = |it: &&FollowerStatus| {
             it.sure
                 && membership.voters.contains(&it.id)
                 && it.heard_at.is_some_and(|at| now <= at + 250)
-                && it.match_index + 64 >= core.raft.commit_index()
-                && host.peers.would_lead(it.id)
+                && it.match_index + 64 >= shard.raft.commit_index()
+                && cx.peers.would_lead(it.id)
         };
         let ready = |node: &NodeId| followers.iter().filter(is_ready).any(|it| it.id == *node);
         // Leaving nodes pass each shard to a different successor, so that the load stays spread.
-        let turn = 1 + core.group.shard as usize / target.len() % target.len();
+        let turn = 1 + shard.group.shard as usize / target.len() % target.len();
         let chosen = match must_go {
             true => target
                 .iter()
@@ -184,22 +181,22 @@ impl Mover {
         let fit_since =
             self.successor.filter(|(node, _)| *node == chosen).map_or(now, |(_, since)| since);
         self.successor = Some((chosen, fit_since));
-        let is_young = core.book.resident_items() == 0;
+        let is_young = shard.state.resident_items() == 0;
         (must_go || is_young || now >= fit_since + SETTLED_MS)
-            && core.raft.transfer_leadership(chosen).is_ok()
+            && shard.raft.transfer_leadership(chosen).is_ok()
     }
 }
 
 /// A few nodes that every leader of this shard would pick, on other machines where there are any.
-fn spares(host: &Host, core: &Replicated, taken: &[NodeId]) -> Vec<NodeId> {
-    let roster = host.witness.roster();
+fn spares(cx: &Context<'_>, shard: &Replicated, taken: &[NodeId]) -> Vec<NodeId> {
+    let roster = cx.roster;
     let machines: BTreeSet<_> =
         taken.iter().filter_map(|id| Some(roster.node(*id)?.machine())).collect();
     let free = roster
         .nodes()
         .iter()
-        .filter(|it| !taken.contains(&it.id) && !host.witness.written_off().contains(&it.id));
-    let rank = |id: NodeId| xxh3_64_with_seed(&id.to_le_bytes(), core.group.shard.into());
+        .filter(|it| !taken.contains(&it.id) && !cx.written_off.contains(&it.id));
+    let rank = |id: NodeId| xxh3_64_with_seed(&id.to_le_bytes(), shard.group.shard.into());
     let mut ranked: Vec<_> =
         free.map(|node| (machines.contains(node.machine()), rank(node.id), node.id)).collect();
     ranked.sort_unstable();

@@ -1,8 +1,8 @@
 //! What this node has lately heard of others: that they live, their clocks and their disks.
 
 use crate::Now;
-use crate::frame::Vitals;
 use quorate_protocol::{Millis, NodeId};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// How long a closed connection counts against a node that has said nothing since.
@@ -10,8 +10,20 @@ const DOWN_FOR_MS: u64 = 1000;
 /// A little over the time between two heartbeats.
 const FRESH_MS: u64 = 150;
 
+/// What every frame tells of its sender.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Vitals {
+    /// Its time of day.
+    pub wall_ms: Millis,
+    /// Its disk is nearly full.
+    pub disk_low: bool,
+    /// It wants to lead nothing.
+    pub stopping: bool,
+}
+
+/// The node keeps this, and shows it to its replicas. Times are by the monotonic clock.
 #[derive(Default)]
-pub(crate) struct Peers {
+pub struct Peers {
     heard: BTreeMap<NodeId, Heard>,
     closed_at: BTreeMap<NodeId, u64>,
 }
@@ -22,31 +34,38 @@ struct Heard {
 }
 
 impl Peers {
+    /// Notes a frame from `node`.
     pub fn hear(&mut self, now: u64, node: NodeId, vitals: Vitals) {
         self.heard.insert(node, Heard { at: now, vitals });
         self.closed_at.remove(&node);
     }
 
+    /// Notes that a connection to `node` closed, or could not be made.
     pub fn close(&mut self, now: u64, node: NodeId) {
         self.closed_at.insert(node, now);
     }
 
+    /// Whether that happened lately, and the node has said nothing since.
     pub fn is_down(&self, now: u64, node: NodeId) -> bool {
         self.closed_at.get(&node).is_some_and(|at| now < at + DOWN_FOR_MS)
     }
 
+    /// When its last frame came.
     pub fn heard_at(&self, node: NodeId) -> Option<u64> {
         self.heard.get(&node).map(|heard| heard.at)
     }
 
+    /// Whether that was within `span_ms`.
     pub fn heard_within(&self, now: u64, node: NodeId, span_ms: u64) -> bool {
         self.heard_at(node).is_some_and(|at| now <= at + span_ms)
     }
 
+    /// Whether it said that its disk is nearly full.
     pub fn disk_is_low(&self, node: NodeId) -> bool {
         self.heard.get(&node).is_some_and(|heard| heard.vitals.disk_low)
     }
 
+    /// Whether it has been heard, and would take a shard.
     pub fn would_lead(&self, node: NodeId) -> bool {
         self.heard.get(&node).is_some_and(|heard| !heard.vitals.disk_low && !heard.vitals.stopping)
     }

@@ -2,20 +2,28 @@
 
 use quorate_consensus::{Index, Membership};
 use quorate_protocol::NodeId;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 const KEPT_CHECKPOINTS: usize = 8;
 
 /// An index and a hash of the entry there. A shard that has lost its log uses an index twice.
-pub(crate) type EntryId = (Index, u64);
+pub(crate) type CheckpointId = (Index, u64);
+
+/// The hash of a replica's checkpoint, and of what that archived.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct StateHash {
+    pub(crate) checkpoint: CheckpointId,
+    pub(crate) hash: u64,
+}
 
 #[derive(Default)]
-pub(super) struct Agreement {
-    hashes: BTreeMap<EntryId, BTreeMap<NodeId, u64>>,
+pub(crate) struct Agreement {
+    hashes: BTreeMap<CheckpointId, BTreeMap<NodeId, u64>>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(crate) enum Verdict {
     Agreed,
     /// Some replica is wrong, and it may be another.
     Disputed,
@@ -24,14 +32,14 @@ pub(super) enum Verdict {
 }
 
 impl Agreement {
-    pub fn record(&mut self, entry: EntryId, node: NodeId, hash: u64) {
+    pub fn record(&mut self, entry: CheckpointId, node: NodeId, hash: u64) {
         self.hashes.entry(entry).or_default().insert(node, hash);
         if self.hashes.len() > KEPT_CHECKPOINTS {
             self.hashes.pop_first();
         }
     }
 
-    pub fn judge(&self, entry: EntryId, own: NodeId, membership: &Membership) -> Verdict {
+    pub fn judge(&self, entry: CheckpointId, own: NodeId, membership: &Membership) -> Verdict {
         let Some((hashes, own)) =
             self.hashes.get(&entry).and_then(|all| Some((all, all.get(&own)?)))
         else {

@@ -1,0 +1,54 @@
+//! Reads what the witnesses hold of a shard, for a leader that may have lost it.
+
+use crate::Stop;
+use crate::host::Host;
+use quorate_protocol::ShardId;
+use quorate_protocol::fleet::Roster;
+use quorate_protocol::ledger::{Head, Placement, Record};
+use quorate_shard::state::{Salvage, Salvaged};
+use quorate_witness::View;
+
+/// `best` is the end of the ledger that a sweep found, and `witnessed` the part known to be witnessed.
+pub(super) fn read(
+    host: &Host,
+    shard: ShardId,
+    witnessed: Head,
+    best: Head,
+) -> Result<Salvage, Stop> {
+    let view = &host.witness.view(shard, best)?.expect("the local copy holds what a sweep found");
+    let mut tail = Vec::new();
+    each_record(view, witnessed.length, |record| tail.push(record))?;
+    let epochs = view.committees().filter_map(|name| view.epoch(&name).transpose());
+    let founding = || Placement::first(0, host.shard_settings.first_roster.planned(shard));
+    let is_fleet = host.fleet_shard == shard;
+    Ok(Salvage {
+        witnessed,
+        rest: Salvaged { tail, epochs: epochs.collect::<Result<_, _>>()? },
+        generation: view.generation(),
+        generations: view.generations().collect(),
+        placement: view.placement().cloned().unwrap_or_else(founding),
+        roster_version: view.witnesses(),
+        roster: is_fleet.then(|| roster_of(host, view)).transpose()?,
+    })
+}
+
+/// The roster at the end of the fleet committee's ledger.
+fn roster_of(host: &Host, view: &View<'_>) -> Result<Roster, Stop> {
+    let mut roster = Roster::clone(&host.shard_settings.first_roster);
+    each_record(view, 0, |record| {
+        if let Record::Roster(signed) = record {
+            roster =
+                roster.apply(&signed.order).expect("the shard checked each order that it recorded");
+        }
+    })?;
+    Ok(roster)
+}
+
+fn each_record(view: &View<'_>, mut after: u64, mut visit: impl FnMut(Record)) -> Result<(), Stop> {
+    while after < view.head().length {
+        let records = view.records(after, 1 << 20)?;
+        after += records.len() as u64;
+        records.into_iter().for_each(&mut visit);
+    }
+    Ok(())
+}

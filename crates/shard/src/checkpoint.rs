@@ -1,0 +1,215 @@
+//! A replica's checkpoints: when one is due, how it is framed, and its way to the store.
+//!
+//! A checkpoint is a byte of version, consensus's summary, and the state.
+
+use crate::agreement::{CheckpointId, StateHash};
+use crate::state::{
+    Answers, Encoded, FORMAT, OutcomeNumber, PARTS_OF_RETENTION, ShardState, Slot, Snapshot,
+};
+use crate::{Context, Effect, Group, Output, Settings};
+use quorate_consensus::{Entry, Index, Payload, Summary};
+use quorate_protocol::Id;
+use quorate_protocol::ledger::EntryId;
+use quorate_protocol::stored::Unreadable;
+use std::collections::VecDeque;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+/// A checkpoint is taken once the log has grown by this many times the size of the last one.
+const LOG_PER_CHECKPOINT: u64 = 12;
+/// How long archived outcomes are still answered from memory. Late votes come within this.
+const ARCHIVED_KEPT_MS: u64 = 1000;
+
+/// The state after one entry, not yet encoded.
+pub struct Checkpoint {
+    id: CheckpointId,
+    summary: Summary,
+    snapshot: Snapshot,
+}
+
+/// What became of a [`Checkpoint`].
+#[derive(Debug, Clone, Copy)]
+pub struct Checkpointed {
+    /// The last entry that it holds.
+    pub index: Index,
+    /// What [`Effect::Trim`] will compare.
+    pub stamp: u64,
+    /// Neither it nor a later archive record refers to an entry before this.
+    pub oldest_needed: Index,
+    /// The last outcome in the archive.
+    pub archived: OutcomeNumber,
+    pub(crate) hash: StateHash,
+    size: u64,
+}
+
+impl Checkpoint {
+    /// Hands each item that leaves memory to `archive`, and returns the checkpoint's bytes.
+    pub fn encode(self, mut archive: impl FnMut(Slot, &Id, &[u8])) -> (Vec<u8>, Checkpointed) {
+        let mut bytes = postcard::to_extend(&self.summary, vec![FORMAT]).expect("it serialises");
+        let mut hasher = Xxh3::new();
+        let Encoded { stamp, oldest_needed, archived } =
+            self.snapshot.encode(&mut bytes, |slot, id, record| {
+                hasher.update(record);
+                archive(slot, id, record)
+            });
+        hasher.update(&bytes);
+        let (index, size) = (self.summary.index, bytes.len() as u64);
+        let hash = StateHash { checkpoint: self.id, hash: hasher.digest() };
+        let oldest_needed = oldest_needed.unwrap_or(index + 1);
+        (bytes, Checkpointed { index, stamp, oldest_needed, archived, hash, size })
+    }
+}
+
+fn split(checkpoint: &[u8]) -> Result<(u8, Summary, &[u8]), Unreadable> {
+    match checkpoint {
+        [format @ 1..=FORMAT, body @ ..] => {
+            let (summary, state) = postcard::take_from_bytes(body)?;
+            Ok((*format, summary, state))
+        }
+        [] | [0, ..] => Err(Unreadable::NoVersion),
+        [newer, ..] => Err(Unreadable::Newer(*newer)),
+    }
+}
+
+/// The log that a checkpoint stands for. Its first 4 KiB are enough.
+pub fn summary_of(checkpoint: &[u8]) -> Result<Summary, Unreadable> {
+    Ok(split(checkpoint)?.1)
+}
+
+pub(crate) fn restore(state: &mut ShardState, checkpoint: &[u8]) -> Result<Summary, Unreadable> {
+    let (format, summary, bytes) = split(checkpoint)?;
+    state.restore(format, bytes)?;
+    Ok(summary)
+}
+
+/// Returns the checkpoint that the entry asks for, if any. `summary` gives the log up to the entry.
+pub(crate) fn apply(
+    state: &mut ShardState,
+    group: Group,
+    entry: &Entry,
+    answers: Option<&mut Answers>,
+    summary: impl FnOnce() -> Summary,
+) -> Result<Option<Checkpoint>, Unreadable> {
+    let id = EntryId { term: entry.term, index: entry.index };
+    match &entry.payload {
+        Payload::Data(data) => {
+            return Ok(state.apply(id, data, answers)?.map(|snapshot| {
+                let id = (entry.index, xxh3_64(data) ^ entry.term);
+                Checkpoint { id, summary: summary(), snapshot }
+            }));
+        }
+        Payload::Elected { unanimous, .. } => state.apply_election(id, *unanimous),
+        Payload::Membership(membership) => state.apply_placement(id, group.placement(membership)),
+        Payload::Marker => {}
+    }
+    Ok(None)
+}
+
+/// Computes old checkpoints and archive records again, in a state of its own.
+pub struct Replay {
+    group: Group,
+    state: ShardState,
+    summary: Summary,
+}
+
+impl Replay {
+    /// Starts from `checkpoint`, or from an empty log.
+    pub fn new(
+        settings: &Settings,
+        group: Group,
+        checkpoint: Option<&[u8]>,
+    ) -> Result<Self, Unreadable> {
+        let mut state = settings.empty_state(group.shard);
+        let summary = checkpoint.map(|bytes| restore(&mut state, bytes)).transpose()?;
+        Ok(Self { group, state, summary: summary.unwrap_or_default() })
+    }
+
+    /// The entry to apply next.
+    pub fn next_index(&self) -> Index {
+        self.summary.index + 1
+    }
+
+    /// Returns the checkpoint that the entry asks for, if any.
+    pub fn apply(&mut self, entry: &Entry) -> Result<Option<Checkpoint>, Unreadable> {
+        self.summary.extend(entry);
+        let checkpoint = apply(&mut self.state, self.group, entry, None, || self.summary.clone())?;
+        checkpoint.iter().for_each(|_| self.state.forget_archived(OutcomeNumber::MAX));
+        Ok(checkpoint)
+    }
+}
+
+/// The checkpoints of a running replica. The host has one at a time, so that they are stored in order.
+pub(crate) struct Checkpoints {
+    waiting: VecDeque<Checkpoint>,
+    is_one_out: bool,
+    last_size: u64,
+    last_at: u64,
+    logged_since: u64,
+    /// Outcomes that the store has, and since when.
+    archived: VecDeque<(OutcomeNumber, u64)>,
+}
+
+impl Checkpoints {
+    pub fn new(now: u64, last_size: usize) -> Self {
+        Self {
+            waiting: VecDeque::new(),
+            is_one_out: false,
+            last_size: last_size as u64,
+            last_at: now,
+            logged_since: 0,
+            archived: VecDeque::new(),
+        }
+    }
+
+    pub fn count_entry(&mut self, entry: &Entry) {
+        self.logged_since += entry.size() as u64;
+    }
+
+    pub fn begin(&mut self, now: u64, checkpoint: Checkpoint, out: &mut Output) {
+        (self.last_at, self.logged_since) = (now, 0);
+        self.waiting.push_back(checkpoint);
+        self.hand_out(out);
+    }
+
+    pub fn finish(&mut self, now: u64, done: &Checkpointed, out: &mut Output) {
+        (self.is_one_out, self.last_size) = (false, done.size);
+        self.archived.push_back((done.archived, now));
+        self.hand_out(out);
+    }
+
+    fn hand_out(&mut self, out: &mut Output) {
+        if let Some(next) = self.waiting.pop_front_if(|_| !self.is_one_out) {
+            self.is_one_out = true;
+            out.effects.push(Effect::Checkpoint(Box::new(next)));
+        }
+    }
+
+    /// Whether the store has everything that has left memory.
+    pub fn are_stored(&self) -> bool {
+        !self.is_one_out
+    }
+
+    /// A replica that catches up takes checkpoints faster than they are encoded.
+    pub fn are_backed_up(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn free_archived(&mut self, now: u64, state: &mut ShardState) {
+        let is_old = |(_, since): &mut (_, u64)| now >= *since + ARCHIVED_KEPT_MS;
+        while let Some((last, _)) = self.archived.pop_front_if(is_old) {
+            state.forget_archived(last);
+        }
+    }
+
+    pub fn is_due(&self, cx: &Context<'_>, state: &ShardState) -> bool {
+        let (settings, waited_ms) = (cx.settings, cx.clock() - self.last_at);
+        // Only a checkpoint lets the log before it go, and even an idle shard logs its age.
+        let trails_retention = cx.roster.retention_ms().is_some_and(|retention_ms| {
+            waited_ms >= settings.checkpoint_ms.max(retention_ms / PARTS_OF_RETENTION)
+        });
+        let is_wanted = self.logged_since
+            >= settings.checkpoint_bytes.max(self.last_size * LOG_PER_CHECKPOINT)
+            || waited_ms >= settings.checkpoint_ms && state.holds_ended()
+            || trails_retention;
+        is_wanted && self.are_stored()
+    }
+}

@@ -1,0 +1,86 @@
+//! What a replica is told of its node: settings that never change, and how things stand right now.
+
+use crate::Peers;
+use crate::state::ShardState;
+use quorate_crypto::{BulkVerifier, SecretKey};
+use quorate_protocol::fleet::{Charter, Roster};
+use quorate_protocol::{Millis, NodeId, ShardId};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// The same for all the replicas of a node, for as long as it runs.
+pub struct Settings {
+    /// This node.
+    pub id: NodeId,
+    /// Signs its receipts.
+    pub key: SecretKey,
+    /// How the network was founded.
+    pub charter: Arc<Charter>,
+    /// The charter's roster.
+    pub first_roster: Arc<Roster>,
+    /// Checks the signatures of rotations.
+    pub verifier: Arc<BulkVerifier>,
+    /// The least that a shard logs between two checkpoints.
+    pub checkpoint_bytes: u64,
+    /// The longest that ended items wait for a checkpoint to move them out of memory.
+    pub checkpoint_ms: u64,
+    /// How long a replica may be silent before it is replaced. Each shard adds up to as much again.
+    pub heal_after_ms: u64,
+    /// Bounds on what consensus holds and sends.
+    pub consensus: quorate_consensus::Limits,
+}
+
+impl Settings {
+    pub(crate) fn empty_state(&self, shard: ShardId) -> ShardState {
+        ShardState::new(&self.charter, &self.first_roster, shard, self.verifier.clone())
+    }
+}
+
+/// The host's two clocks.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Now {
+    /// Timers use this.
+    pub monotonic_ms: u64,
+    /// This is one vote on what time it is.
+    pub wall_ms: Millis,
+}
+
+/// What the node knows during one call. A replica changes none of it.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    /// See [`Settings`].
+    pub settings: &'a Settings,
+    /// See [`Now`].
+    pub now: Now,
+    /// What it has heard of other nodes.
+    pub peers: &'a Peers,
+    /// The newest roster that it knows to be witnessed.
+    pub roster: &'a Roster,
+    /// Whether it has heard from the fleet committee's shard since it started.
+    pub roster_is_current: bool,
+    /// Nodes that the fleet committee has declared gone.
+    pub written_off: &'a BTreeSet<NodeId>,
+    /// Its disk is nearly full.
+    pub disk_is_low: bool,
+    /// It is about to stop, as planned.
+    pub is_handing_over: bool,
+    /// A base is damaged that no peer has. Only another leader can refill a follower then.
+    pub lacks_a_base: bool,
+    /// Whether a leader may start new entries and rounds. The host batches by holding this back.
+    pub may_seal: bool,
+}
+
+impl Context<'_> {
+    pub(crate) fn id(&self) -> NodeId {
+        self.settings.id
+    }
+
+    /// The monotonic clock.
+    pub(crate) fn clock(&self) -> u64 {
+        self.now.monotonic_ms
+    }
+
+    pub(crate) fn has_low_disk(&self, node: NodeId) -> bool {
+        if node == self.id() { self.disk_is_low } else { self.peers.disk_is_low(node) }
+    }
+}

@@ -1,0 +1,52 @@
+//! Names a consensus group, and turns its membership into the fleet's terms and back.
+
+use quorate_consensus::Membership;
+use quorate_protocol::ledger::Placement;
+use quorate_protocol::{NodeId, ShardId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// A consensus group. A rebuild gives a shard a new one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Group {
+    /// The shard that it serves.
+    pub shard: ShardId,
+    /// How many times that shard had been rebuilt.
+    pub lineage: u32,
+}
+
+impl Group {
+    /// One number for both fields. Later lineages have higher ones.
+    pub fn id(self) -> u64 {
+        u64::from(self.lineage) << 32 | u64::from(self.shard)
+    }
+
+    /// Undoes [`Group::id`].
+    pub fn from_id(id: u64) -> Self {
+        Self { shard: id as ShardId, lineage: (id >> 32) as u32 }
+    }
+
+    pub(crate) fn placement(self, membership: &Membership) -> Placement {
+        let list = |nodes: &BTreeSet<NodeId>| nodes.iter().copied().collect();
+        let Membership { version, voters, outgoing, .. } = membership;
+        Placement {
+            lineage: self.lineage,
+            version: *version,
+            voters: list(voters),
+            outgoing: list(outgoing),
+        }
+    }
+
+    /// The membership that a placement stands for, if it is one of this group.
+    pub(crate) fn membership(self, placement: &Placement) -> Option<Membership> {
+        let set = |nodes: &[NodeId]| nodes.iter().copied().collect();
+        let Placement { lineage, version, voters, outgoing } = placement;
+        let membership = Membership {
+            version: *version,
+            voters: set(voters),
+            outgoing: set(outgoing),
+            learners: set(&[]),
+        };
+        (*lineage == self.lineage && membership.is_valid()).then_some(membership)
+    }
+}

@@ -1,0 +1,113 @@
+//! What a serving leader logs unasked.
+
+use super::gate::Gate;
+use crate::Context;
+use crate::replicated::Replicated;
+use crate::state::{Command, PARTS_OF_RETENTION};
+use quorate_consensus::Index;
+use quorate_protocol::Millis;
+use quorate_protocol::ledger::Ballot;
+
+/// Every node stores every mark, so both spans grow with the number of shards. The fleet then
+/// witnesses at most 20 marks a second for expiries, and 1,000 for everything else.
+const LEASE_MS_PER_SHARD: u64 = 50;
+const MARK_GAP_MS_PER_SHARD: u64 = 1;
+/// The longest between two entries that make a shard with a retention older.
+const MAX_AGE_STEP_MS: u64 = 60_000;
+/// How long most clocks must stay behind the log's time before it is set back.
+const BEHIND_FOR_MS: u64 = 1000;
+
+#[derive(Default)]
+pub(super) struct InternalCommands {
+    /// The last entry with any. No more are due until it is applied.
+    logged_at: Index,
+    /// By the monotonic clock.
+    next_mark_at: u64,
+    behind_since: Option<u64>,
+}
+
+/// An entry that the shard needs even if no request does. It may be for its time alone.
+pub(super) struct Due {
+    pub commands: Vec<Command>,
+    pub wants_checkpoint: bool,
+}
+
+impl InternalCommands {
+    pub fn due(
+        &mut self,
+        cx: &Context<'_>,
+        shard: &Replicated,
+        ballot: Ballot,
+        gate: &Gate,
+    ) -> Option<Due> {
+        if shard.applied < self.logged_at {
+            return None;
+        }
+        let (state, ledger, length) = (&shard.state, shard.state.ledger(), gate.witnessed().length);
+        let mut commands = Vec::new();
+        if length > ledger.witnessed().length || !ledger.is_established() {
+            commands.push(Command::Witnessed { ballot, length });
+        }
+        // Two rosters at a time must agree, so the last change has to pass the gate first.
+        let roster_version = cx.roster.version();
+        if roster_version > ledger.roster_version() && !ledger.changes_witnesses_after(length) {
+            commands.push(Command::WitnessBy { roster_version });
+        }
+        if self.mark_at(shard, gate) <= cx.clock() {
+            let lease_ms = LEASE_MS_PER_SHARD * u64::from(cx.settings.charter.shards);
+            commands.push(Command::Mark { lease_ms });
+        }
+        let lived_ms = shard.lifetime.lived_since(state.age_ms());
+        if let Some(retention_ms) = current_retention_ms(cx, shard)
+            && lived_ms >= MAX_AGE_STEP_MS.min(retention_ms / PARTS_OF_RETENTION)
+        {
+            commands.push(Command::Age { lived_ms, retention_ms });
+        }
+        if self.has_time_been_ahead(cx, shard) {
+            commands.push(Command::SetTimeBack);
+        }
+        let wants_checkpoint = shard.checkpoints.is_due(cx, state);
+        let expires = state.next_deadline().is_some_and(|it| it <= shard.time_reached(cx));
+        (!commands.is_empty() || wants_checkpoint || expires)
+            .then_some(Due { commands, wants_checkpoint })
+    }
+
+    /// Notes that what was [due](Self::due) is in the log.
+    pub fn logged(&mut self, cx: &Context<'_>, index: Index, has_mark: bool) {
+        self.logged_at = index;
+        if has_mark {
+            let gap_ms = MARK_GAP_MS_PER_SHARD * u64::from(cx.settings.charter.shards);
+            self.next_mark_at = cx.clock() + gap_ms;
+        }
+    }
+
+    /// When the monotonic clock alone next makes something due.
+    pub fn next_deadline(&self, cx: &Context<'_>, shard: &Replicated, gate: &Gate) -> u64 {
+        let expiry =
+            shard.state.next_deadline().and_then(|it| it.checked_sub(shard.time_reached(cx)));
+        let due =
+            expiry.map(|span| cx.clock() + span).into_iter().chain([self.mark_at(shard, gate)]);
+        due.filter(|at| *at > cx.clock()).min().unwrap_or(u64::MAX)
+    }
+
+    /// One mark at a time is on its way to the witnesses, so a fleet that is slow gets few.
+    fn mark_at(&self, shard: &Replicated, gate: &Gate) -> u64 {
+        let (ledger, length) = (shard.state.ledger(), shard.state.ledger().head().length);
+        let is_wanted = ledger.owes_mark() || gate.waits_for() > length;
+        if is_wanted && gate.witnessed().length >= length { self.next_mark_at } else { u64::MAX }
+    }
+
+    fn has_time_been_ahead(&mut self, cx: &Context<'_>, shard: &Replicated) -> bool {
+        let now = cx.clock();
+        self.behind_since = shard.is_time_ahead(cx).then(|| self.behind_since.unwrap_or(now));
+        self.behind_since.is_some_and(|since| now >= since + BEHIND_FOR_MS)
+    }
+}
+
+/// The network's retention, unless this node may have an old one: a copy that was wiped starts
+/// from the charter's, which may be far shorter.
+fn current_retention_ms(cx: &Context<'_>, shard: &Replicated) -> Option<Millis> {
+    let is_current =
+        cx.roster_is_current && cx.roster.version() >= shard.state.ledger().roster_version();
+    cx.roster.retention_ms().filter(|_| is_current)
+}

@@ -1,0 +1,312 @@
+//! A leader's work for one term, from its election until it serves.
+//!
+//! An election by every replica proves only that the winner has the best log *left*. If most of the
+//! shard's disks were rolled back, that log may lack a reported epoch, or name replicas that have
+//! long been retired. So the winner asks the fleet before it writes anything, and adopts what the
+//! fleet holds before it serves. After any other election it serves at once.
+//!
+//! ```text
+//! Starting ───────────────────────────────────────────────────────────▶ Serving
+//!    │                                                                     ▲
+//!    ▼                                                                     │
+//! Sweeping ─▶ Swept ─▶ (Salvaging) ─▶ Adopting ─▶ Establishing ────────────┘
+//! ```
+
+mod gate;
+mod internal;
+mod publisher;
+mod queue;
+mod reads;
+mod rebalancer;
+mod service;
+mod waiters;
+
+pub use reads::{Read, ReadDone};
+pub(crate) use rebalancer::is_away;
+
+use crate::replicated::Replicated;
+use crate::state::{Adoption, Answers, Clocks, Command, Draft, Salvage};
+use crate::{Context, Effect, Fault, Output, Pending};
+use publisher::Publisher;
+use queue::Queue;
+use quorate_consensus::{Index, Role, Term};
+use quorate_protocol::ShardId;
+use quorate_protocol::ledger::{Ballot, Head};
+use rebalancer::Rebalancer;
+use service::Service;
+
+/// An entry of a salvage is closed at this size. One record or epoch may add 4 MiB, and a roster 8.
+const PIECE_BYTES: usize = 1 << 20;
+
+/// What the witnesses tell a leader.
+pub enum Witnessing {
+    /// A majority of the fleet holds the ledger up to this head, as published under this ballot.
+    Witnessed(Ballot, Head),
+    /// A witness has promised a higher ballot than the one published.
+    Outbid,
+    /// The sweep has won this ballot. The fleet's ledger ends at this head, and holds this.
+    Swept(Ballot, Head, Box<Salvage>),
+    /// A restarted witness waits to hear the end of the ledger. The number comes back with the answer.
+    ConfirmHead(u64),
+}
+
+pub(crate) struct Leader {
+    pub term: Term,
+    phase: Phase,
+    rebalancer: Rebalancer,
+}
+
+enum Phase {
+    /// It has not yet applied its first entry, so its state may be behind. It takes requests, since
+    /// it will serve within a round trip.
+    Starting {
+        first_entry: Index,
+        queue: Queue,
+    },
+    Sweeping,
+    Swept(Sweep),
+    /// Data was lost, and what the witnesses hold is going into the log, piece by piece.
+    Salvaging(Sweep),
+    /// The adoption is in the log at this index.
+    Adopting(Index),
+    /// A majority of the fleet has yet to accept the ballot.
+    Establishing(Publisher),
+    Serving(Publisher, Box<Service>),
+}
+
+struct Sweep {
+    ballot: Ballot,
+    best: Head,
+    salvage: Box<Salvage>,
+}
+
+impl Phase {
+    fn sweep(shard: &Replicated, out: &mut Output) -> Self {
+        out.effects.push(Effect::Sweep(shard.placement()));
+        Self::Sweeping
+    }
+
+    /// What follows once the state holds the leader's first entry, or its adoption.
+    fn after_catching_up(shard: &Replicated, mut queue: Queue, out: &mut Output) -> Self {
+        let ledger = shard.state.ledger();
+        if let Some(ballot) = ledger.ballot().filter(|_| ledger.is_established()) {
+            let service = Service::new(shard, ballot, ledger.witnessed(), queue);
+            return Self::Serving(Publisher::new(ballot), Box::new(service));
+        }
+        out.returned.extend(queue.drain());
+        ledger
+            .ballot()
+            .map_or_else(|| Self::sweep(shard, out), |it| Self::Establishing(Publisher::new(it)))
+    }
+
+    /// Every request is safe to repeat, so those without an answer simply start again.
+    fn end(self, shard: ShardId, out: &mut Output) {
+        match self {
+            Self::Starting { mut queue, .. } => out.returned.extend(queue.drain()),
+            Self::Serving(_, service) => service.stop(shard, out),
+            _ => {}
+        }
+    }
+}
+
+impl Leader {
+    pub fn new(
+        cx: &Context<'_>,
+        shard: &Replicated,
+        term: Term,
+        seed: u64,
+        out: &mut Output,
+    ) -> Self {
+        let phase = match shard.raft.role() {
+            Role::Provisional => Phase::sweep(shard, out),
+            _ => Phase::Starting { first_entry: shard.raft.last_index(), queue: Queue::default() },
+        };
+        Self { term, phase, rebalancer: Rebalancer::new(cx, seed) }
+    }
+
+    fn service(&self) -> Option<&Service> {
+        if let Phase::Serving(_, service) = &self.phase { Some(service) } else { None }
+    }
+
+    pub fn serves(&self) -> bool {
+        self.service().is_some()
+    }
+
+    pub fn held(&self) -> usize {
+        self.service().map_or(0, Service::held)
+    }
+
+    pub fn next_deadline(&self) -> u64 {
+        self.service().map_or(u64::MAX, Service::next_deadline)
+    }
+
+    pub fn wants_to_seal(&self) -> bool {
+        self.service().is_some_and(Service::wants_to_seal)
+    }
+
+    pub fn accepts(&self, shard: &Replicated) -> bool {
+        shard.raft.role() == Role::Leader
+            && matches!(self.phase, Phase::Starting { .. } | Phase::Serving(..))
+    }
+
+    pub fn offer(
+        &mut self,
+        shard: &Replicated,
+        pending: Pending,
+        out: &mut Output,
+    ) -> Option<Pending> {
+        match &mut self.phase {
+            _ if shard.raft.role() != Role::Leader => return Some(pending),
+            Phase::Starting { queue, .. } => queue.push(pending, out),
+            Phase::Serving(_, service) => service.queue.push(pending, out),
+            _ => return Some(pending),
+        }
+        None
+    }
+
+    pub fn handle_applied(&mut self, index: Index, answers: Answers, out: &mut Output) {
+        if let Phase::Serving(_, service) = &mut self.phase {
+            service.handle_applied(index, answers, out);
+        }
+    }
+
+    pub fn handle_read(&mut self, shard: &Replicated, done: ReadDone, out: &mut Output) {
+        match &mut self.phase {
+            Phase::Serving(_, service) => service.handle_read(shard, done, out),
+            _ => out.returned.push(done.into_pending()),
+        }
+    }
+
+    pub fn handle_witnessing(
+        &mut self,
+        shard: &mut Replicated,
+        news: Witnessing,
+        out: &mut Output,
+    ) {
+        use Phase::{Establishing, Serving, Sweeping};
+        self.phase = match (std::mem::replace(&mut self.phase, Sweeping), news) {
+            (Sweeping, Witnessing::Swept(ballot, best, salvage)) => {
+                // A leader that was outbid is confirmed already.
+                let _ = shard.raft.confirm(self.term);
+                Phase::Swept(Sweep { ballot, best, salvage })
+            }
+            (Establishing(publisher), Witnessing::Witnessed(ballot, head))
+                if ballot == publisher.ballot =>
+            {
+                Serving(publisher, Box::new(Service::new(shard, ballot, head, Queue::default())))
+            }
+            (Serving(publisher, mut service), Witnessing::Witnessed(ballot, head))
+                if ballot == publisher.ballot =>
+            {
+                service.handle_witnessed(head, out);
+                Serving(publisher, service)
+            }
+            (phase @ (Establishing(_) | Serving(..)), Witnessing::Outbid) => {
+                phase.end(shard.group.shard, out);
+                Phase::sweep(shard, out)
+            }
+            (mut phase, news) => {
+                if let (Establishing(it) | Serving(it, _), Witnessing::ConfirmHead(token)) =
+                    (&mut phase, news)
+                {
+                    it.ask_for_head(token);
+                }
+                phase
+            }
+        };
+    }
+
+    pub fn advance(
+        &mut self,
+        cx: &Context<'_>,
+        shard: &mut Replicated,
+        out: &mut Output,
+    ) -> Result<(), Fault> {
+        let is_idle = shard.raft.role() == Role::Leader && shard.applied == shard.raft.last_index();
+        self.phase = match std::mem::replace(&mut self.phase, Phase::Sweeping) {
+            Phase::Starting { first_entry, queue } if shard.applied >= first_entry => {
+                Phase::after_catching_up(shard, queue, out)
+            }
+            Phase::Adopting(index) if shard.applied >= index => {
+                Phase::after_catching_up(shard, Queue::default(), out)
+            }
+            Phase::Swept(sweep) if is_idle => sweep.judge(cx, shard)?,
+            Phase::Salvaging(sweep) if is_idle => sweep.salvage(cx, shard)?,
+            phase => phase,
+        };
+        if let Phase::Establishing(publisher) | Phase::Serving(publisher, _) = &mut self.phase {
+            publisher.advance(shard, out);
+        }
+        match &mut self.phase {
+            Phase::Serving(_, service) => service.advance(cx, shard, out),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn tick(
+        &mut self,
+        cx: &Context<'_>,
+        shard: &mut Replicated,
+        moves: &mut usize,
+        out: &mut Output,
+    ) {
+        match &mut self.phase {
+            Phase::Starting { queue, .. } => queue.expire(cx, out),
+            Phase::Serving(_, service) => {
+                service.expire(cx, shard.group.shard, out);
+                self.rebalancer.advance(cx, shard, service.witnessed(), moves, out);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn resign(self, shard: ShardId, out: &mut Output) {
+        self.phase.end(shard, out);
+        out.effects.push(Effect::StopLeading);
+    }
+}
+
+impl Sweep {
+    fn judge(self, cx: &Context<'_>, shard: &mut Replicated) -> Result<Phase, Fault> {
+        let ledger = shard.state.ledger();
+        // A fleet that was rolled back may hold less than the log has marked as witnessed.
+        let is_whole = self.best.length >= ledger.witnessed().length && ledger.extends(self.best);
+        if is_whole && ledger.placement().lineage == shard.group.lineage {
+            return Ok(self.adopt(cx, shard, None)?.map_or(Phase::Swept(self), Phase::Adopting));
+        }
+        tracing::warn!(shard = shard.group.shard, "data was lost; restoring from the witnesses");
+        self.salvage(cx, shard)
+    }
+
+    /// Logs the next piece.
+    fn salvage(mut self, cx: &Context<'_>, shard: &mut Replicated) -> Result<Phase, Fault> {
+        let mut rest = self.salvage.rest.clone();
+        let piece = Box::new(rest.take_piece(PIECE_BYTES));
+        if rest.is_empty() {
+            let adopted = self.adopt(cx, shard, Some(Salvage::clone(&self.salvage)))?;
+            return Ok(adopted.map_or(Phase::Salvaging(self), Phase::Adopting));
+        }
+        // A piece carries no time, so that the adoption sees where the old log ended.
+        let stage = vec![Command::Stage { ballot: self.ballot, piece }];
+        if shard.propose(&Draft::new(Clocks::default(), stage))?.is_some() {
+            self.salvage.rest = rest;
+        }
+        Ok(Phase::Salvaging(self))
+    }
+
+    fn adopt(
+        &self,
+        cx: &Context<'_>,
+        shard: &mut Replicated,
+        salvage: Option<Salvage>,
+    ) -> Result<Option<Index>, Fault> {
+        let adoption = Adoption {
+            ballot: self.ballot,
+            placement: shard.placement(),
+            found: self.best.length,
+            had_intact_quorum: shard.raft.had_intact_quorum(),
+            salvage,
+        };
+        shard.propose(&Draft::new(shard.clocks(cx), vec![Command::Adopt(Box::new(adoption))]))
+    }
+}

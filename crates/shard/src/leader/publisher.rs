@@ -1,0 +1,41 @@
+//! Sends the shard's ledger to the witnesses, and tells restarted ones where it ends.
+
+use crate::replicated::{Barrier, Replicated};
+use crate::{Effect, Output};
+use quorate_protocol::ledger::{Ballot, Head};
+use std::collections::VecDeque;
+
+pub(super) struct Publisher {
+    pub ballot: Ballot,
+    published: Option<Head>,
+    /// Restarted witnesses that wait for a round to begin, and those that wait for one to pass.
+    asking: Vec<u64>,
+    confirming: VecDeque<(Barrier, Vec<u64>)>,
+}
+
+impl Publisher {
+    pub fn new(ballot: Ballot) -> Self {
+        Self { ballot, published: None, asking: Vec::new(), confirming: VecDeque::new() }
+    }
+
+    pub fn ask_for_head(&mut self, token: u64) {
+        self.asking.push(token);
+    }
+
+    pub fn advance(&mut self, shard: &mut Replicated, out: &mut Output) {
+        let ledger = shard.state.ledger();
+        if self.published.replace(ledger.head()) != Some(ledger.head()) {
+            let (ballot, witnessed) = (self.ballot, ledger.witnessed());
+            let tail = ledger.records_after(witnessed.length).cloned().collect();
+            out.effects.push(Effect::Publish { ballot, witnessed, tail });
+        }
+        while let Some((_, tokens)) = self.confirming.pop_front_if(|it| shard.has_passed(it.0)) {
+            out.effects.extend(tokens.into_iter().map(Effect::HeadConfirmed));
+        }
+        if !self.asking.is_empty()
+            && let Some(barrier) = shard.begin_round()
+        {
+            self.confirming.push_back((barrier, std::mem::take(&mut self.asking)));
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! What a serving leader does with requests.
+//!
+//! It seals the queued requests behind one [`Barrier`]: a log entry if any of them changes the state,
+//! and a ReadIndex round if none does. Only once that has passed are they answered, refusals
+//! included: a deposed leader that answered from its own state could deny an epoch, or admit a
+//! signer, that its successor has already dealt with.
+
+use super::gate::Gate;
+use super::internal::InternalCommands;
+use super::queue::{Queue, why_late};
+use super::reads::{Basis, ReadDone, Reads};
+use super::waiters::Waiters;
+use crate::replicated::{Barrier, Replicated};
+use crate::state::{Answering, Answers, Command, Draft, Gated, Prepared};
+use crate::{Context, Fault, Output, Pending};
+use quorate_consensus::Index;
+use quorate_protocol::ledger::{Ballot, Head};
+use quorate_protocol::proof::Receipt;
+use quorate_protocol::{NodeId, Request, ShardId, Unknown};
+use std::collections::VecDeque;
+
+pub(super) struct Service {
+    ballot: Ballot,
+    pub queue: Queue,
+    sealed: VecDeque<Sealed>,
+    reads: Reads,
+    waiters: Waiters,
+    gate: Gate,
+    internal: InternalCommands,
+    has_internal_due: bool,
+    /// When the clock alone next gives it something to do.
+    wake_at: u64,
+}
+
+struct Sealed {
+    barrier: Barrier,
+    /// In the order of the entry's effects. One that has timed out leaves its place empty.
+    votes: Vec<Option<Pending>>,
+    opens: Vec<Option<Pending>>,
+    others: Vec<Pending>,
+}
+
+impl Sealed {
+    fn into_requests(self) -> impl Iterator<Item = Pending> {
+        self.votes.into_iter().chain(self.opens).flatten().chain(self.others)
+    }
+}
+
+impl Service {
+    pub fn new(shard: &Replicated, ballot: Ballot, witnessed: Head, queue: Queue) -> Self {
+        Self {
+            ballot,
+            queue,
+            sealed: VecDeque::new(),
+            reads: Reads::default(),
+            waiters: Waiters::new(&shard.state),
+            gate: Gate::new(witnessed),
+            internal: InternalCommands::default(),
+            has_internal_due: false,
+            wake_at: u64::MAX,
+        }
+    }
+
+    pub fn witnessed(&self) -> Head {
+        self.gate.witnessed()
+    }
+
+    pub fn held(&self) -> usize {
+        self.gate.held()
+    }
+
+    pub fn next_deadline(&self) -> u64 {
+        self.wake_at
+    }
+
+    pub fn wants_to_seal(&self) -> bool {
+        !self.queue.is_empty() || self.has_internal_due
+    }
+
+    pub fn handle_witnessed(&mut self, head: Head, out: &mut Output) {
+        self.gate.open_to(head, out);
+    }
+
+    /// Answers the votes and opens of an entry that took effect. The rest follow in [`Self::release`].
+    pub fn handle_applied(&mut self, index: Index, answers: Answers, out: &mut Output) {
+        let Some(sealed) = self.sealed.iter_mut().find(|it| it.barrier == Barrier::Entry(index))
+        else {
+            return;
+        };
+        for (requests, answers) in
+            [(&mut sealed.votes, answers.votes), (&mut sealed.opens, answers.opens)]
+        {
+            assert_eq!(requests.len(), answers.len(), "each effect has its request");
+            for (request, answer) in requests.iter_mut().zip(answers) {
+                if let Some(gated) = answer
+                    && let Some(pending) = request.take()
+                {
+                    self.gate.pass(pending.caller, gated, out);
+                }
+            }
+        }
+    }
+
+    pub fn handle_read(&mut self, shard: &Replicated, done: ReadDone, out: &mut Output) {
+        match self.reads.finish(done, Basis::of(shard, self.ballot)) {
+            (pending, Some(gated)) => self.reply(pending, gated, out),
+            (pending, None) => self.queue.push_again(pending),
+        }
+    }
+
+    pub fn advance(
+        &mut self,
+        cx: &Context<'_>,
+        shard: &mut Replicated,
+        out: &mut Output,
+    ) -> Result<(), Fault> {
+        self.release(cx, shard, out);
+        self.reads.hand_out(shard, out);
+        if !self.queue.is_empty()
+            && let Some(node) = short_of_room(cx, shard)
+        {
+            let is_open = |it: &Pending| matches!(*it.request, Request::Open(_));
+            self.queue.refuse(&Unknown::DiskFull { node }, is_open, out);
+        }
+        while self.seal(cx, shard)? {}
+        self.wake_at = self.internal.next_deadline(cx, shard, &self.gate);
+        Ok(())
+    }
+
+    /// Answers the waiters that have news, and the requests whose barrier has passed.
+    fn release(&mut self, cx: &Context<'_>, shard: &Replicated, out: &mut Output) {
+        for (pending, quiet_until) in self.waiters.wake(cx.clock(), &shard.state) {
+            if let Request::Events { topic, .. } = &*pending.request {
+                let gated = shard.state.answer_events(topic, Some(quiet_until));
+                self.reply(pending, gated, out);
+            } else {
+                self.answer(cx, shard, pending, out);
+            }
+        }
+        while let Some(sealed) = self.sealed.pop_front_if(|it| shard.has_passed(it.barrier)) {
+            sealed.into_requests().for_each(|pending| self.answer(cx, shard, pending, out));
+        }
+    }
+
+    fn answer(&mut self, cx: &Context<'_>, shard: &Replicated, pending: Pending, out: &mut Output) {
+        let clocks = if pending.request.is_write() { shard.clocks(cx) } else { Default::default() };
+        match shard.state.answer(&pending.request, clocks) {
+            Answering::Done(gated)
+                if self.waiters.would_wait(cx.clock(), &pending, &gated.answer) =>
+            {
+                self.waiters.park(pending)
+            }
+            Answering::Done(gated) => self.reply(pending, gated, out),
+            Answering::NotYet => self.queue.push_again(pending),
+            Answering::Lookup(lookup) => self.reads.push(
+                pending,
+                lookup,
+                Basis::of(shard, self.ballot),
+                self.witnessed(),
+                out,
+            ),
+        }
+    }
+
+    fn reply(&mut self, pending: Pending, Gated { answer, reveals }: Gated, out: &mut Output) {
+        self.gate.pass(pending.caller, Gated { answer: pending.settle(answer), reveals }, out);
+    }
+
+    /// Raises one barrier, if anything waits for one. Returns whether there may be more.
+    fn seal(&mut self, cx: &Context<'_>, shard: &mut Replicated) -> Result<bool, Fault> {
+        let internal = self.internal.due(cx, shard, self.ballot, &self.gate);
+        self.has_internal_due = internal.is_some();
+        if !cx.may_seal || !self.wants_to_seal() {
+            return Ok(false);
+        }
+        let has_mark = internal
+            .iter()
+            .flat_map(|it| &it.commands)
+            .any(|it| matches!(it, Command::Mark { .. }));
+        let mut draft = Draft::new(shard.clocks(cx), Vec::new());
+        if let Some(internal) = internal {
+            draft = Draft::new(shard.clocks(cx), internal.commands);
+            internal.wants_checkpoint.then(|| draft.ask_for_checkpoint(shard.state.outcomes()));
+        }
+        let requests = self.queue.next_batch();
+        draft.reserve(requests.len());
+        shard.state.warm(requests.clone().filter_map(|request| match request {
+            Request::Vote(vote) => Some(vote),
+            _ => None,
+        }));
+        let sign = |message: &[u8]| Receipt::new(&cx.settings.key, message);
+        let prepared = Vec::from_iter(requests.map(|it| shard.state.prepare(it, &mut draft, sign)));
+        let barrier = match self.has_internal_due || !draft.is_empty() {
+            true => shard.propose(&draft)?.map(Barrier::Entry),
+            false => shard.begin_round(),
+        };
+        // Consensus is backed up or handing over. The requests wait, and time out if that lasts.
+        let Some(barrier) = barrier else { return Ok(false) };
+        if let (true, Barrier::Entry(index)) = (std::mem::take(&mut self.has_internal_due), barrier)
+        {
+            self.internal.logged(cx, index, has_mark);
+        }
+        let votes = Vec::with_capacity(prepared.len());
+        let mut sealed = Sealed { barrier, votes, opens: Vec::new(), others: Vec::new() };
+        for (pending, prepared) in self.queue.take(prepared.len()).zip(prepared) {
+            match prepared {
+                Prepared::Vote => sealed.votes.push(Some(pending)),
+                Prepared::Open => sealed.opens.push(Some(pending)),
+                Prepared::Other => sealed.others.push(pending),
+            }
+        }
+        self.sealed.push_back(sealed);
+        Ok(!self.queue.is_empty())
+    }
+
+    /// Gives up on the requests whose time is over.
+    pub fn expire(&mut self, cx: &Context<'_>, shard: ShardId, out: &mut Output) {
+        let is_late = |pending: &mut Pending| pending.caller.until <= cx.clock();
+        for Sealed { votes, opens, others, .. } in &mut self.sealed {
+            let logged = votes.iter_mut().chain(opens).filter_map(|it| it.take_if(is_late));
+            for late in logged.chain(others.extract_if(.., is_late)) {
+                out.give_up(late.caller, why_late(cx));
+            }
+        }
+        self.queue.expire(cx, out);
+        self.reads.expire(cx.clock(), out);
+        self.gate.expire(shard, cx.clock(), out);
+    }
+
+    pub fn stop(mut self, shard: ShardId, out: &mut Output) {
+        for mut pending in self.sealed.into_iter().flat_map(Sealed::into_requests) {
+            pending.caller.in_doubt = true;
+            out.returned.push(pending);
+        }
+        out.returned.extend(
+            self.queue.drain().chain(self.reads.into_waiting()).chain(self.waiters.drain()),
+        );
+        self.gate.expire(shard, u64::MAX, out);
+    }
+}
+
+/// A node whose disk is nearly full, if there are so many that no quorum has room.
+fn short_of_room(cx: &Context<'_>, shard: &Replicated) -> Option<NodeId> {
+    let voters = &shard.raft.membership()?.voters;
+    voters.iter().copied().filter(|node| cx.has_low_disk(*node)).nth((voters.len() - 1) / 2)
+}

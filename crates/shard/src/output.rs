@@ -1,0 +1,59 @@
+//! What a replica gives back.
+
+use crate::{Caller, Checkpoint, Pending, Read, StateHash};
+use quorate_consensus::{Message, Write};
+use quorate_protocol::ledger::{Ballot, Head, Placement, Record};
+use quorate_protocol::{Answer, NodeId, Unknown};
+
+/// Everything since the host last drained it.
+#[derive(Default)]
+pub struct Output {
+    /// Answers that have passed the gate.
+    pub replies: Vec<(Caller, Answer)>,
+    /// Requests that the replica took and no longer serves. The host finds them another way.
+    pub returned: Vec<Pending>,
+    /// In order.
+    pub effects: Vec<Effect>,
+}
+
+impl Output {
+    pub(crate) fn give_up(&mut self, caller: Caller, why: Unknown) {
+        self.replies.push((caller, Err(why.into())));
+    }
+}
+
+/// Something for the host to do.
+pub enum Effect {
+    /// Send this to that node's replica. It may be lost, repeated or reordered.
+    Send(NodeId, Message),
+    /// The same, for [`Replica::handle_state_hash`](crate::Replica::handle_state_hash).
+    SendStateHash(NodeId, StateHash),
+    /// Have that node say that it is alive.
+    Ping(NodeId),
+    /// Store this, and then call [`Replica::handle_durable`](crate::Replica::handle_durable).
+    Persist(Write),
+    /// Encode this on any thread. Once the store would find what it archives, call
+    /// [`Replica::handle_checkpointed`](crate::Replica::handle_checkpointed).
+    Checkpoint(Box<Checkpoint>),
+    /// Run this on any thread, and then call [`Replica::handle_read`](crate::Replica::handle_read).
+    Read(Box<Read>),
+    /// Drop what the checkpoints with lower stamps archived, and the log that only it needs.
+    Trim(u64),
+    /// This replica has been elected.
+    Elected,
+    /// Ask the witnesses what they hold, for these replicas.
+    Sweep(Placement),
+    /// Have the fleet witness the ledger.
+    Publish {
+        /// What the last sweep won.
+        ballot: Ballot,
+        /// The part that it holds already.
+        witnessed: Head,
+        /// The records after that.
+        tail: Vec<Record>,
+    },
+    /// Answers [`Witnessing::ConfirmHead`](crate::Witnessing::ConfirmHead).
+    HeadConfirmed(u64),
+    /// End any sweep, and publish no more.
+    StopLeading,
+}

@@ -1,0 +1,67 @@
+//! A request that waits for its answer.
+
+use quorate_protocol::{Answer, NodeId, Verified};
+
+/// How long a request may take, beyond any wait that it asked for.
+const PATIENCE_MS: u64 = 2000;
+
+/// The server's name for a client's request. It comes back with the response.
+pub type Ticket = u64;
+
+/// Who waits for an answer, and until when.
+#[derive(Debug, Clone, Copy)]
+pub struct Caller {
+    /// Where the answer goes.
+    pub origin: Origin,
+    /// When to give up, by the monotonic clock.
+    pub until: u64,
+    /// A copy of the request may still be on its way, or in the tail of a deposed leader's log.
+    pub in_doubt: bool,
+}
+
+/// Where a request came from.
+#[derive(Debug, Clone, Copy)]
+pub enum Origin {
+    /// A client of this node.
+    Client(Ticket),
+    /// Another node forwarded it.
+    Peer {
+        /// The node where it entered.
+        node: NodeId,
+        /// That node's name for it.
+        id: u64,
+    },
+}
+
+/// A request with its caller.
+pub struct Pending {
+    /// Who waits.
+    pub caller: Caller,
+    /// What for.
+    pub request: Verified,
+}
+
+impl Caller {
+    /// The end of the wait that the request asked for.
+    pub fn waits_until(&self) -> u64 {
+        self.until.saturating_sub(PATIENCE_MS)
+    }
+}
+
+impl Pending {
+    /// A request that has arrived `now`.
+    pub fn new(now: u64, origin: Origin, request: Verified) -> Self {
+        // A leader gives up a little before the node that forwarded, so that its reason gets through.
+        let head_start = if matches!(origin, Origin::Peer { .. }) { PATIENCE_MS / 8 } else { 0 };
+        let until = now + u64::from(request.wait_ms()) + PATIENCE_MS - head_start;
+        Self { caller: Caller { origin, until, in_doubt: false }, request }
+    }
+
+    /// What the caller may be told of `answer`, which is about one copy of the request.
+    pub fn settle(&self, answer: Answer) -> Answer {
+        match answer {
+            Err(failure) if self.caller.in_doubt => Err(failure.with_copy_in_flight(&self.request)),
+            answer => answer,
+        }
+    }
+}

@@ -1,0 +1,415 @@
+//! The machine's inputs, its step, and what it tells of itself.
+
+use crate::agreement::{Agreement, StateHash, Verdict};
+use crate::checkpoint::{self, Checkpointed, Checkpoints};
+use crate::clocks::Lifetime;
+use crate::leader::{Leader, ReadDone, Witnessing, is_away};
+use crate::replicated::Replicated;
+use crate::state::{Answers, ShardState};
+use crate::{Context, Effect, Fault, Group, Output, Pending};
+use quorate_consensus::message::Body;
+use quorate_consensus::{
+    Committed, Config, Entry, History, Membership, Message, Raft, Restored, Role,
+};
+use quorate_protocol::ledger::Placement;
+use quorate_protocol::reply::ReplicaReport;
+use quorate_protocol::{NodeId, Unknown};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use std::io;
+
+/// How long a replica that is in no placement must go unaddressed before its data is dropped.
+const RETIRE_AFTER_MS: u64 = 15_000;
+/// How soon entries that could not be read are asked for again, if nothing else wakes the node.
+const READ_RETRY_MS: u64 = 20;
+/// A follower that has been silent for longer is not counted on.
+const SILENT_MS: u64 = 1000;
+
+/// See the [crate documentation](crate).
+pub struct Replica {
+    replicated: Replicated,
+    leader: Option<Leader>,
+    agreement: Agreement,
+    rng: SmallRng,
+    addressed_at: u64,
+    /// Keeps it from spinning on entries that it cannot apply yet.
+    rests_until: u64,
+    output: Output,
+}
+
+/// A [`History`] says `WouldBlock` of entries that it will have later: they are being read or repaired.
+fn unless_blocked<T>(result: io::Result<T>) -> Result<Option<T>, Fault> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
+        result => result.map(Some).map_err(Fault::History),
+    }
+}
+
+impl Replica {
+    /// Starts unsure, from what the disk holds. `seed` must be random, and never used before.
+    pub fn new(
+        cx: &Context<'_>,
+        group: Group,
+        seed: u64,
+        log: Restored,
+        checkpoint: Option<&[u8]>,
+    ) -> Result<Self, Fault> {
+        let (now, mut rng) = (cx.clock(), SmallRng::seed_from_u64(seed));
+        let mut state = cx.settings.empty_state(group.shard);
+        checkpoint.map(|bytes| checkpoint::restore(&mut state, bytes)).transpose()?;
+        let limits = cx.settings.consensus.clone();
+        let config = Config { limits, ..Config::new(cx.id(), rng.random(), rng.random()) };
+        let replicated = Replicated {
+            group,
+            state,
+            applied: log.summary.index,
+            raft: Raft::new(config, log, now),
+            checkpoints: Checkpoints::new(now, checkpoint.map_or(0, <[u8]>::len)),
+            lifetime: Lifetime::new(now),
+        };
+        let mut replica = Self {
+            replicated,
+            leader: None,
+            agreement: Agreement::default(),
+            rng,
+            addressed_at: now,
+            rests_until: 0,
+            output: Output::default(),
+        };
+        replica.handle_write_offs(cx);
+        Ok(replica)
+    }
+
+    /// Takes a request, or gives it back if this replica does not serve.
+    pub fn offer(&mut self, pending: Pending) -> Option<Pending> {
+        match &mut self.leader {
+            Some(leader) => leader.offer(&self.replicated, pending, &mut self.output),
+            None => Some(pending),
+        }
+    }
+
+    /// Takes a message from another replica.
+    pub fn handle_message(&mut self, now: u64, from: NodeId, message: Message) {
+        // A poll counts too: a learner is needed most while its shard has no leader.
+        if matches!(message.body, Body::Append(_) | Body::Poll { .. }) {
+            self.addressed_at = now;
+        }
+        self.replicated.raft.handle_message(now, from, message);
+    }
+
+    /// Reports that the write with this sequence number is synced, and all before it.
+    pub fn handle_durable(&mut self, sequence: u64) {
+        self.replicated.raft.handle_durable(sequence);
+    }
+
+    /// Reports that a connection to `node` closed, or could not be made.
+    pub fn handle_peer_down(&mut self, now: u64, node: NodeId) {
+        self.replicated.raft.peer_down(now, node);
+    }
+
+    /// Takes a placement that the fleet has on record, which an old disk may not know.
+    pub fn handle_placement(&mut self, placement: &Placement) {
+        if let Some(known) = self.replicated.group.membership(placement) {
+            self.replicated.raft.set_known_membership(known);
+        }
+    }
+
+    /// Reports that [`Context::written_off`] has changed.
+    pub fn handle_write_offs(&mut self, cx: &Context<'_>) {
+        self.replicated.raft.set_written_off(cx.written_off.iter().copied());
+    }
+
+    /// Takes news from the witnesses.
+    pub fn handle_witnessing(&mut self, cx: &Context<'_>, news: Witnessing) {
+        self.follow_role(cx);
+        if let Some(leader) = &mut self.leader {
+            leader.handle_witnessing(&mut self.replicated, news, &mut self.output);
+        }
+    }
+
+    /// Takes the result of an [`Effect::Read`].
+    pub fn handle_read(&mut self, done: ReadDone) {
+        match &mut self.leader {
+            Some(leader) => leader.handle_read(&self.replicated, done, &mut self.output),
+            None => self.output.returned.push(done.into_pending()),
+        }
+    }
+
+    /// Takes the result of an [`Effect::Checkpoint`].
+    pub fn handle_checkpointed(
+        &mut self,
+        cx: &Context<'_>,
+        done: Checkpointed,
+    ) -> Result<(), Fault> {
+        self.replicated.checkpoints.finish(cx.clock(), &done, &mut self.output);
+        self.rests_until = 0;
+        let members = self.replicated.raft.membership().into_iter().flat_map(Membership::members);
+        let others = members.filter(|node| *node != cx.id());
+        self.output.effects.extend(others.map(|node| Effect::SendStateHash(node, done.hash)));
+        self.handle_state_hash(cx, cx.id(), done.hash)
+    }
+
+    /// Compares a replica's checkpoint with this one's.
+    pub fn handle_state_hash(
+        &mut self,
+        cx: &Context<'_>,
+        from: NodeId,
+        StateHash { checkpoint, hash }: StateHash,
+    ) -> Result<(), Fault> {
+        self.agreement.record(checkpoint, from, hash);
+        let (shard, (index, _)) = (self.group().shard, checkpoint);
+        let voters = self.replicated.raft.membership();
+        match voters.map(|voters| self.agreement.judge(checkpoint, cx.id(), voters)) {
+            Some(Verdict::Outvoted) => return Err(Fault::Diverged { shard, index }),
+            Some(Verdict::Disputed) => {
+                tracing::error!(shard, index, "replicas differ in their state")
+            }
+            Some(Verdict::Agreed) | None => {}
+        }
+        Ok(())
+    }
+
+    /// Does everything that is due. What it applies comes out of `budget`, in bytes, so that catching
+    /// up does not stall the node. A leader applies a batch regardless, since clients wait for it.
+    ///
+    /// `history` may say [`io::ErrorKind::WouldBlock`], and is then asked again later.
+    pub fn advance(
+        &mut self,
+        cx: &Context<'_>,
+        history: &impl History,
+        budget: &mut usize,
+    ) -> Result<(), Fault> {
+        self.replicated.raft.set_time_of_day(cx.now.wall_ms);
+        self.replicated.raft.tick(cx.clock());
+        self.follow_role(cx);
+        while (*budget > 0 || self.leads())
+            && let Some(committed) = self.take_committed(cx, history)?
+        {
+            *budget = budget.saturating_sub(self.apply(cx, committed)?);
+            if *budget == 0 {
+                break;
+            }
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.advance(cx, &mut self.replicated, &mut self.output)?;
+        }
+        let flushed = unless_blocked(self.replicated.raft.flush(cx.clock(), history))?;
+        if flushed.is_none() && cx.lacks_a_base {
+            self.make_way(cx);
+        }
+        while let Some(effect) = self.replicated.raft.poll_effect() {
+            use quorate_consensus::Effect::{Persist, RoleChanged, Send};
+            match effect {
+                Send { to, message } => self.output.effects.push(Effect::Send(to, message)),
+                Persist(write) => self.output.effects.push(Effect::Persist(write)),
+                RoleChanged { role, term, leader } => {
+                    tracing::debug!(
+                        shard = self.group().shard,
+                        ?role,
+                        term,
+                        ?leader,
+                        "role changed"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn take_committed(
+        &mut self,
+        cx: &Context<'_>,
+        history: &impl History,
+    ) -> Result<Option<Committed>, Fault> {
+        let taken = match self.replicated.checkpoints.are_backed_up() {
+            true => None,
+            false => unless_blocked(self.replicated.raft.take_committed(history))?,
+        };
+        if taken.is_none() {
+            self.rests_until = cx.clock() + READ_RETRY_MS;
+        }
+        Ok(taken.flatten())
+    }
+
+    /// Returns the bytes applied.
+    fn apply(&mut self, cx: &Context<'_>, committed: Committed) -> Result<usize, Fault> {
+        match committed {
+            Committed::Base(base) => {
+                let replicated = &mut self.replicated;
+                replicated.applied = checkpoint::restore(&mut replicated.state, &base.data)?.index;
+                Ok(base.data.len())
+            }
+            Committed::Entries(entries) => entries.iter().try_fold(0, |bytes, entry| {
+                self.apply_entry(cx, entry).map(|()| bytes + entry.size())
+            }),
+        }
+    }
+
+    fn apply_entry(&mut self, cx: &Context<'_>, entry: &Entry) -> Result<(), Fault> {
+        let Replicated { group, raft, state, applied, checkpoints, .. } = &mut self.replicated;
+        assert_eq!(entry.index, *applied + 1, "entries apply in order");
+        *applied = entry.index;
+        checkpoints.count_entry(entry);
+        let mut answers = self.leader.as_ref().map(|_| Answers::default());
+        let summary = || raft.summary(entry.index);
+        if let Some(taken) = checkpoint::apply(state, *group, entry, answers.as_mut(), summary)? {
+            checkpoints.begin(cx.clock(), taken, &mut self.output);
+        }
+        if let (Some(leader), Some(answers)) = (&mut self.leader, answers) {
+            leader.handle_applied(entry.index, answers, &mut self.output);
+        }
+        Ok(())
+    }
+
+    /// Hands the shard to a replica that can refill a follower, since this one cannot.
+    fn make_way(&mut self, cx: &Context<'_>) {
+        let raft = &mut self.replicated.raft;
+        let mut fit = raft.status().followers.into_iter().map(|it| it.id);
+        fit.any(|to| cx.peers.would_lead(to) && raft.transfer_leadership(to).is_ok());
+    }
+
+    /// A leader's pending work belongs to its term, so none of it can be answered in a later one.
+    fn follow_role(&mut self, cx: &Context<'_>) {
+        let raft = &self.replicated.raft;
+        let term = matches!(raft.role(), Role::Leader | Role::Provisional).then(|| raft.term());
+        if self.leader.as_ref().map(|leader| leader.term) != term {
+            self.resign();
+            if let Some(term) = term {
+                self.output.effects.push(Effect::Elected);
+                self.replicated.state.set_indexed(true);
+                let (seed, out) = (self.rng.random(), &mut self.output);
+                self.leader = Some(Leader::new(cx, &self.replicated, term, seed, out));
+            }
+        }
+    }
+
+    /// Gives back every request. If consensus still has it lead, it starts afresh at the next step.
+    pub fn resign(&mut self) {
+        if let Some(leader) = self.leader.take() {
+            leader.resign(self.group().shard, &mut self.output);
+            self.replicated.state.set_indexed(false);
+        }
+    }
+
+    /// Timeouts, moves and trimming. `moves` counts the node's shards that are moving.
+    pub fn tick(&mut self, cx: &Context<'_>, moves: &mut usize) {
+        self.follow_role(cx);
+        if let Some(leader) = &mut self.leader {
+            self.addressed_at = cx.clock();
+            leader.tick(cx, &mut self.replicated, moves, &mut self.output);
+        }
+        let Replicated { state, checkpoints, lifetime, .. } = &mut self.replicated;
+        lifetime.advance(cx.clock(), state.age_ms());
+        checkpoints.free_archived(cx.clock(), state);
+        let before = state.forgotten_before();
+        if before > 0 && !self.is_refilling_a_follower(cx) {
+            self.output.effects.push(Effect::Trim(before));
+        }
+    }
+
+    /// Trimming would take away what such a follower is copying, and it might never catch up.
+    fn is_refilling_a_follower(&self, cx: &Context<'_>) -> bool {
+        let followers = self.raft().status().followers;
+        followers
+            .iter()
+            .any(|it| !it.sure && !is_silent(cx, it.heard_at) && !cx.has_low_disk(it.id))
+    }
+
+    /// What it has for the host.
+    pub fn output(&mut self) -> &mut Output {
+        &mut self.output
+    }
+
+    /// When to advance if no input comes first.
+    pub fn next_deadline(&self) -> u64 {
+        let leader = self.leader.as_ref().map_or(u64::MAX, Leader::next_deadline);
+        leader.min(self.raft().next_deadline().max(self.rests_until))
+    }
+
+    /// Whether it has work that waits for [`Context::may_seal`].
+    pub fn wants_to_seal(&self) -> bool {
+        self.leader.as_ref().is_some_and(Leader::wants_to_seal)
+    }
+
+    /// Its consensus group.
+    pub fn group(&self) -> Group {
+        self.replicated.group
+    }
+
+    /// Its view of the log.
+    pub fn raft(&self) -> &Raft {
+        &self.replicated.raft
+    }
+
+    /// The state after the entries that it has applied, which may be far behind. It is no answer.
+    pub fn state(&self) -> &ShardState {
+        &self.replicated.state
+    }
+
+    /// Whether it has been elected, though it may not serve yet.
+    pub fn leads(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    /// Whether [`Replica::offer`] would take a request.
+    pub fn accepts(&self) -> bool {
+        self.leader.as_ref().is_some_and(|leader| leader.accepts(&self.replicated))
+    }
+
+    /// Why it does not serve.
+    pub fn hindrance(&self) -> Unknown {
+        let shard = self.group().shard;
+        match self.raft().status().waiting_for {
+            _ if self.leads() => Unknown::WaitingForWitnesses { shard },
+            nodes if nodes.is_empty() => Unknown::NoLeader { shard },
+            nodes => Unknown::WaitingForReplicas { shard, nodes },
+        }
+    }
+
+    /// Answers that wait at the gate.
+    pub fn held(&self) -> usize {
+        self.leader.as_ref().map_or(0, Leader::held)
+    }
+
+    /// Whether the shard has left this node, given the fleet's record of it.
+    ///
+    /// That record may lag, so a replica whose own log has made it a voter since then stays: dropping
+    /// it would be one more lost disk.
+    pub fn is_retired(&self, cx: &Context<'_>, recorded: &Placement) -> bool {
+        cx.clock() >= self.addressed_at + RETIRE_AFTER_MS
+            && !self.raft().membership().is_some_and(|it| it.is_voter(cx.id()))
+            && !recorded.nodes().any(|node| node == cx.id())
+    }
+
+    /// False for a replica that the shard has left behind, and that only waits to be dropped.
+    pub fn is_member(&self, own: NodeId) -> bool {
+        self.leads() || self.raft().membership().is_some_and(|it| it.contains(own))
+    }
+
+    /// Whether so many of its voters are written off that only a rebuild can help.
+    pub fn is_stuck(&self, cx: &Context<'_>) -> bool {
+        let is_lost = |it| self.group().placement(it).is_lost(|node| cx.written_off.contains(node));
+        !cx.written_off.is_empty() && self.raft().membership().is_some_and(is_lost)
+    }
+
+    /// What it tells a survey, given the fleet's record of its placement.
+    pub fn report(&self, cx: &Context<'_>, recorded: &Placement) -> ReplicaReport {
+        let status = self.raft().status();
+        let silent = status.followers.iter().filter(|it| is_silent(cx, it.heard_at));
+        ReplicaReport {
+            shard: self.group().shard,
+            sure: status.sure,
+            leads: self.leads(),
+            serving: self.leader.as_ref().is_some_and(Leader::serves),
+            term: status.term,
+            applied: self.replicated.applied,
+            waiting_for: silent.map(|follower| follower.id).chain(status.waiting_for).collect(),
+            roster_version: self.state().ledger().roster_version(),
+            moving: self.leads() && is_away(cx, &self.replicated, recorded),
+        }
+    }
+}
+
+fn is_silent(cx: &Context<'_>, heard_at: Option<u64>) -> bool {
+    heard_at.is_none_or(|at| cx.clock() > at + SILENT_MS)
+}

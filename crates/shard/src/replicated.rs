@@ -1,0 +1,58 @@
+//! The log and the state that it feeds: what every replica has, and a leader drives.
+
+use crate::checkpoint::Checkpoints;
+use crate::clocks::Lifetime;
+use crate::state::{Draft, ShardState};
+use crate::{Fault, Group};
+use quorate_consensus::{Index, Raft, Refusal, Round};
+use quorate_protocol::ledger::Placement;
+
+pub(crate) struct Replicated {
+    pub group: Group,
+    pub raft: Raft,
+    pub state: ShardState,
+    pub applied: Index,
+    pub checkpoints: Checkpoints,
+    pub lifetime: Lifetime,
+}
+
+/// Passing one proves that this node still led after it was raised, and that the state holds all
+/// that was committed before.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Barrier {
+    /// An entry of this leader's.
+    Entry(Index),
+    /// A ReadIndex round, and the end of the log when it began.
+    Round(Round, Index),
+}
+
+impl Replicated {
+    /// The voters as this replica's log has them.
+    pub fn placement(&self) -> Placement {
+        self.group.placement(self.raft.membership().expect("a leader has a membership"))
+    }
+
+    /// Gives no index if consensus is backed up, or this node is handing over or no longer leads.
+    pub fn propose(&mut self, draft: &Draft) -> Result<Option<Index>, Fault> {
+        match self.raft.propose(draft.encode().into()) {
+            Err(Refusal::TooLarge { bytes, .. }) => {
+                Err(Fault::EntryTooLarge { shard: self.group.shard, bytes })
+            }
+            passing => Ok(passing.ok()),
+        }
+    }
+
+    pub fn begin_round(&mut self) -> Option<Barrier> {
+        let round = self.raft.request_round().ok()?;
+        Some(Barrier::Round(round, self.raft.last_index()))
+    }
+
+    pub fn has_passed(&self, barrier: Barrier) -> bool {
+        match barrier {
+            Barrier::Entry(index) => index <= self.applied,
+            Barrier::Round(round, index) => {
+                index <= self.applied && round <= self.raft.confirmed_round()
+            }
+        }
+    }
+}

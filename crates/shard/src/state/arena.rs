@@ -1,0 +1,237 @@
+//! The decisions that are open, or whose ending waits for the witnesses.
+//!
+//! They lie side by side in no order, so memory follows their number and not the age of the oldest.
+//! The log names one by its serial, which a ring turns into its place. Only a leader hears of ids and
+//! lists a committee's decisions, so only a leader pays for those indexes.
+
+use super::decision::Decision;
+use super::ids::IdIndex;
+use super::{Serial, Slot};
+use foldhash::HashMap;
+use quorate_protocol::Id;
+use std::collections::VecDeque;
+use std::ops::{Index, IndexMut};
+
+/// The ring reaches back over this many serials, plus [`RING_PER_DECISION`] for each decision.
+const RING_AT_LEAST: usize = 1 << 14;
+const RING_PER_DECISION: usize = 16;
+
+/// Where a decision lies, until any is removed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Place(u32);
+
+impl Place {
+    const VACANT: Self = Self(u32::MAX);
+}
+
+#[derive(Default)]
+pub(super) struct Arena {
+    decisions: Vec<Decision>,
+    /// The places of the serials from `ring_start` on.
+    ring: VecDeque<Place>,
+    ring_start: Serial,
+    /// The places of older ones.
+    stragglers: HashMap<Serial, Place>,
+    indexes: Option<Indexes>,
+}
+
+#[derive(Default)]
+struct Indexes {
+    by_id: IdIndex<Place>,
+    /// By slot. A serial that has left stays until its list is full.
+    by_committee: Vec<Vec<Serial>>,
+}
+
+impl Arena {
+    /// `next` is the serial that the next decision will have.
+    pub fn holding(decisions: Vec<Decision>, next: Serial) -> Self {
+        let stragglers = decisions.iter().zip(0..).map(|(it, at)| (it.serial, Place(at))).collect();
+        Self { decisions, ring_start: next, stragglers, ..Self::default() }
+    }
+
+    pub fn all(&self) -> &[Decision] {
+        &self.decisions
+    }
+
+    pub fn len(&self) -> usize {
+        self.decisions.len()
+    }
+
+    pub fn next_serial(&self) -> Serial {
+        Serial(self.ring_start.0 + self.ring.len() as u64)
+    }
+
+    /// In the order they opened.
+    pub fn serials_where(&self, mut is_wanted: impl FnMut(&Decision) -> bool) -> Vec<Serial> {
+        let wanted = self.decisions.iter().filter(|it| is_wanted(it));
+        let mut serials = Vec::from_iter(wanted.map(|it| it.serial));
+        serials.sort_unstable();
+        serials
+    }
+
+    pub fn find(&self, serial: Serial) -> Option<Place> {
+        match serial.0.checked_sub(self.ring_start.0) {
+            Some(at) => self.ring.get(at as usize).copied().filter(|it| *it != Place::VACANT),
+            None => self.stragglers.get(&serial).copied(),
+        }
+    }
+
+    /// The decision must have [`Arena::next_serial`].
+    pub fn push(&mut self, decision: Decision) {
+        assert_eq!(decision.serial, self.next_serial(), "serials are dense");
+        let place = Place(self.decisions.len() as u32);
+        self.decisions.push(decision);
+        self.ring.push_back(place);
+        self.index(place);
+        let longest = RING_AT_LEAST + RING_PER_DECISION * self.decisions.len();
+        while let Some(&first) = self.ring.front()
+            && (first == Place::VACANT || self.ring.len() > longest)
+        {
+            self.stragglers.extend((first != Place::VACANT).then_some((self.ring_start, first)));
+            self.ring.pop_front();
+            self.ring_start.0 += 1;
+        }
+    }
+
+    pub fn remove(&mut self, place: Place) -> Decision {
+        let removed = self.decisions.swap_remove(place.0 as usize);
+        let last = Place(self.decisions.len() as u32);
+        self.point(removed.serial, Place::VACANT);
+        let moved = self.decisions.get(place.0 as usize);
+        if let Some(Indexes { by_id, .. }) = &mut self.indexes {
+            by_id.remove(&removed.id, place);
+            moved.inspect(|moved| by_id.replace(&moved.id, last, place));
+        }
+        if let Some(moved) = moved {
+            self.point(moved.serial, place);
+        }
+        removed
+    }
+
+    fn point(&mut self, serial: Serial, place: Place) {
+        match serial.0.checked_sub(self.ring_start.0) {
+            Some(at) => self.ring[at as usize] = place,
+            None if place == Place::VACANT => drop(self.stragglers.remove(&serial)),
+            None => drop(self.stragglers.insert(serial, place)),
+        }
+    }
+
+    /// Gives back the memory of a load that has ended.
+    pub fn shrink(&mut self) {
+        if self.decisions.len() < self.decisions.capacity() / 8 {
+            let is_indexed = self.is_indexed();
+            *self = Self::holding(self.decisions.clone(), self.next_serial());
+            self.set_indexed(is_indexed);
+        }
+    }
+
+    pub fn is_indexed(&self) -> bool {
+        self.indexes.is_some()
+    }
+
+    pub fn set_indexed(&mut self, is_wanted: bool) {
+        self.indexes = is_wanted.then(Indexes::default);
+        (0..self.decisions.len() as u32).for_each(|at| self.index(Place(at)));
+    }
+
+    fn index(&mut self, place: Place) {
+        let Some(Indexes { by_id, by_committee }) = &mut self.indexes else { return };
+        let Decision { id, slot, serial, .. } = &self.decisions[place.0 as usize];
+        by_id.insert(id, place);
+        let (at, serial) = (slot.0 as usize, *serial);
+        by_committee.resize_with(by_committee.len().max(at + 1), Vec::new);
+        let mut serials = std::mem::take(&mut by_committee[at]);
+        if serials.len() == serials.capacity() {
+            serials.retain(|serial| self.find(*serial).is_some());
+            serials.reserve(serials.len());
+        }
+        serials.push(serial);
+        self.indexes.as_mut().expect("it was just used").by_committee[at] = serials;
+    }
+
+    fn indexes(&self) -> &Indexes {
+        self.indexes.as_ref().expect("only a leader is asked")
+    }
+
+    pub fn by_id(&self, id: &Id) -> Option<&Decision> {
+        self.indexes().by_id.candidates(id).map(|place| &self[place]).find(|it| it.id == *id)
+    }
+
+    /// Where the decision probably is, found without reading any.
+    pub fn likely_place(&self, id: &Id) -> Option<Place> {
+        self.indexes().by_id.candidates(id).next()
+    }
+
+    pub fn of_committee(&self, slot: Slot) -> impl Iterator<Item = &Decision> {
+        let serials = self.indexes().by_committee.get(slot.0 as usize).into_iter().flatten();
+        serials.filter_map(|serial| Some(&self[self.find(*serial)?]))
+    }
+}
+
+impl Index<Place> for Arena {
+    type Output = Decision;
+    fn index(&self, place: Place) -> &Decision {
+        &self.decisions[place.0 as usize]
+    }
+}
+
+impl IndexMut<Place> for Arena {
+    fn index_mut(&mut self, place: Place) -> &mut Decision {
+        &mut self.decisions[place.0 as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::votes::Votes;
+    use super::*;
+    use quorate_crypto::Hash;
+    use quorate_protocol::{Quorum, reply::Outcome};
+    use rand::{Rng, SeedableRng, rngs::SmallRng};
+    use std::collections::BTreeSet;
+
+    fn decision(serial: Serial) -> Decision {
+        Decision {
+            approvals: 0,
+            rejections: 0,
+            quorum: Quorum { threshold: 1, total_weight: 1 },
+            outcome: Outcome::Open,
+            opener: 0,
+            slot: Slot(serial.0 as u32 % 7),
+            epoch: 1,
+            ledger_position: 0,
+            opened_at: 0,
+            votes: Votes::new(),
+            serial,
+            id: Id::from_parts(Hash::of(&serial.0.to_le_bytes()), 0),
+            opened_ms: 0,
+            deadline_ms: 0,
+        }
+    }
+
+    #[test]
+    fn it_agrees_with_a_plain_set_while_old_decisions_outlive_the_ring() {
+        let (mut arena, mut plain) = (Arena::default(), BTreeSet::new());
+        let mut rng = SmallRng::seed_from_u64(1);
+        arena.set_indexed(true);
+        for step in 0..5 * RING_AT_LEAST as u64 {
+            plain.insert(arena.next_serial());
+            arena.push(decision(arena.next_serial()));
+            let victim = match step % 500 {
+                0 => Serial(rng.random_range(0..=step)),
+                _ => Serial(step.saturating_sub(rng.random_range(0..3))),
+            };
+            for &serial in Vec::from_iter(plain.range(victim..).take(2).copied()).iter() {
+                if serial.0 % 1000 != 0 || step % 500 == 0 {
+                    plain.remove(&serial);
+                    assert_eq!(arena.remove(arena.find(serial).unwrap()).serial, serial);
+                    assert!(arena.find(serial).is_none() && arena.by_id(&decision(serial).id).is_none());
+                }
+            }
+        }
+        assert!(!arena.stragglers.is_empty() && arena.len() == plain.len());
+        assert!(plain.iter().all(|it| arena.by_id(&decision(*it).id).unwrap().serial == *it));
+        let listed = (0..7).flat_map(|slot| arena.of_committee(Slot(slot))).map(|it| it.serial);
+        assert_eq!(BTreeSet::from_iter(listed), plain);
+    }
+}

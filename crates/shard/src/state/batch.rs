@@ -1,0 +1,130 @@
+//! One entry of the log: *effects*, which every replica applies, and *evidence*, which it only stores.
+//!
+//! The leader has resolved ids and keys, so a vote's effect is about three bytes and an open's about
+//! fifty. Signatures and payloads follow them unparsed, until someone asks for a certificate.
+
+use super::ended::OutcomeNumber;
+use super::votes::Mark;
+use super::{Clocks, Command, Serial, Slot};
+use quorate_crypto::Signature;
+use quorate_protocol::{EpochNumber, Id, Millis, Nonce, Open, Seat, Signed};
+
+const SIGNATURE_BYTES: usize = size_of::<Signature>();
+
+/// An entry without its evidence. Votes are applied first, then opens, then commands. No request
+/// of an entry is answered before all have arrived, so any order would be right.
+#[derive(Debug, Default)]
+pub(super) struct Batch {
+    pub clocks: Clocks,
+    /// Every replica takes a checkpoint after this entry, and archives the outcomes up to this one.
+    ///
+    /// It is the last that was committed when the entry was made. A recovery can commit a tail that a
+    /// lost term had overwritten. It then mends what is in memory, but cannot mend the archive.
+    pub checkpoint: Option<OutcomeNumber>,
+    pub votes: Vec<VoteEffect>,
+    pub opens: Vec<OpenEffect>,
+    pub commands: Vec<Command>,
+}
+
+/// The leader may resolve these beforehand, because a decision's serial and captured epoch never change.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct VoteEffect {
+    pub decision: Serial,
+    pub mark: Mark,
+    pub weight: u16,
+}
+
+/// It counts only if `epoch`, in which the leader found the opener, is still live at its place in the log.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct OpenEffect {
+    pub id: Id,
+    pub slot: Slot,
+    pub epoch: EpochNumber,
+    pub opener: Seat,
+    pub deadline_ms: Millis,
+    pub payload_bytes: u32,
+}
+
+/// An entry that a leader is putting together.
+#[derive(Default)]
+pub struct Draft {
+    pub(super) batch: Batch,
+    vote_evidence: Vec<u8>,
+    open_evidence: Vec<u8>,
+}
+
+impl Draft {
+    /// An entry with this time and these commands.
+    pub fn new(clocks: Clocks, commands: Vec<Command>) -> Self {
+        Self { batch: Batch { clocks, commands, ..Batch::default() }, ..Self::default() }
+    }
+
+    /// Makes room for this many more votes.
+    pub fn reserve(&mut self, votes: usize) {
+        self.batch.votes.reserve(votes);
+        self.vote_evidence.reserve(votes * SIGNATURE_BYTES);
+    }
+
+    /// Has every replica take a checkpoint, which archives the outcomes up to `committed`.
+    pub fn ask_for_checkpoint(&mut self, committed: OutcomeNumber) {
+        self.batch.checkpoint = Some(committed);
+    }
+
+    /// Whether it would do nothing but bring its time into the log.
+    pub fn is_empty(&self) -> bool {
+        let Batch { checkpoint, votes, opens, commands, .. } = &self.batch;
+        checkpoint.is_none() && votes.is_empty() && opens.is_empty() && commands.is_empty()
+    }
+
+    pub(super) fn push_vote(&mut self, effect: VoteEffect, signature: &Signature) {
+        self.batch.votes.push(effect);
+        self.vote_evidence.extend_from_slice(&signature.0);
+    }
+
+    pub(super) fn push_open(&mut self, effect: OpenEffect, open: &Signed<Open>) {
+        self.batch.opens.push(effect);
+        for part in [&open.signature.0[..], &open.body.terms.nonce.0, &open.body.payload.0] {
+            self.open_evidence.extend_from_slice(part);
+        }
+    }
+
+    /// The bytes to log.
+    pub fn encode(&self) -> Vec<u8> {
+        let effects = 64 + 4 * self.batch.votes.len() + 56 * self.batch.opens.len();
+        let evidence = [&self.vote_evidence, &self.open_evidence];
+        let mut entry = Vec::with_capacity(effects + evidence[0].len() + evidence[1].len());
+        self.batch.encode(&mut entry);
+        evidence.into_iter().for_each(|part| entry.extend_from_slice(part));
+        entry
+    }
+}
+
+/// What an open's effect and its captured epoch do not tell.
+pub(super) struct OpenEvidence<'a> {
+    pub signature: Signature,
+    pub nonce: Nonce,
+    pub payload: &'a [u8],
+}
+
+impl Batch {
+    /// `evidence` is what followed this batch in its entry.
+    pub fn signature_of(&self, decision: Serial, mark: Mark, evidence: &[u8]) -> Option<Signature> {
+        let nth = self.votes.iter().position(|it| (it.decision, it.mark) == (decision, mark))?;
+        evidence.as_chunks().0.get(nth).copied().map(Signature)
+    }
+
+    pub fn evidence_of<'a>(&self, id: &Id, evidence: &'a [u8]) -> Option<OpenEvidence<'a>> {
+        let mut rest = evidence.get(self.votes.len() * SIGNATURE_BYTES..)?;
+        for open in &self.opens {
+            let (signature, after_signature) = rest.split_first_chunk()?;
+            let (nonce, after_nonce) = after_signature.split_first_chunk()?;
+            let payload;
+            (payload, rest) = after_nonce.split_at_checked(open.payload_bytes as usize)?;
+            if open.id == *id {
+                let (signature, nonce) = (Signature(*signature), Nonce(*nonce));
+                return Some(OpenEvidence { signature, nonce, payload });
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,264 @@
+//! Answers that need the disk: archived items, old links, and the signatures in the log.
+//!
+//! The state never reads the disk. It puts what memory knows into a [`Lookup`], and any thread can
+//! finish the answer from that and an [`ArchiveReader`].
+
+use super::answer::{about_decision, about_proposal};
+use super::decision::Decision;
+use super::lists::HistoryPage;
+use super::retention::Recall;
+use super::{Gated, LogIndex, ProposalState, Slot};
+use bytes::Bytes;
+use quorate_protocol::proof::{Chain, Receipt};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::stored::Unreadable;
+use quorate_protocol::{
+    Answer, Choice, Epoch, EpochNumber, Failure, Id, Link, Name, Refusal, Reply, Request, Subject,
+    Unknown,
+};
+use std::sync::Arc;
+
+/// An id does not say which epoch its proposal made, so only the newest links are searched for it.
+const WINNERS_SEARCHED: usize = 64;
+
+/// The node's disk, as a [`Lookup`] reads it. It must hold what every checkpoint before the lookup
+/// archived, and may hold more.
+pub trait ArchiveReader {
+    /// The record that a checkpoint archived.
+    fn archived(&self, slot: Slot, id: &Id) -> Result<Option<Vec<u8>>, Failure>;
+    /// The committee's first `limit` archived records after `after`, by stamp and then hash.
+    fn archived_after(
+        &self,
+        slot: Slot,
+        after: Option<&Id>,
+        limit: usize,
+    ) -> Result<Vec<(Id, Vec<u8>)>, Failure>;
+    /// Those of the links `first..=last` that have passed the gate.
+    fn links(
+        &self,
+        committee: Name,
+        first: EpochNumber,
+        last: EpochNumber,
+    ) -> Result<Vec<Arc<Link>>, Failure>;
+    /// The data of a log entry.
+    fn entry(&self, index: LogIndex) -> Result<Bytes, Failure>;
+    /// Whether the log still has its first entry.
+    fn is_whole(&self) -> bool;
+    /// Reports a record that was read intact, and gives what to answer.
+    fn unreadable(&self, why: Unreadable) -> Failure;
+    /// Signs with the node's key.
+    fn receipt(&self, message: &[u8]) -> Receipt;
+}
+
+/// A decision or a proposal, as the archive records it.
+pub(super) enum Item {
+    Decision(Box<Decision>),
+    Proposal(Box<ProposalState>),
+}
+
+impl Item {
+    pub fn id(&self) -> &Id {
+        match self {
+            Self::Decision(decision) => &decision.id,
+            Self::Proposal(proposal) => &proposal.id,
+        }
+    }
+
+    pub fn slot(&self) -> Slot {
+        match self {
+            Self::Decision(decision) => decision.slot,
+            Self::Proposal(proposal) => proposal.slot,
+        }
+    }
+}
+
+/// What memory knows towards an answer that needs the disk.
+pub struct Lookup {
+    pub(super) committee: Name,
+    pub(super) slot: Slot,
+    pub(super) live: EpochNumber,
+    pub(super) recall: Recall,
+    pub(super) search: Search,
+    /// The ledger position that the answer reveals.
+    pub(super) reveals: u64,
+    /// The same for an answer about an archived decision, which is free of the live epoch.
+    pub(super) generation_position: u64,
+}
+
+pub(super) enum Search {
+    /// A decision that is in memory. Its captured epoch may have left.
+    Resident(Box<Decision>, Option<Arc<Epoch>>),
+    /// An item that is not in memory, and what to answer if it is known never to have existed.
+    Archived {
+        subject: Subject,
+        id: Id,
+        otherwise: Failure,
+    },
+    Chain {
+        from: EpochNumber,
+        limit: u32,
+        times: bool,
+        at_the_gate: Vec<Arc<Link>>,
+    },
+    History(HistoryPage),
+}
+
+impl Lookup {
+    /// Finishes the answer to the request for which this was made.
+    pub fn run(self, request: &Request, archive: &impl ArchiveReader) -> Gated {
+        let mut links = ReadAhead::new(archive, self.committee);
+        let mut reveals = self.reveals;
+        let answer = match &self.search {
+            Search::Resident(decision, captured) => {
+                answer_decision(request, decision, captured.clone(), &mut links)
+            }
+            Search::Archived { subject: Subject::Decision, id, otherwise } => {
+                self.archived(id, archive).and_then(|item| {
+                    let Some(Item::Decision(decision)) = item else {
+                        return Err(self.absence(Subject::Decision, id, otherwise, archive));
+                    };
+                    reveals = self.generation_position;
+                    answer_decision(request, &decision, None, &mut links)
+                })
+            }
+            Search::Archived { id, otherwise, .. } => {
+                self.answer_proposal(request, id, otherwise, archive)
+            }
+            Search::Chain { from, limit, times, at_the_gate } => {
+                let link = |number| {
+                    let gated = at_the_gate.iter().find(|link| link.epoch().number() == number);
+                    gated.cloned().map_or_else(|| links.link(number), Ok)
+                };
+                let chain =
+                    Chain::page(*from, *limit, *times, self.live, link, |it| archive.receipt(it));
+                chain.map(|chain| Reply::Chain(Box::new(chain)))
+            }
+            Search::History(page) => page.finish(self.slot, &self.recall, &mut links),
+        };
+        Gated { answer, reveals }
+    }
+
+    fn archived(&self, id: &Id, archive: &impl ArchiveReader) -> Result<Option<Item>, Failure> {
+        let decode = |record: Vec<u8>| Item::decode(self.slot, id, &record);
+        archive
+            .archived(self.slot, id)?
+            .map(decode)
+            .transpose()
+            .map_err(|it| archive.unreadable(it))
+    }
+
+    fn absence(
+        &self,
+        subject: Subject,
+        id: &Id,
+        otherwise: &Failure,
+        archive: &impl ArchiveReader,
+    ) -> Failure {
+        // A proposal that may have run and been dropped is still stale, say, but is not too late.
+        let is_sure = subject == Subject::Proposal
+            && !matches!(
+                otherwise,
+                Failure::Refused(
+                    Refusal::NoSuchItem | Refusal::TooLate { .. } | Refusal::Interrupted
+                )
+            );
+        let ignorance = self.recall.ignorance(id, archive.is_whole()).filter(|_| !is_sure);
+        ignorance.map_or_else(|| otherwise.clone(), Failure::from)
+    }
+
+    fn answer_proposal(
+        &self,
+        request: &Request,
+        id: &Id,
+        otherwise: &Failure,
+        archive: &impl ArchiveReader,
+    ) -> Answer {
+        if let Some(Item::Proposal(proposal)) = self.archived(id, archive)? {
+            return Ok(about_proposal(request, &proposal)?.expect("it has ended"));
+        }
+        // The chain outlasts a retention and a rebuild, so a retried winner says "executed" for ever,
+        // and whoever waited on one while its shard was lost does not hear that it was interrupted.
+        let named = match request {
+            Request::Propose(it) => Some(it.body.next.number()).filter(|it| *it <= self.live),
+            _ => None,
+        };
+        let searched = if id.generation() == self.recall.generation { 0 } else { WINNERS_SEARCHED };
+        for number in named.into_iter().chain((2..=self.live).rev().take(searched)) {
+            if let Some(winner) = self.winner(number, id, archive)? {
+                return Ok(about_proposal(request, &winner)?.expect("it has ended"));
+            }
+        }
+        Err(self.absence(Subject::Proposal, id, otherwise, archive))
+    }
+
+    /// The proposal that made epoch `number`, if it has this id.
+    fn winner(
+        &self,
+        number: EpochNumber,
+        id: &Id,
+        archive: &impl ArchiveReader,
+    ) -> Result<Option<ProposalState>, Failure> {
+        let link = archive.links(self.committee, number, number)?.pop();
+        let Some(Link::Rotation { proposal, approvals, .. }) = link.as_deref() else {
+            return Ok(None);
+        };
+        if proposal.body.id() != *id {
+            return Ok(None);
+        }
+        Ok(Some(ProposalState {
+            id: *id,
+            slot: self.slot,
+            outcome: Outcome::Executed,
+            parent: ReadAhead::new(archive, self.committee).link(number - 1)?.epoch().clone(),
+            proposal: proposal.clone(),
+            votes: approvals.iter().map(|by| (Choice::Approve, *by)).collect(),
+        }))
+    }
+}
+
+fn answer_decision(
+    request: &Request,
+    decision: &Decision,
+    captured: Option<Arc<Epoch>>,
+    links: &mut ReadAhead<'_, impl ArchiveReader>,
+) -> Answer {
+    let captured = captured.map_or_else(|| links.epoch(decision.epoch), Ok)?;
+    if let Request::Certificate { .. } = request {
+        return Ok(Reply::Certificate(Box::new(decision.certificate(&captured, links.archive)?)));
+    }
+    Ok(about_decision(request, decision, &captured)?.expect("it has ended"))
+}
+
+/// Reads links that the fleet is known to have witnessed, though this node's copy may still lag.
+///
+/// Finding a link costs many reads and its neighbours one each, so this reads further ahead for as
+/// long as the caller goes in order.
+pub(super) struct ReadAhead<'a, A> {
+    pub archive: &'a A,
+    committee: Name,
+    first: EpochNumber,
+    run: Vec<Arc<Link>>,
+}
+
+impl<'a, A: ArchiveReader> ReadAhead<'a, A> {
+    const LONGEST_RUN: u64 = 64;
+
+    fn new(archive: &'a A, committee: Name) -> Self {
+        Self { archive, committee, first: 0, run: Vec::new() }
+    }
+
+    fn link(&mut self, number: EpochNumber) -> Result<Arc<Link>, Failure> {
+        let held = self.first..self.first + self.run.len() as u64;
+        if !held.contains(&number) {
+            let doubled = (2 * self.run.len() as u64).clamp(1, Self::LONGEST_RUN);
+            let length = if number == held.end { doubled } else { 1 };
+            self.run = self.archive.links(self.committee, number, number + length - 1)?;
+            self.first = number;
+        }
+        Ok(self.run.get((number - self.first) as usize).ok_or(Unknown::Busy)?.clone())
+    }
+
+    pub fn epoch(&mut self, number: EpochNumber) -> Result<Arc<Epoch>, Failure> {
+        Ok(self.link(number)?.epoch().clone())
+    }
+}
