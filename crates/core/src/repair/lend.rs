@@ -37,7 +37,9 @@ impl Repairs {
                 Place::Ledger(_) => continue,
             };
             let shared = match (place, prefix) {
-                (Place::Log(it), Some(Prefix::Log(end))) if crate::shard::holds(it, host, shards, end)? => {
+                (Place::Log(it), Some(Prefix::Log(end)))
+                    if crate::shard::holds(it, host, shards, end)? =>
+                {
                     end.index
                 }
                 (Place::Ledger(it), Some(Prefix::Ledger(end)))

@@ -225,7 +225,9 @@ mod tests {
                 if serial.0 % 1000 != 0 || step % 500 == 0 {
                     plain.remove(&serial);
                     assert_eq!(arena.remove(arena.find(serial).unwrap()).serial, serial);
-                    assert!(arena.find(serial).is_none() && arena.by_id(&decision(serial).id).is_none());
+                    assert!(
+                        arena.find(serial).is_none() && arena.by_id(&decision(serial).id).is_none()
+                    );
                 }
             }
         }

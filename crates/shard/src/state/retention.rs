@@ -85,7 +85,8 @@ impl Retention {
         // Dropped ids are known only by their latest submit-by time. Were that recent, requests that
         // never ran would read as past the retention. Only a time that was set back is further ahead.
         let in_time = last_aged_ms + 1..now + 2 * MAX_SUBMIT_WINDOW_MS;
-        let unripe = self.cohorts.iter_mut().filter(|it| in_time.contains(&it.horizon.submit_by_ms));
+        let unripe =
+            self.cohorts.iter_mut().filter(|it| in_time.contains(&it.horizon.submit_by_ms));
         unripe.for_each(|cohort| cohort.since_ms = age_ms);
         while let Some(old) = self.cohorts.pop_front_if(|it| it.since_ms + retention_ms <= age_ms) {
             self.forgotten_before = old.stamp + 1;
