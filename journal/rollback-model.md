@@ -21,9 +21,21 @@ Not modelled: moves, rebuilds, retention, vote counts, a deposed leader that sti
 A size is items, failovers, backups, restarts of all replicas, and times that the clock is set back. `d` is a decision, `w` a
 proposal that wins and `l` one that loses. No breach was found at any of these:
 
-@TABLE@
+| Size | States |
+|---|---|
+| `d,1,1,1,0` | 134,044 |
+| `w,1,1,1,0` | 48,793 |
+| `l,1,1,1,0` | 83,816 |
+| `d,0,1,2,0` | 33,071 |
+| `d,0,1,1,1` | 24,534 |
+| `d,2,1,1,0` | 1,326,801 |
+| `d,1,1,1,1` | 851,291 |
+| `d,1,1,2,0` | 963,110 |
+| `dd,0,1,1,0` | 574,927 |
+| `dw,0,1,1,0` | 227,745 |
+| `d,0,2,2,0` | 309,147 |
 
-The first row and four smaller sizes run with the tests. Removing any one of 21 guards gives a counterexample, and so does a member who signs both ways.
+The first five rows run with the tests. Removing any one of 21 guards gives a counterexample, and so does a member who signs both ways.
 
 The simple rule fails as predicted. If every restart interrupts all that is open, and nothing is witnessed, then without tails it
 loses only D. With them, a cut-off leader expires a decision, its successor approves it, and the backup brings the expiry back.

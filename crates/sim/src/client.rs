@@ -24,6 +24,8 @@ pub(crate) struct Client {
     pub summary: Summary,
     /// Nodes that the fleet committee has removed, and that clients have therefore stopped using.
     pub removed: BTreeSet<NodeId>,
+    /// A node that is unwell, and that clients have the luck not to pick.
+    pub shunned: Option<NodeId>,
     due: BTreeMap<(u64, Ticket), Call>,
     in_flight: BTreeMap<Ticket, Flight>,
     /// For each signed request, how many of its user's calls have not been refused.
@@ -38,6 +40,8 @@ pub(crate) struct Call {
     /// Why an earlier copy may yet take effect.
     doubt: Option<Unknown>,
     give_up_at: Option<u64>,
+    /// When its first copy left.
+    pub began_at: Option<u64>,
 }
 
 struct Flight {
@@ -78,6 +82,7 @@ impl Client {
             upsets: Upsets::default(),
             summary: Summary::default(),
             removed: BTreeSet::new(),
+            shunned: None,
             due: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             unrefused: BTreeMap::new(),
@@ -100,7 +105,8 @@ impl Client {
     }
 
     pub fn any_node(&self, world: &mut World) -> NodeId {
-        let in_use = world.ids().filter(|id| !self.removed.contains(id));
+        let in_use =
+            world.ids().filter(|id| !self.removed.contains(id) && self.shunned != Some(*id));
         in_use.choose(&mut world.rng).expect("a roster is never empty")
     }
 
@@ -109,7 +115,11 @@ impl Client {
         if let Some(signature) = signature(&request) {
             *self.unrefused.entry(signature.0).or_default() += 1;
         }
-        self.schedule(world, within_ms, Call { request, doubt: None, give_up_at: None });
+        self.schedule(
+            world,
+            within_ms,
+            Call { request, doubt: None, give_up_at: None, began_at: None },
+        );
     }
 
     fn schedule(&mut self, world: &mut World, within_ms: u64, call: Call) {
@@ -117,9 +127,9 @@ impl Client {
         self.due.insert((world.now() + world.rng.random_range(0..=within_ms), self.count), call);
     }
 
-    /// Any call that is not yet settled, or has a copy on its way.
-    pub fn unsettled(&self) -> Option<&Call> {
-        self.due.values().chain(self.in_flight.values().map(|flight| &flight.call)).next()
+    /// The calls that are not yet settled, or have a copy on their way.
+    pub fn unsettled(&self) -> impl Iterator<Item = &Call> {
+        self.due.values().chain(self.in_flight.values().map(|flight| &flight.call))
     }
 
     /// Runs until some calls end, or until `until`, and returns what their users are told.
@@ -133,10 +143,12 @@ impl Client {
         answers.filter_map(|(ticket, answer)| self.receive(world, ticket, answer)).collect()
     }
 
-    fn transmit(&mut self, world: &mut World, ticket: Ticket, call: Call) {
+    fn transmit(&mut self, world: &mut World, ticket: Ticket, mut call: Call) {
+        call.began_at.get_or_insert(world.now());
         // A removed node need not answer, but the promises bind it if it does.
         let is_probe =
             matches!(call.request, Request::Committee { .. } | Request::Committees { .. })
+                && self.shunned.is_none()
                 && world.rng.random_bool(0.3);
         let node =
             if is_probe { world.rng.random_range(world.ids()) } else { self.any_node(world) };

@@ -25,6 +25,7 @@ mod run;
 mod scenario;
 mod summary;
 mod upsets;
+mod waits;
 mod world;
 
 pub use keys::{node_key, operator};

@@ -113,6 +113,15 @@ impl Load {
         }
     }
 
+    /// Starts a decision or reads an epoch, neither of which needs the fleet or waits for news.
+    pub fn arrive_calmly(&mut self, world: &mut World) {
+        let committee = *self.committees.keys().choose(&mut world.rng).expect("a committee");
+        match world.rng.random() {
+            true => _ = self.open(world, committee),
+            false => self.client.send(world, 0, Request::Committee { committee }),
+        }
+    }
+
     fn read(&mut self, world: &mut World, committee: Name) {
         let old_item = self.items.iter().choose(&mut world.rng).map(|(id, about)| (*id, *about));
         let limit = pick(&mut world.rng, &[2, 7, 1000]);

@@ -1,12 +1,14 @@
 //! One run: faults under load, then healing, then proof of life and of memory.
 
-use crate::faults::Faults;
+use crate::client::Call;
+use crate::faults::{Ailment, Faults};
 use crate::load::Load;
 use crate::orders::sign;
-use crate::{Scenario, Summary, World};
+use crate::waits::Allowance;
+use crate::{Scenario, Summary, World, pick};
 use quorate_observer::Upset;
 use quorate_protocol::fleet::Order;
-use quorate_protocol::reply::{FleetView, NetworkView, Outcome};
+use quorate_protocol::reply::{FleetView, NetworkView, NodeReport, Outcome};
 use quorate_protocol::{NodeId, Reply, Request, Subject};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -46,6 +48,9 @@ pub fn simulate(seed: u64) -> Summary {
             })
     });
     run.prove_life();
+    if run.faults.have_passed() && !run.world.scenario.rots && run.world.rng.random_bool(0.5) {
+        run.prove_haste();
+    }
     run.prove_memory();
     run.await_fleet("repair its damage", |fleet| fleet.reports.iter().all(|it| it.damaged == 0));
     run.summarize()
@@ -188,9 +193,9 @@ impl Run {
 
     fn drain(&mut self, goal: &str) {
         let deadline = self.world.now() + PATIENCE_MS;
-        while let Some(call) = self.load.client.unsettled() {
+        while self.load.client.unsettled().next().is_some() {
             if self.world.now() >= deadline {
-                let stuck = format!("{call:?}");
+                let stuck = format!("{:?}", self.load.client.unsettled().next());
                 panic!("the cluster did not {goal}: {stuck}\n{}", describe(self.fleet()));
             }
             self.tick();
@@ -218,6 +223,41 @@ impl Run {
                     );
                     (0..10).for_each(|_| self.tick());
                 }
+            }
+        }
+    }
+
+    /// One node falls ill and recovers, and the others keep answering at their usual speed.
+    fn prove_haste(&mut self) {
+        self.await_fleet("become healthy", |fleet| {
+            let is_sure = |it: &NodeReport| it.witness_sure && it.lacks.is_empty();
+            fleet.down.is_empty() && fleet.reports.iter().all(is_sure)
+        });
+        (0..2000 / TICK_MS).for_each(|_| self.tick());
+        let Self { world, load, faults } = self;
+        let (victim, ailment) =
+            (load.client.any_node(world), pick(&mut world.rng, Ailment::JUDGED));
+        let span_ms = world.rng.random_range(4000..6000);
+        load.client.shunned = Some(victim);
+        faults.afflict(world, ailment, victim, world.now() + span_ms);
+        self.time_calls(span_ms, &format!("after {ailment:?} of node {victim}"));
+        self.faults.heal(&mut self.world);
+        self.time_calls(4000, &format!("as node {victim} recovers from {ailment:?}"));
+        self.drain("answer");
+        self.load.client.shunned = None;
+    }
+
+    fn time_calls(&mut self, span_ms: u64, when: &str) {
+        let allowance = Allowance::after_a_change(&self.world);
+        for _ in 0..span_ms / TICK_MS {
+            if self.world.rng.random_bool(0.2) {
+                self.load.arrive_calmly(&mut self.world);
+            }
+            self.tick();
+            let now = self.world.now();
+            let is_late = |it: &&Call| it.began_at.is_some_and(|at| now > allowance.due(at));
+            if let Some(call) = self.load.client.unsettled().find(is_late) {
+                panic!("slow {when}, at {now} ms: {allowance:?}, {call:?}");
             }
         }
     }

@@ -107,6 +107,7 @@ impl World {
             && self.scenario.loss == 0.0
             && self.stalls.values().all(|until| *until <= self.now)
             && self.machines.iter().all(|it| it.process.is_some() && it.paused_until <= self.now)
+            && self.machines.iter().all(|it| it.slow_link_ms == 0)
     }
 
     pub fn metrics(&self, id: NodeId) -> Option<Metrics> {

@@ -9,6 +9,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("refusals", "LimitReached NoSuchItem NotAVoter NotAnOpener NotTheAuthor PastRetention"),
     ("refusals", "ProposalEnded Stale TooFarAhead TooLate WrongEpoch"),
     ("runs", "rotten_bits rewinds"),
+    ("ailments", "Death Pause Cut Wipe"),
     ("unknowns", "Unsettled"),
     ("orders", "ChangeRoster SetRetention WriteOff Rebuild"),
     ("upsets", "Restart Loss FleetLoss Clocks"),

@@ -1,10 +1,12 @@
 //! What goes wrong, within the bounds that the scenario sets.
 
+mod ailments;
 mod bounds;
 mod disks;
 mod rot;
 
 use crate::{Losses, Snapshot, Summary, World, pick};
+pub(crate) use ailments::Ailment;
 use bounds::Bounds;
 use disks::{Fate, Image};
 use quorate_core::Stop;
@@ -44,6 +46,7 @@ enum Fault {
     WrongTimeSource,
     FullDisk,
     SlowDisk,
+    SlowLink,
     Backup,
     /// A backup of a shard's nodes while they are down.
     ColdBackup,
@@ -247,6 +250,7 @@ impl Faults {
             }
             FullDisk => disk.set_capacity(disk.used_bytes() + world.rng.random_range(0..40_000)),
             SlowDisk => world.machine(id).slow_disk_ms = pick(&mut world.rng, &[100, 700, 2000]),
+            SlowLink => world.machine(id).slow_link_ms = pick(&mut world.rng, &[30, 150, 700]),
             Backup => self.back_up(world),
             ColdBackup => {
                 hosts(world, shard).into_iter().for_each(|id| self.strike(world, Kill, id));
@@ -376,7 +380,7 @@ fn mend(world: &mut World) {
     world.cuts.clear();
     for machine in &mut world.machines {
         machine.disk.set_capacity(u64::MAX);
-        machine.slow_disk_ms = 0;
+        (machine.slow_disk_ms, machine.slow_link_ms) = (0, 0);
     }
 }
 

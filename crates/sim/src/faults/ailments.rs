@@ -1,0 +1,43 @@
+//! The troubles of one node in a healthy fleet. None may keep the others waiting for long.
+
+use super::{Fate, Faults};
+use crate::World;
+use quorate_protocol::NodeId;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Ailment {
+    /// Silent, unless the scenario refuses connections to the dead.
+    Death,
+    Pause,
+    Cut,
+    Wipe,
+}
+
+impl Ailment {
+    pub const JUDGED: &[Self] = &[Self::Death, Self::Pause, Self::Cut, Self::Wipe];
+}
+
+impl Faults {
+    /// Whether no earlier fault is still at work, or may yet show.
+    pub fn have_passed(&self) -> bool {
+        self.destroyed.is_empty()
+            && self.flipped.is_empty()
+            && self.doomed.is_empty()
+            && self.rewound.is_empty()
+    }
+
+    pub fn afflict(&mut self, world: &mut World, ailment: Ailment, id: NodeId, until: u64) {
+        tracing::debug!(now = world.now(), ?ailment, id, "ailment");
+        self.summary.note("ailments", ailment);
+        match ailment {
+            Ailment::Death if self.bounds.admit(world, id, false) => {
+                world.kill(id);
+                self.start_at.insert(id, until);
+            }
+            Ailment::Death => {}
+            Ailment::Pause => world.machine(id).paused_until = until,
+            Ailment::Cut => world.isolate(&[id]),
+            Ailment::Wipe => self.lose(world, &[id], &Fate::WIPED),
+        }
+    }
+}
