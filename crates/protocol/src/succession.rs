@@ -31,13 +31,14 @@ pub struct Say {
 }
 
 impl<'a> Succession<'a> {
-    pub fn new(old: &'a Epoch, new: &'a Epoch, proposer: &PublicKey) -> Self {
-        let recovery = old.config().recovery().filter(|_| old.guardian(proposer).is_some());
-        Self { old, new, recovery }
+    /// A rotation that a voter proposes.
+    pub fn by_vote(old: &'a Epoch, new: &'a Epoch) -> Self {
+        Self { old, new, recovery: None }
     }
 
     pub fn of(old: &'a Epoch, proposal: &'a Proposal) -> Self {
-        Self::new(old, &proposal.next, &proposal.proposer)
+        let is_guardian = old.guardian(&proposal.proposer).is_some();
+        Self { old, new: &proposal.next, recovery: old.config().recovery().filter(|_| is_guardian) }
     }
 
     pub fn is_recovery(&self) -> bool {

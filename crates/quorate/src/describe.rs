@@ -4,8 +4,10 @@ use crate::session::now_ms;
 use crate::terminal::{indent, table};
 use crate::visible;
 use quorate_crypto::{Hash, PublicKey};
-use quorate_protocol::reply::{Cast, Gap, GapCause, Outcome, ProposalView, Tally};
-use quorate_protocol::{Choice, Config, Epoch, Id, JointTally, Member, Millis, Payload, Weight};
+use quorate_protocol::reply::{Cast, Gap, GapCause, LockView, Outcome, ProposalView, Tally};
+use quorate_protocol::{
+    Choice, Config, Epoch, Id, JointTally, Member, Millis, Name, Payload, Succession, Weight,
+};
 use std::fmt::Display;
 use std::time::{Duration, SystemTime};
 use unicode_width::UnicodeWidthChar;
@@ -127,20 +129,20 @@ pub fn votes(cast: &[Cast], name: impl Fn(&PublicKey) -> String) -> String {
 /// name to another key, this says which of the two it is.
 pub fn holder<'a>(key: &PublicKey, epochs: impl IntoIterator<Item = &'a Epoch>) -> String {
     let epochs: Vec<_> = epochs.into_iter().collect();
-    let Some((own, member)) = epochs.iter().find_map(|it| Some((it, it.member(key)?))) else {
+    let Some((own, name)) = epochs.iter().find_map(|it| Some((it, it.name_of(key)?))) else {
         return key.to_string();
     };
-    let is_namesake = |other: &Member| other.name == member.name && other.key != *key;
-    match epochs.iter().find(|epoch| epoch.members().iter().any(is_namesake)) {
-        Some(other) if other.number() > own.number() => format!("{} (old key)", member.name),
-        Some(_) => format!("{} (new key)", member.name),
-        None => member.name.to_string(),
+    let is_namesake = |other: (Name, &PublicKey)| other.0 == name && other.1 != key;
+    match epochs.iter().find(|epoch| epoch.config().holders().any(is_namesake)) {
+        Some(other) if other.number() > own.number() => format!("{name} (old key)"),
+        Some(_) => format!("{name} (new key)"),
+        None => name.to_string(),
     }
 }
 
 /// The name that a key had in `then`, which says so if the key has left since.
 pub fn past_holder(key: &PublicKey, then: &Epoch, live: &Epoch) -> String {
-    match live.member(key) {
+    match live.name_of(key) {
         None if live.number() > then.number() => format!("{} (retired key)", holder(key, [then])),
         _ => holder(key, [then]),
     }
@@ -154,24 +156,61 @@ fn role(member: &Member) -> String {
     }
 }
 
+/// The name, role and key of each member and guardian.
+fn seats(config: &Config) -> Vec<(Name, String, PublicKey)> {
+    let guardians = config.guardians().iter().map(|it| (it.name, "guardian".into(), it.key));
+    config.members.iter().map(|it| (it.name, role(it), it.key)).chain(guardians).collect()
+}
+
 pub fn quorum(config: &Config) -> String {
     format!("{} of {}", config.threshold, config.total_weight())
 }
 
 pub fn epoch(epoch: &Epoch) -> String {
     let config = epoch.config();
-    let members =
-        config.members.iter().map(|it| [it.name.to_string(), role(it), it.key.to_string()]);
+    let members = seats(config)
+        .into_iter()
+        .map(|(name, role, key)| [name.to_string(), role, key.to_string()]);
     let frozen = if config.frozen { ", but it is FROZEN and opens none" } else { "" };
-    let rules = fields([
+    let rules = [
         (
             "decisions",
             format!("need {}, within {}{frozen}", quorum(config), life(config.max_life_ms)),
         ),
         ("rotations", format!("need {} of {}", config.rotation_threshold, config.total_weight())),
         ("survives", resilience(config)),
-    ]);
-    indent(&table(members)) + &rules
+    ];
+    indent(&table(members)) + &fields(rules.into_iter().chain(safeguards(config)))
+}
+
+fn safeguards(config: &Config) -> Vec<(&'static str, String)> {
+    let Some(safeguards) = &config.safeguards else { return Vec::new() };
+    let (delay_ms, veto) = (safeguards.rotation_delay_ms, safeguards.veto_threshold);
+    let lock =
+        (delay_ms > 0).then(|| ("time lock", format!("{}, except for a freeze", life(delay_ms))));
+    let recovery = safeguards.recovery.as_ref().map(|it| {
+        let guardians = count(it.guardians.len(), "guardian");
+        (
+            "recovery",
+            format!("needs {} of {guardians}, and waits {}", it.threshold, life(it.delay_ms)),
+        )
+    });
+    let mut veto_rule = format!("needs {veto} of {}", config.total_weight());
+    if veto < config.default_veto_threshold() {
+        veto_rule += "; WARNING: one stolen key can veto its own removal";
+    }
+    lock.into_iter().chain(recovery).chain([("veto", veto_rule)]).collect()
+}
+
+/// What follows the approval of a proposal, if anything does.
+pub fn wait(succession: Succession<'_>) -> String {
+    let Some(delay_ms) = succession.delay_ms() else { return String::new() };
+    let kind = if succession.is_recovery() { "This is a RECOVERY by the guardians. " } else { "" };
+    let veto = succession.veto_threshold();
+    format!(
+        "{kind}Once approved it waits {}, and members of weight {veto} can veto it.\n",
+        life(delay_ms)
+    )
 }
 
 /// How many keys can be lost, whichever they are, before `needed` is out of reach.
@@ -188,6 +227,9 @@ pub fn losses_survived(config: &Config, needed: Weight) -> usize {
 fn resilience(config: &Config) -> String {
     let deciding = losses_survived(config, config.threshold);
     match losses_survived(config, config.rotation_threshold) {
+        0 if config.recovery().is_some() => {
+            "0 lost keys; one loss can leave it to the guardians".into()
+        }
         0 => "WARNING: 0 lost keys; one loss can stop it from ever rotating again".into(),
         rotating if rotating == deciding => count(rotating, "lost key"),
         rotating => {
@@ -202,30 +244,37 @@ pub fn changes(old: &Config, new: &Config) -> Vec<[String; 3]> {
     let mut row = |mark: &str, what: &dyn Display, detail| {
         rows.push([mark.into(), what.to_string(), detail]);
     };
-    let namesake = |config: &'_ Config, of: &Member| {
-        config.members.iter().find(|it| it.name == of.name).cloned()
-    };
-    for gone in old.members.iter().filter(|member| namesake(new, member).is_none()) {
-        row("-", &gone.name, gone.key.to_string());
+    let (before, after) = (seats(old), seats(new));
+    for (name, _, key) in before.iter().filter(|was| after.iter().all(|is| is.0 != was.0)) {
+        row("-", name, key.to_string());
     }
-    for member in &new.members {
-        let Some(was) = namesake(old, member) else {
-            row("+", &member.name, format!("{}, {}", member.key, role(member)));
+    for (name, role, key) in &after {
+        let Some((_, old_role, old_key)) = before.iter().find(|was| was.0 == *name) else {
+            row("+", name, format!("{key}, {role}"));
             continue;
         };
-        if was.key != member.key {
-            row("~", &member.name, format!("new key {}, in place of {}", member.key, was.key));
+        if old_key != key {
+            row("~", name, format!("new key {key}, in place of {old_key}"));
         }
-        if role(&was) != role(member) {
-            row("~", &member.name, format!("{} -> {}", role(&was), role(member)));
+        if old_role != role {
+            row("~", name, format!("{old_role} -> {role}"));
         }
     }
     let settings = |config: &Config| {
+        let (safeguards, recovery) = (config.safeguards.as_ref(), config.recovery());
+        let or_none = |value: Option<String>| value.unwrap_or("none".into());
         [
             ("threshold", config.threshold.to_string()),
             ("rotation threshold", config.rotation_threshold.to_string()),
             ("longest life", life(config.max_life_ms)),
             ("frozen", config.frozen.to_string()),
+            (
+                "rotation delay",
+                or_none(safeguards.map(|it| it.rotation_delay_ms).filter(|ms| *ms > 0).map(life)),
+            ),
+            ("veto threshold", or_none(safeguards.map(|it| it.veto_threshold.to_string()))),
+            ("recovery threshold", or_none(recovery.map(|it| it.threshold.to_string()))),
+            ("recovery delay", or_none(recovery.map(|it| life(it.delay_ms)))),
         ]
     };
     for ((what, was), (_, is)) in settings(old).into_iter().zip(settings(new)) {
@@ -282,10 +331,29 @@ pub fn joint_tally(tally: &JointTally) -> String {
     )
 }
 
+/// Whether `key` has approved or rejected it.
+pub fn has_voted(view: &ProposalView, key: &PublicKey) -> bool {
+    view.votes.iter().any(|cast| cast.key == *key && cast.choice != Choice::Veto)
+}
+
 pub fn standing(view: &ProposalView) -> String {
     let number = view.proposal.body.next.number();
+    let vetoes = |lock: LockView| format!("{} of {} vetoes", lock.veto_weight, lock.veto_needed);
     match view.outcome {
-        Outcome::Open => format!("open: {}", joint_tally(&view.tally)),
+        Outcome::Open => match view.lock {
+            Some(lock @ LockView { approved_ms: Some(at), .. }) => {
+                let due = at.saturating_add(lock.delay_ms);
+                format!("approved, and waits until {}: {}", moment(due), vetoes(lock))
+            }
+            Some(lock) if lock.veto_weight > 0 => {
+                format!("open: {}, {}", joint_tally(&view.tally), vetoes(lock))
+            }
+            _ => format!("open: {}", joint_tally(&view.tally)),
+        },
+        Outcome::Interrupted if view.lock.is_some() => {
+            "interrupted: most of its shard restarted, which may have lost vetoes; propose it again"
+                .into()
+        }
         Outcome::Executed => format!("executed as epoch {number}"),
         Outcome::Stale => format!("stale: another proposal became epoch {number}"),
         ended => format!("{ended}{}", caveat(ended)),

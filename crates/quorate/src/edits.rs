@@ -4,13 +4,17 @@ use crate::exit::usage;
 use crate::files::{self, Version};
 use anyhow::{Context, Result};
 use quorate_crypto::PublicKey;
-use quorate_protocol::{Config, Member, Millis, Name, NameError, Weight};
+use quorate_protocol::{
+    Config, Guardian, Member, Millis, Name, NameError, RecoveryQuorum, Safeguards, Weight,
+};
 use serde::Deserialize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// Far above any network's limit, and far below where sums of times could overflow.
 const LONGEST_DURATION: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
+
+const USUAL_RECOVERY_DELAY_MS: Millis = 30 * 24 * 60 * 60 * 1000;
 
 /// Names have one case, so `Alice` is `alice`.
 pub fn name(text: &str) -> Result<Name, NameError> {
@@ -28,6 +32,15 @@ pub fn duration(text: &str) -> Result<Duration, String> {
 
 pub fn millis(text: &str) -> Result<Millis, String> {
     duration(text).map(|duration| duration.as_millis() as Millis)
+}
+
+/// A duration, or `none`.
+fn delay(text: &str) -> Result<Millis, String> {
+    if ["none", "0", "0s"].contains(&&*text.trim().to_ascii_lowercase()) {
+        Ok(0)
+    } else {
+        millis(text)
+    }
 }
 
 /// `NAME=KEY`, or a file that is named after its owner.
@@ -71,6 +84,65 @@ pub struct Settings {
     /// The longest life of a decision, such as 48h
     #[arg(long, value_name = "DURATION", value_parser = millis)]
     max_life: Option<Millis>,
+    #[command(flatten)]
+    safeguards: SafeguardEdits,
+}
+
+#[derive(clap::Args, Default)]
+struct SafeguardEdits {
+    /// A time lock: how long an approved rotation waits for vetoes, such as 48h, or `none`
+    #[arg(long, value_name = "DURATION", value_parser = delay)]
+    rotation_delay: Option<Millis>,
+    /// The weight that vetoes a waiting rotation or recovery [default: more than any one member has]
+    #[arg(long, value_name = "N")]
+    veto_threshold: Option<Weight>,
+    /// Add a guardian: a key outside the committee that can help to recover it
+    #[arg(long, value_name = "NAME=KEY", value_parser = named_key)]
+    guardian: Vec<(Name, PublicKey)>,
+    /// How many guardians must approve a recovery [default: a majority]
+    #[arg(long, value_name = "N")]
+    recovery_threshold: Option<Weight>,
+    /// How long an approved recovery waits for vetoes [default: 30d, or the rotation delay if longer]
+    #[arg(long, value_name = "DURATION", value_parser = millis)]
+    recovery_delay: Option<Millis>,
+}
+
+impl SafeguardEdits {
+    /// The safeguards of `config`, which was `before` until its members changed and now has
+    /// `guardians`. A veto or recovery threshold that was the default follows the default.
+    fn apply(
+        &self,
+        before: &Config,
+        config: &Config,
+        mut guardians: Vec<Guardian>,
+    ) -> Result<Option<Safeguards>> {
+        let majority = |guardians: &[Guardian]| guardians.len() as Weight / 2 + 1;
+        let (old, old_recovery) = (before.safeguards.as_ref(), before.recovery());
+        let rotation_delay_ms =
+            self.rotation_delay.or(old.map(|it| it.rotation_delay_ms)).unwrap_or(0);
+        guardians.extend(self.guardian.iter().map(|&(name, key)| Guardian { name, key }));
+        let chosen = old_recovery.filter(|it| it.threshold != majority(&it.guardians));
+        let threshold = self.recovery_threshold.or(chosen.map(|it| it.threshold));
+        let delay_ms = self.recovery_delay.or(old_recovery.map(|it| it.delay_ms));
+        let recovery = (!guardians.is_empty()).then(|| RecoveryQuorum {
+            threshold: threshold.unwrap_or(majority(&guardians)),
+            delay_ms: delay_ms.unwrap_or(USUAL_RECOVERY_DELAY_MS.max(rotation_delay_ms)),
+            guardians,
+        });
+        if recovery.is_none()
+            && (self.recovery_threshold.is_some() || self.recovery_delay.is_some())
+        {
+            return Err(usage("a recovery threshold or delay needs a guardian"));
+        }
+        if rotation_delay_ms == 0 && recovery.is_none() && self.veto_threshold.is_none() {
+            return Ok(None);
+        }
+        let chosen =
+            old.map(|it| it.veto_threshold).filter(|it| *it != before.default_veto_threshold());
+        let veto_threshold =
+            self.veto_threshold.or(chosen).unwrap_or(config.default_veto_threshold());
+        Ok(Some(Safeguards { rotation_delay_ms, veto_threshold, recovery }))
+    }
 }
 
 #[derive(clap::Args, Default)]
@@ -78,10 +150,10 @@ pub struct Edits {
     /// Add a voter
     #[arg(long, value_name = "NAME=KEY", value_parser = named_key)]
     pub add: Vec<(Name, PublicKey)>,
-    /// Remove a member
+    /// Remove a member or a guardian
     #[arg(long, value_name = "NAME", value_parser = name)]
     pub remove: Vec<Name>,
-    /// Give a member a new key
+    /// Give a member or a guardian a new key
     #[arg(long, value_name = "NAME=KEY", value_parser = named_key)]
     pub rekey: Vec<(Name, PublicKey)>,
     /// Let a member open decisions again
@@ -103,15 +175,21 @@ impl Edits {
         let settings = &self.settings;
         let mut config = settings.file.as_deref().map_or_else(|| Ok(to.clone()), read_config)?;
         let keeps_least = config.rotation_threshold == config.least_rotation_threshold();
+        let (before, mut guardians) = (config.clone(), config.guardians().to_vec());
         for name in &self.remove {
-            member(&mut config, *name)?;
-            config.members.retain(|member| member.name != *name);
+            if guardians.extract_if(.., |it| it.name == *name).count() == 0 {
+                member(&mut config, *name)?;
+                config.members.retain(|member| member.name != *name);
+            }
         }
         let voter = |&(name, key): &(Name, PublicKey)| Member::voter(name, key);
         config.members.extend(self.add.iter().map(voter));
         config.members.extend(settings.opener.iter().map(|it| Member { weight: 0, ..voter(it) }));
         for (name, key) in &self.rekey {
-            member(&mut config, *name)?.key = *key;
+            match guardians.iter_mut().find(|it| it.name == *name) {
+                Some(guardian) => guardian.key = *key,
+                None => member(&mut config, *name)?.key = *key,
+            }
         }
         for (name, weight) in &settings.weight {
             member(&mut config, *name)?.weight = *weight;
@@ -129,6 +207,7 @@ impl Edits {
         } else if keeps_least {
             config.rotation_threshold = config.least_rotation_threshold();
         }
+        config.safeguards = settings.safeguards.apply(&before, &config, guardians)?;
         Ok(config)
     }
 }
@@ -153,7 +232,20 @@ struct CommitteeFile {
     max_life: Option<String>,
     #[serde(default)]
     frozen: bool,
+    rotation_delay: Option<String>,
+    veto_threshold: Option<Weight>,
+    recovery_threshold: Option<Weight>,
+    recovery_delay: Option<String>,
     members: Vec<MemberEntry>,
+    #[serde(default)]
+    guardians: Vec<GuardianEntry>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct GuardianEntry {
+    name: String,
+    key: String,
 }
 
 #[derive(Deserialize)]
@@ -168,28 +260,37 @@ struct MemberEntry {
 
 fn read_config(path: &Path) -> Result<Config> {
     let file: CommitteeFile = files::read_toml(path)?;
+    let holder = |owner: &str, key: &str| {
+        let beside = path.with_file_name(key.trim());
+        let source = beside.to_str().filter(|_| beside.is_file()).unwrap_or(key);
+        let name = name(owner)?;
+        let key = quorate_keys::read_public_key(source).with_context(|| format!("{name}'s key"))?;
+        anyhow::Ok((name, key))
+    };
     let member = |entry: &MemberEntry| {
-        let beside = path.with_file_name(entry.key.trim());
-        let source = beside.to_str().filter(|_| beside.is_file()).unwrap_or(&entry.key);
-        let name = name(&entry.name)?;
-        anyhow::Ok(Member {
-            name,
-            key: quorate_keys::read_public_key(source).with_context(|| format!("{name}'s key"))?,
-            weight: entry.weight.unwrap_or(1),
-            may_open: entry.may_open.unwrap_or(true),
-        })
+        let (name, key) = holder(&entry.name, &entry.key)?;
+        let (weight, may_open) = (entry.weight.unwrap_or(1), entry.may_open.unwrap_or(true));
+        anyhow::Ok(Member { name, key, weight, may_open })
+    };
+    let span = |field: &'static str, text: &Option<String>, parse: fn(&str) -> _| {
+        text.as_deref().map(parse).transpose().map_err(|why: String| usage(why)).context(field)
     };
     let build = || {
         let members = file.members.iter().map(member).collect::<Result<_>>()?;
         let defaults = Config::new(members, file.threshold);
-        let max_life = file.max_life.as_deref().map(millis).transpose();
+        let guardians = file.guardians.iter().map(|entry| holder(&entry.name, &entry.key));
+        let safeguards = SafeguardEdits {
+            rotation_delay: span("rotation_delay", &file.rotation_delay, delay)?,
+            veto_threshold: file.veto_threshold,
+            guardian: guardians.collect::<Result<_>>()?,
+            recovery_threshold: file.recovery_threshold,
+            recovery_delay: span("recovery_delay", &file.recovery_delay, millis)?,
+        };
         anyhow::Ok(Config {
             rotation_threshold: file.rotation_threshold.unwrap_or(defaults.rotation_threshold),
-            max_life_ms: max_life
-                .map_err(usage)
-                .context("max_life")?
-                .unwrap_or(defaults.max_life_ms),
+            max_life_ms: span("max_life", &file.max_life, millis)?.unwrap_or(defaults.max_life_ms),
             frozen: file.frozen,
+            safeguards: safeguards.apply(&defaults, &defaults, Vec::new())?,
             ..defaults
         })
     };

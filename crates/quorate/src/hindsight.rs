@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use quorate_crypto::PublicKey;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::DecisionView;
-use quorate_protocol::{Choice, Epoch, EpochNumber, Id, MAX_PAGE, Member, Topic};
+use quorate_protocol::{Choice, Epoch, EpochNumber, Id, MAX_PAGE, Member, Name, Topic};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -69,9 +69,9 @@ pub fn opener<'a>(view: &DecisionView, captured: &'a Epoch) -> Option<&'a Member
 /// An open decision in which a key that is leaving has a part.
 #[derive(Serialize)]
 pub struct Lingering {
-    id: Id,
+    pub id: Id,
     key: PublicKey,
-    opened: bool,
+    pub opened: bool,
     approved: bool,
     may_vote: bool,
     #[serde(skip)]
@@ -105,17 +105,16 @@ impl Lingering {
         ]
     }
 
-    /// Those of `all` in which `member` has a part, or nothing if there are none.
-    pub fn warning(all: &[Self], member: &Member) -> Option<String> {
-        let own: Vec<_> = all.iter().filter(|it| it.key == member.key).collect();
+    /// Those of `all` in which `key` has a part, or nothing if there are none.
+    pub fn warning(all: &[Self], name: Name, key: &PublicKey) -> Option<String> {
+        let own: Vec<_> = all.iter().filter(|it| it.key == *key).collect();
         let committee = own.first()?.view.committee;
         let mut rows = table(own.iter().take(MOST_NAMED).map(|it| it.row()));
         if own.len() > MOST_NAMED {
             rows += &format!("... see `quorate decision list {committee}`");
         }
         Some(format!(
-            "WARNING: the key that {} holds now counts on {} of {committee}, also after the rotation:\n{}",
-            member.name,
+            "WARNING: the key that {name} holds now counts on {} of {committee}, also after the rotation:\n{}",
             count(own.len(), "open decision"),
             indent(&rows),
         ))
@@ -133,7 +132,16 @@ impl Session {
             return Ok(Vec::new());
         }
         let open = self.client()?.pending(Topic::Committee(live.committee())).await?.decisions;
-        let epochs = self.captured(live, &open).await?;
+        self.lingering_among(live, &open, keys).await
+    }
+
+    pub async fn lingering_among(
+        &self,
+        live: &Arc<Epoch>,
+        open: &[DecisionView],
+        keys: &[PublicKey],
+    ) -> Result<Vec<Lingering>> {
+        let epochs = self.captured(live, open).await?;
         let parts = keys.iter().flat_map(|key| {
             open.iter().filter_map(|view| Lingering::of(view, &epochs[&view.tally.epoch], *key))
         });

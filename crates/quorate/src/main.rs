@@ -36,7 +36,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Watch five real nodes carry a committee through a rotation and a crash
     Demo(demo::Args),
-    /// Make and show keys, and replace one in every committee
+    /// Make and show keys, and replace or revoke one in every committee
     Key(Group<key::Command>),
     /// Found committees, and read their epochs
     Committee(Group<committee::Command>),

@@ -49,9 +49,19 @@ impl Session {
 
     /// The whole chain, from the genesis.
     pub async fn chain(&self, committee: Name) -> Result<Chain> {
+        self.whole_chain(committee, false).await
+    }
+
+    /// With `times`, each link says when it was activated.
+    pub async fn whole_chain(&self, committee: Name, times: bool) -> Result<Chain> {
         let pin = self.pins.get(self.cluster()?.network, committee)?;
         let progress = terminal::progress(format!("verifying the chain of {committee}"), None);
-        let chain = self.fetch_chain(committee, None).await?;
+        let chain = match times {
+            true => {
+                self.accept(committee, self.client()?.chain_with_times(committee).await).await?
+            }
+            false => self.fetch_chain(committee, None).await?,
+        };
         drop(progress);
         let last = last_epoch(&chain)?;
         let pinned = self.pins.check(&last, pin.as_ref())?;
@@ -65,7 +75,10 @@ impl Session {
     }
 
     async fn fetch_chain(&self, committee: Name, after: Option<&Epoch>) -> Result<Chain> {
-        let chain = self.client()?.chain(committee, after).await;
+        self.accept(committee, self.client()?.chain(committee, after).await).await
+    }
+
+    async fn accept(&self, committee: Name, chain: Result<Chain, ChainError>) -> Result<Chain> {
         let chain = chain.map_err(chain_error).context(committee)?;
         self.remember_roster().await?;
         self.check_name(&*last_epoch(&chain)?, committee)?;

@@ -110,7 +110,7 @@ impl Coverage {
 }
 
 /// With no offset, it is in UTC.
-fn time(text: &str) -> Result<Millis, &'static str> {
+pub fn time(text: &str) -> Result<Millis, &'static str> {
     let text = text.trim();
     let at = text.parse::<Timestamp>().or_else(|why| match text.contains('[') {
         true => Err(why),

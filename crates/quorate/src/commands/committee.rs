@@ -3,7 +3,7 @@
 use super::{all_reached, nothing, print_done};
 use crate::describe::{self, fields};
 use crate::edits::{self, Edits, Settings};
-use crate::exit::usage;
+use crate::exit::{failure, usage};
 use crate::session::Session;
 use crate::signing::{Act, Offline, Signable};
 use crate::{files, terminal};
@@ -11,7 +11,7 @@ use anyhow::Result;
 use quorate_api::json::LiveEpoch;
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::CommitteeView;
-use quorate_protocol::{Config, Epoch, EpochNumber, Link, Name};
+use quorate_protocol::{Config, Epoch, EpochNumber, Link, Millis, Name, Refusal};
 use serde_json::json;
 use std::{path::PathBuf, sync::Arc};
 
@@ -26,7 +26,7 @@ pub enum Command {
         #[arg(value_name = "MEMBER", value_parser = edits::named_key, required_unless_present = "file")]
         members: Vec<(Name, PublicKey)>,
         #[command(flatten)]
-        settings: Settings,
+        settings: Box<Settings>,
         #[command(flatten)]
         offline: Offline,
     },
@@ -38,6 +38,9 @@ pub enum Command {
         /// Show this past epoch
         #[arg(long, value_name = "N")]
         epoch: Option<EpochNumber>,
+        /// Show the epoch that was live then, such as 2027-01-01T09:30:00Z
+        #[arg(long, value_name = "TIME", value_parser = super::audit::time, conflicts_with = "epoch")]
+        at: Option<Millis>,
     },
     /// List all committees, or with --key those that hold that key (its public half will do)
     List,
@@ -49,6 +52,9 @@ pub enum Command {
         /// Write the chain to a file, for `quorate verify`
         #[arg(long, value_name = "FILE", value_parser = files::new_path)]
         out: Option<PathBuf>,
+        /// Put each epoch's time of activation, under a receipt, in the file or the JSON
+        #[arg(long)]
+        times: bool,
     },
     /// Drop this machine's pin of a committee
     Forget {
@@ -71,16 +77,17 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
                     "the name fleet belongs to the committee that governs the nodes",
                 ));
             }
-            let edits = Edits { add: members, settings, ..Edits::default() };
+            let edits = Edits { add: members, settings: *settings, ..Edits::default() };
             let config = edits.apply(&Config::new(Vec::new(), 1))?;
             let epoch =
                 Epoch::first(session.cluster()?.network, committee, config).map_err(usage)?;
             let item = Signable::new(epoch.into(), Act::Found);
             print_done(session, session.carry_out_one(item, "", &offline).await?)
         }
-        Command::Show { committee, epoch } => show(session, committee, epoch).await,
+        Command::Show { committee, at: Some(at), .. } => show_at(session, committee, at).await,
+        Command::Show { committee, epoch, .. } => show(session, committee, epoch).await,
         Command::List => list(session).await,
-        Command::History { committee, out } => history(session, committee, out).await,
+        Command::History { committee, out, times } => history(session, committee, out, times).await,
         Command::Forget { committee } => {
             session.pins.forget(session.cluster()?.network, committee)?;
             session.print(&json!({"committee": committee}), || format!("forgot {committee}"))
@@ -91,16 +98,44 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
 async fn show(session: &Session, committee: Name, number: Option<EpochNumber>) -> Result<()> {
     let live = session.live(committee).await?;
     let epoch = session.epoch(committee, number.unwrap_or(live.epoch.number())).await?;
-    session.print(&LiveEpoch::from(&CommitteeView { epoch: epoch.clone(), ..live }), || {
-        let state = if epoch == live.epoch { "live" } else { "retired" };
-        let hashes =
-            fields([("genesis", epoch.genesis().to_string()), ("hash", epoch.hash().to_string())]);
-        format!(
-            "{committee}, epoch {} ({state})\n{hashes}Members:\n{}",
-            epoch.number(),
-            describe::epoch(&epoch)
-        )
+    let json = LiveEpoch::from(&CommitteeView { epoch: epoch.clone(), ..live });
+    session.print(&json, || describe_epoch(&epoch, epoch == live.epoch, Vec::new()))
+}
+
+async fn show_at(session: &Session, committee: Name, at: Millis) -> Result<()> {
+    let generation = session.live(committee).await?.generation;
+    let links = session.whole_chain(committee, true).await?.links;
+    // From the end, since a shard's time can be set back: the later epoch is the one to believe.
+    let place = links.iter().rposition(|link| link.activated_ms().is_none_or(|from| from <= at));
+    let place = place.ok_or_else(|| {
+        let founded = links[0].activated_ms().map(describe::exact_time).unwrap_or_default();
+        failure(Refusal::NoSuchCommittee)
+            .context(format!("{committee} was founded later, at {founded}"))
+    })?;
+    let (epoch, next) = (links[place].epoch(), links.get(place + 1));
+    let from = links[place].activated_ms().ok_or_else(|| {
+        usage(format!("version 0.1.0 recorded no times, so all that is known is that epoch {} or an earlier one was live then", epoch.number()))
+    })?;
+    let until = next.and_then(|link| link.activated_ms());
+    let mut json = json!(LiveEpoch::from(&CommitteeView { epoch: epoch.clone(), generation }));
+    (json["activated_ms"], json["retired_ms"]) = (json!(from), json!(until));
+    session.print(&json, || {
+        let times = [("activated", Some(from)), ("retired", until)].into_iter();
+        let times = times.filter_map(|(what, at)| Some((what, describe::exact_time(at?))));
+        describe_epoch(epoch, next.is_none(), times.collect())
     })
+}
+
+fn describe_epoch(epoch: &Epoch, is_live: bool, times: Vec<(&str, String)>) -> String {
+    let state = if is_live { "live" } else { "retired" };
+    let hashes = [("genesis", epoch.genesis().to_string()), ("hash", epoch.hash().to_string())];
+    format!(
+        "{}, epoch {} ({state})\n{}Members:\n{}",
+        epoch.committee(),
+        epoch.number(),
+        fields(hashes.into_iter().chain(times)),
+        describe::epoch(epoch)
+    )
 }
 
 async fn list(session: &Session) -> Result<()> {
@@ -114,14 +149,20 @@ async fn list(session: &Session) -> Result<()> {
             "committee": epoch.committee(), "epoch": epoch.number(), "genesis": epoch.genesis(),
             "members": config.members.len(), "total_weight": config.total_weight(),
             "threshold": config.threshold, "rotation_threshold": config.rotation_threshold,
+            "safeguards": config.safeguards,
             "frozen": config.frozen, "seat": key.and_then(|key| epoch.member(&key)),
         })
     };
     let row = |epoch: &Arc<Epoch>| {
         let config = epoch.config();
         let seat = key.map(|key| format!("as {}", describe::holder(&key, [&**epoch])));
-        let notes: Vec<_> =
-            seat.into_iter().chain(config.frozen.then(|| "frozen".into())).collect();
+        let states = [
+            ("guardian", key.is_some_and(|key| epoch.guardian(&key).is_some())),
+            ("time lock", config.safeguards.as_ref().is_some_and(|it| it.rotation_delay_ms > 0)),
+            ("frozen", config.frozen),
+        ];
+        let states = states.into_iter().filter(|(_, holds)| *holds).map(|(it, _)| it.into());
+        let notes: Vec<_> = seat.into_iter().chain(states).collect();
         [
             epoch.committee().to_string(),
             epoch.number().to_string(),
@@ -140,9 +181,15 @@ async fn list(session: &Session) -> Result<()> {
     all_reached(&found.unreachable)
 }
 
-async fn history(session: &Session, committee: Name, out: Option<PathBuf>) -> Result<()> {
-    let chain = session.chain(committee).await?;
-    let portable = session.portable(&chain, &chain.receipt).await?;
+async fn history(
+    session: &Session,
+    committee: Name,
+    out: Option<PathBuf>,
+    times: bool,
+) -> Result<()> {
+    let is_for_people = out.is_none() && !session.options.json;
+    let chain = session.whole_chain(committee, times || is_for_people).await?;
+    let portable = session.portable_chain(&chain).await?;
     if let Some(path) = out {
         files::write_json(&path, &portable)?;
         return session.print(&json!({"file": path, "epochs": chain.links.len()}), || {
@@ -165,6 +212,7 @@ async fn history(session: &Session, committee: Name, out: Option<PathBuf>) -> Re
             [
                 epoch.number().to_string(),
                 format!("{:.12}", epoch.hash()),
+                link.activated_ms().map_or("not recorded".into(), describe::time),
                 describe::quorum(epoch.config()),
                 parent.map_or("founded".into(), |it| {
                     describe::change_summary(it.config(), epoch.config())
@@ -172,7 +220,7 @@ async fn history(session: &Session, committee: Name, out: Option<PathBuf>) -> Re
                 describe::list(signers),
             ]
         };
-        let headings = ["EPOCH", "HASH", "DECIDES BY", "CHANGE", "SIGNED BY"];
+        let headings = ["EPOCH", "HASH", "ACTIVATED", "DECIDES BY", "CHANGE", "SIGNED BY"];
         terminal::listing(headings, chain.links.iter().zip(parents).map(row), "")
     })
 }

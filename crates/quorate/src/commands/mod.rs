@@ -9,7 +9,6 @@ pub mod inbox;
 pub mod key;
 pub mod offline;
 pub mod profile;
-mod replace;
 pub mod rotation;
 pub mod signer;
 pub mod verify;

@@ -1,6 +1,6 @@
 //! `quorate sign` and `quorate submit`: the two halves of signing by file.
 
-use crate::describe::{holder, list};
+use crate::describe::{count, holder, list};
 use crate::pins::Pin;
 use crate::session::Session;
 use crate::signing::{Act, Bundle, Signable, review};
@@ -8,6 +8,7 @@ use crate::{terminal, verified};
 use anyhow::Result;
 use quorate_protocol::Failure;
 use serde_json::json;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
@@ -29,7 +30,7 @@ pub struct Submit {
 pub async fn sign(session: &Session, args: Sign) -> Result<()> {
     let mut items = Bundle::read(&args.file)?;
     let mut shown = String::new();
-    let mut unpinned = Vec::new();
+    let mut unpinned = BTreeMap::new();
     for item in &mut items {
         let mut pin = session.pins.get(item.epoch.network(), item.epoch.committee())?;
         pin.iter().flat_map(|pin| &pin.verified).for_each(|known| item.learn(known, &[]));
@@ -45,14 +46,12 @@ pub async fn sign(session: &Session, args: Sign) -> Result<()> {
             );
         }
         let known = session.pins.check(epoch, pin.as_ref())? | session.in_cluster_file(epoch)?;
-        if pin.is_none() && !unpinned.contains(epoch) {
-            unpinned.push(epoch.clone());
-            if !known && *act != Act::Found {
-                shown += &format!(
-                    "WARNING: {} is new to this machine. Compare its genesis, or pass --genesis.\n",
-                    epoch.committee()
-                );
-            }
+        let is_new = pin.is_none() && unpinned.insert(epoch.genesis(), epoch.clone()).is_none();
+        if is_new && !known && *act != Act::Found {
+            shown += &format!(
+                "WARNING: {} is new to this machine. Compare its genesis, or pass --genesis.\n",
+                epoch.committee()
+            );
         }
     }
     let shown = review(&items) + &shown;
@@ -60,17 +59,23 @@ pub async fn sign(session: &Session, args: Sign) -> Result<()> {
         return session.print(&json!({"items": items}), || shown);
     }
     let keys = session.signing_keys()?;
-    items.iter().try_for_each(|item| item.check_signers(&keys))?;
+    // A file for many committees has items in which these keys have no say.
+    if items.iter().all(|item| item.check_signers(&keys).is_err()) {
+        items[0].check_signers(&keys)?;
+    }
     terminal::note(shown);
+    let unsigned = Vec::from_iter((0..items.len()).filter(|at| items[*at].signatures.is_empty()));
     session.sign(&mut items)?;
+    session.add_approvals(&mut items, &unsigned)?;
     Bundle::write(&args.file, &items)?;
-    for epoch in unpinned {
+    for epoch in unpinned.into_values() {
         session.pins.pin_genesis(&epoch)?;
         if !session.in_cluster_file(&epoch)? {
             terminal::note(verified::first_use(&epoch));
         }
     }
-    let lacking = items.iter().find_map(|item| item.check_complete(&item.signed_by()).err());
+    let begun = items.iter().filter(|item| !item.signatures.is_empty());
+    let lacking = begun.filter_map(|item| item.check_complete(&item.signed_by()).err()).next();
     let signers = |item: &Signable| {
         item.signed_by().iter().map(|key| holder(key, item.epochs())).collect::<Vec<_>>()
     };
@@ -81,22 +86,38 @@ pub async fn sign(session: &Session, args: Sign) -> Result<()> {
     session.print(&json, || {
         let next =
             lacking.as_ref().map_or("it is ready for `quorate submit`".into(), ToString::to_string);
-        format!("{} is signed by {}; {next}", args.file.display(), list(signers(&items[0])))
+        let mut seen = BTreeSet::new();
+        let names = items.iter().flat_map(signers).filter(|name| seen.insert(name.clone()));
+        format!("{} is signed by {}; {next}", args.file.display(), list(names))
     })
 }
 
 pub async fn submit(session: &Session, args: Submit) -> Result<()> {
     let mut items: Vec<Signable> = Vec::new();
+    let mut places = BTreeMap::<_, Vec<usize>>::new();
     for path in &args.files {
         for item in Bundle::read(path)? {
-            if !items.iter_mut().any(|held| held.merge(&item)) {
+            let alike = places.entry(item.epoch.hash()).or_default();
+            if !alike.iter().any(|at| items[*at].merge(&item)) {
+                alike.push(items.len());
                 items.push(item);
             }
         }
     }
+    let unsigned = items.iter().filter(|item| item.signatures.is_empty()).count();
+    if (1..items.len()).contains(&unsigned) {
+        terminal::note(format!("leaving out {} that nobody has signed", count(unsigned, "item")));
+        items.retain(|item| !item.signatures.is_empty());
+    }
     match items.as_slice() {
         [item] => session.submit_one(item).await.map_err(|why| qualify(why, item))?.print(session),
-        items => session.print_results(session.submit(items).await),
+        _ => {
+            // A vote must find its proposal there.
+            let (proposals, rest): (Vec<_>, Vec<_>) = items.into_iter().partition(|it| it.approve);
+            let mut results = session.submit(&proposals).await;
+            results.extend(session.submit(&rest).await);
+            session.print_results(results)
+        }
     }
 }
 

@@ -8,10 +8,11 @@ use crate::hindsight::{Lingering, may_open};
 use crate::session::Session;
 use crate::signing::{Act, MINUTE_MS, Offline, Signable};
 use crate::terminal;
+use crate::verified::IdPrefix;
 use anyhow::Result;
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Gap, Outcome, ProposalView};
-use quorate_protocol::{Choice, Epoch, Member, Millis, Name, Refusal, Subject, Succession};
+use quorate_protocol::{Choice, Epoch, Member, Millis, Name, Refusal, Subject, Succession, Topic};
 use serde_json::json;
 use std::sync::Arc;
 
@@ -29,8 +30,10 @@ pub enum Command {
     Consent(Ballot),
     /// Vote against a proposal, or decline to join
     Reject(Ballot),
-    /// End a proposal that you made
+    /// End a proposal that you made, unless it is approved and waits
     Withdraw(Ballot),
+    /// Vote to stop a proposal that has to wait, even one that your key approved
+    Veto(Veto),
     /// Wait for the outcome; the exit code is 0 only if the chain holds the proposed epoch
     Wait(Wait),
     /// List a committee's pending proposals
@@ -57,13 +60,38 @@ pub struct Propose {
     offline: Offline,
 }
 
+#[derive(clap::Args)]
+pub struct Veto {
+    /// The committee's name
+    #[arg(value_parser = edits::name)]
+    committee: Name,
+    /// The id, or its first digits
+    #[arg(required_unless_present = "all")]
+    id: Option<IdPrefix>,
+    /// Veto every pending proposal that has to wait
+    #[arg(long, conflicts_with = "id")]
+    all: bool,
+    #[command(flatten)]
+    offline: Offline,
+}
+
 pub async fn run(session: &Session, command: Command) -> Result<()> {
     match command {
         Command::Propose(args) => propose(session, &args).await,
         Command::Show(target) => {
             let (view, parent) = fetch(session, &target).await?;
             let mut json = json!(view);
-            json["awaited"] = awaited(&view, &parent).map(|member| json!(member)).collect();
+            json["awaited"] = awaited(&view, &parent)
+                .map(|(_, key)| {
+                    let seat = |epoch: &Epoch| {
+                        epoch
+                            .member(key)
+                            .map(|it| json!(it))
+                            .or_else(|| epoch.guardian(key).map(|it| json!(it)))
+                    };
+                    seat(&parent).or_else(|| seat(&view.proposal.body.next))
+                })
+                .collect();
             session.print(&json, || show(&view, &parent))
         }
         Command::Approve(ballot) | Command::Consent(ballot) => {
@@ -71,6 +99,12 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         }
         Command::Reject(ballot) => vote(session, ballot, Choice::Reject).await,
         Command::Withdraw(ballot) => vote(session, ballot, Choice::Withdraw).await,
+        Command::Veto(Veto { committee, id: Some(id), offline, .. }) => {
+            vote(session, Ballot { target: Target { committee, id }, offline }, Choice::Veto).await
+        }
+        Command::Veto(Veto { committee, offline, .. }) => {
+            veto_all(session, committee, &offline).await
+        }
         Command::Wait(wait) => {
             let (committee, id) =
                 (wait.target.committee, wait.target.resolve(session, Subject::Proposal).await?);
@@ -129,9 +163,46 @@ async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
             failure(Refusal::ProposalEnded { outcome: view.outcome }).context(headline(&view))
         );
     }
+    let succession = Succession::of(&parent, &view.proposal.body);
+    let only_a_veto_stops_it = view.is_waiting()
+        || succession.is_recovery() && !has_a_say(session, succession, &ballot.offline)?;
+    match choice {
+        Choice::Veto if succession.delay_ms().is_none() => {
+            return Err(usage(
+                "this proposal does not have to wait, so it takes no veto; reject it",
+            ));
+        }
+        Choice::Reject if only_a_veto_stops_it => {
+            return Err(usage(
+                "a rejection cannot stop this proposal; use `quorate rotation veto`",
+            ));
+        }
+        _ => {}
+    }
     let warnings = lingering_votes(session, &parent, &view.proposal.body.next).await?;
     let item = Signable::new(parent, Act::VoteOnProposal { choice, proposal: view.proposal });
     print_done(session, session.carry_out_one(item, &warnings, &ballot.offline).await?)
+}
+
+/// Whoever signs a file may have one.
+fn has_a_say(session: &Session, succession: Succession<'_>, offline: &Offline) -> Result<bool> {
+    Ok(offline.out.is_some() || session.signing_keys()?.iter().any(|key| succession.has_a_say(key)))
+}
+
+/// A majority can approve hundreds of proposals at once, and each needs its own vetoes.
+async fn veto_all(session: &Session, committee: Name, offline: &Offline) -> Result<()> {
+    let live = session.live(committee).await?.epoch;
+    let pending = session.client()?.pending(Topic::Committee(committee)).await?.proposals;
+    let veto = |view: ProposalView| {
+        let act = Act::VoteOnProposal { choice: Choice::Veto, proposal: view.proposal };
+        Signable::new(live.clone(), act)
+    };
+    let items: Vec<_> = pending.into_iter().filter(|it| it.lock.is_some()).map(veto).collect();
+    if items.is_empty() {
+        return session.print(&json!({"results": []}), || "no pending proposal has to wait".into());
+    }
+    let results = session.carry_out(items, "", offline).await?;
+    results.map_or(Ok(()), |results| session.print_results(results))
 }
 
 /// A decision is judged by the epoch that it captured, so a key that leaves keeps its part in those now open.
@@ -143,21 +214,25 @@ async fn lingering_votes(session: &Session, old: &Arc<Epoch>, new: &Epoch) -> Re
     let keys: Vec<_> = leaving.iter().map(|member| member.key).collect();
     let lingering = session.lingering(old, &keys).await?;
     let warning = |member: &&Member| {
-        Lingering::warning(&lingering, member).unwrap_or_else(|| {
+        Lingering::warning(&lingering, member.name, &member.key).unwrap_or_else(|| {
             format!("The key that {} holds now counts on no open decision.\n", member.name)
         })
     };
     Ok(leaving.iter().map(warning).collect())
 }
 
-/// Those who have a say and have not voted, while it is open.
-fn awaited<'a>(view: &'a ProposalView, parent: &'a Epoch) -> impl Iterator<Item = &'a Member> {
-    let next = &*view.proposal.body.next;
-    let added = next.members().iter().filter(|member| parent.member(&member.key).is_none());
-    parent.members().iter().chain(added).filter(move |member| {
+/// Those who have a say and have not voted, until it is approved.
+fn awaited<'a>(
+    view: &'a ProposalView,
+    parent: &'a Epoch,
+) -> impl Iterator<Item = (Name, &'a PublicKey)> {
+    let succession = Succession::of(parent, &view.proposal.body);
+    let added = succession.new.config().holders().filter(|(_, key)| !parent.holds(key));
+    parent.config().holders().chain(added).filter(move |(_, key)| {
         view.outcome == Outcome::Open
-            && Succession::of(parent, &view.proposal.body).has_a_say(&member.key)
-            && view.votes.iter().all(|cast| cast.key != member.key)
+            && !view.is_waiting()
+            && succession.has_a_say(key)
+            && !describe::has_voted(view, key)
     })
 }
 
@@ -174,15 +249,17 @@ fn show(view: &ProposalView, parent: &Epoch) -> String {
         ("proposer", format!("{}, {}", name(&body.proposer), body.proposer)),
         ("votes", describe::votes(&view.votes, name)),
     ];
-    if view.outcome == Outcome::Open {
-        let label = |member: &Member| match parent.member(&member.key) {
-            Some(_) => name(&member.key),
-            None => format!("{} (new key, must consent)", member.name),
+    if view.outcome == Outcome::Open && !view.is_waiting() {
+        let label = |(own, key): (Name, &PublicKey)| match parent.holds(key) {
+            true => name(key),
+            false => format!("{own} (new key, must consent)"),
         };
         facts.push(("may vote", describe::list(awaited(view, parent).map(label))));
         facts.push(("expires", moment(body.terms.deadline_ms)));
     }
-    format!("{}\n{}{}", headline(view), fields(facts), describe::rotation(parent, &body.next))
+    let (change, wait) =
+        (describe::rotation(parent, &body.next), describe::wait(Succession::of(parent, body)));
+    format!("{}\n{}{change}{wait}", headline(view), fields(facts))
 }
 
 /// A list has no parent epochs, so a key that a proposal would drop is known by its vote alone.
@@ -190,7 +267,7 @@ fn voter(view: &ProposalView, key: &PublicKey, live: &Epoch) -> String {
     let next = &*view.proposal.body.next;
     match view.votes.iter().find(|cast| cast.key == *key) {
         _ if next.follows(live) => holder(key, [live, next]),
-        Some(cast) if next.member(key).is_none() => format!("{} (old key)", cast.voter),
+        Some(cast) if !next.holds(key) => format!("{} (old key)", cast.voter),
         _ => past_holder(key, next, live),
     }
 }

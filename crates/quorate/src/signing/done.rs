@@ -83,6 +83,7 @@ impl Done {
             Reply::Opened(Opened { tally, .. }) | Reply::Voted(tally) => json!(tally),
             Reply::Proposal(view) => json!({
                 "epoch": view.proposal.body.next.number(), "outcome": view.outcome, "tally": view.tally,
+                "lock": view.lock,
             }),
             Reply::Ordered { roster_version } => json!({"roster_version": roster_version}),
             _ => json!({"epoch": 1, "genesis": self.item.epoch.genesis()}),
@@ -135,6 +136,10 @@ impl Done {
             _ => "only part of this took effect",
         };
         Err(Stop::Partly { code: self.code(), summary: summary.into() }.into())
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        matches!(&self.reply, Reply::Proposal(view) if view.is_waiting())
     }
 
     pub fn outcome(&self) -> Option<Outcome> {

@@ -17,6 +17,7 @@ use crate::files::{self, Version};
 use crate::session::{Session, now_ms};
 use crate::{describe, terminal};
 use anyhow::{Context, Result};
+use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Cast, CommitteeView};
 use quorate_protocol::{Choice, MAX_SUBMIT_WINDOW_MS, Millis, Refusal, Reply, Terms};
 use serde::{Deserialize, Serialize};
@@ -132,10 +133,30 @@ impl Session {
     pub fn sign(&self, items: &mut [Signable]) -> Result<()> {
         let signers = self.signers()?;
         let names = signers.iter().map(|signer| {
-            describe::holder(&signer.public_key(), items.iter().flat_map(Signable::epochs))
+            let key = signer.public_key();
+            let own = items.iter().find(|item| item.epochs().any(|epoch| epoch.holds(&key)));
+            describe::holder(&key, own.into_iter().flat_map(Signable::epochs))
         });
         self.confirm(&format!("Sign as {}?", describe::list(names)))?;
         items.iter_mut().try_for_each(|item| self.sign_confirmed(item))
+    }
+
+    /// A proposal has no id until it is signed, so only then can its approval join the file.
+    pub fn add_approvals(
+        &self,
+        items: &mut Vec<Signable>,
+        unsigned_before: &[usize],
+    ) -> Result<()> {
+        for &at in unsigned_before {
+            let proposal = &items[at];
+            if let Some(mut vote) =
+                proposal.approval(proposal.epoch.clone()).filter(|_| proposal.approve)
+            {
+                self.sign_confirmed(&mut vote)?;
+                items.push(vote);
+            }
+        }
+        Ok(())
     }
 
     pub fn sign_confirmed(&self, item: &mut Signable) -> Result<()> {
@@ -158,7 +179,11 @@ impl Session {
         if !approve {
             return self.carry_out_one(item, warnings, offline).await;
         }
-        if self.signing_keys()?.iter().all(|key| item.epoch.weight_of(key) == 0) {
+        let may_approve = |key: &PublicKey| match item.act {
+            Act::Propose { .. } => item.epoch.may_propose(key),
+            _ => item.epoch.weight_of(key) > 0,
+        };
+        if !self.signing_keys()?.iter().any(may_approve) {
             return Err(foreseen(Refusal::NotAVoter { epoch: item.epoch.number() }, &item));
         }
         let warnings = format!("{warnings}You also APPROVE it.\n");

@@ -5,7 +5,7 @@ use super::{Act, Signable};
 use crate::describe::{self, fields, holder, list, moment, numbered, past_holder, verb};
 use crate::terminal::{escape, indent, table};
 use quorate_protocol::fleet::{Node, Order};
-use quorate_protocol::{Choice, Terms};
+use quorate_protocol::{Choice, Succession, Terms};
 
 pub fn review(items: &[Signable]) -> String {
     let parts: Vec<_> = items.iter().map(title_and_details).collect();
@@ -37,8 +37,17 @@ fn title_and_details(item: &Signable) -> (String, String) {
         Act::Propose { terms, next } => {
             facts.push(("new hash", next.hash().to_string()));
             facts.extend(times(terms));
-            let title = format!("PROPOSE epoch {} of {committee}", next.number());
-            (title, describe::rotation(epoch, next))
+            let also = if item.approve { " and APPROVE" } else { "" };
+            let title = format!("PROPOSE{also} epoch {} of {committee}", next.number());
+            let mut body =
+                describe::rotation(epoch, next) + &describe::wait(Succession::by_vote(epoch, next));
+            if let Some(recovery) = epoch.config().recovery().filter(|_| !item.approve) {
+                body += &format!(
+                    "If a guardian proposes it, it is a RECOVERY, and waits {}.\n",
+                    describe::life(recovery.delay_ms)
+                );
+            }
+            (title, body)
         }
         Act::VoteOnDecision { choice, open } => {
             let (opener, hindsight) = (&open.body.opener, item.hindsight.as_ref());
@@ -64,7 +73,8 @@ fn title_and_details(item: &Signable) -> (String, String) {
                 shout(choice),
                 next.number()
             );
-            (title, describe::rotation(epoch, next))
+            let wait = describe::wait(Succession::of(epoch, &proposal.body));
+            (title, describe::rotation(epoch, next) + &wait)
         }
         Act::Order { order: given, deadline_ms } => {
             facts.extend([

@@ -28,6 +28,9 @@ pub struct Signable {
     /// For a vote on a decision, if the committee has rotated since it opened.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hindsight: Option<Hindsight>,
+    /// For a proposal by a voter: whoever signs it in a file also approves it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub approve: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -60,7 +63,7 @@ pub enum Act {
 
 impl Signable {
     pub fn new(epoch: Arc<Epoch>, act: Act) -> Self {
-        Self { act, epoch, signatures: Vec::new(), hindsight: None }
+        Self { act, epoch, signatures: Vec::new(), hindsight: None, approve: false }
     }
 
     /// Takes `live` for the committee's live epoch, unless a later one is known.
@@ -120,7 +123,7 @@ impl Signable {
     pub fn may_sign(&self, key: &PublicKey) -> Result<(), Refusal> {
         let (member, epoch) = (self.epoch.member(key), self.epoch.number());
         let (allowed, refusal) = match &self.act {
-            Act::Found => (member.is_some(), Refusal::invalid("this key is not a founder's")),
+            Act::Found => (self.epoch.holds(key), Refusal::invalid("this key is not a founder's")),
             Act::Open { .. } => {
                 (member.is_some_and(|it| it.may_open), Refusal::NotAnOpener { epoch })
             }
@@ -130,7 +133,10 @@ impl Signable {
             Act::VoteOnProposal { choice: Choice::Withdraw, proposal } => {
                 (proposal.body.proposer == *key, Refusal::NotTheAuthor)
             }
-            Act::VoteOnProposal { proposal, .. } => (
+            Act::Propose { .. } if !self.approve => {
+                (self.epoch.may_propose(key), Refusal::NotAVoter { epoch })
+            }
+            Act::VoteOnProposal { choice: Choice::Approve | Choice::Reject, proposal } => (
                 Succession::of(&self.epoch, &proposal.body).has_a_say(key),
                 Refusal::NotAVoter { epoch },
             ),
@@ -155,8 +161,8 @@ impl Signable {
     pub fn check_complete(&self, keys: &[PublicKey]) -> Result<()> {
         let config = self.epoch.config();
         let absent = || {
-            let absent = config.members.iter().filter(|member| !keys.contains(&member.key));
-            absent.map(|member| member.name).collect::<Vec<_>>()
+            let is_absent = |key| !keys.contains(key) && self.may_sign(key).is_ok();
+            Vec::from_iter(config.holders().filter(|(_, key)| is_absent(key)).map(|(name, _)| name))
         };
         let weight = self.epoch.weight_among(keys);
         Err(usage(match self.act {
@@ -192,6 +198,10 @@ impl Signable {
     /// Takes the signatures of `other` if it is a copy of this, signed elsewhere.
     pub fn merge(&mut self, other: &Self) -> bool {
         let same = self.epoch.hash() == other.epoch.hash() && self.act == other.act;
+        // Each copy has brought approvals of its own proposal.
+        if self.approve && !self.signatures.is_empty() && !other.signatures.is_empty() {
+            return same && self.signatures == other.signatures;
+        }
         for by in other.signatures.iter().filter(|_| same) {
             if self.takes(&by.key) {
                 self.signatures.push(*by);

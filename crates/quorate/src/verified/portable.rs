@@ -7,7 +7,7 @@ use crate::files::parse_json;
 use crate::session::Session;
 use anyhow::Result;
 use quorate_protocol::fleet::RosterHistory;
-use quorate_protocol::proof::{Receipt, Trust};
+use quorate_protocol::proof::{Chain, Receipt, Trust};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
@@ -24,6 +24,15 @@ pub struct Portable<'a, T> {
 impl Session {
     pub async fn portable<'a, T>(&self, proof: &'a T, by: &Receipt) -> Result<Portable<'a, T>> {
         Ok(Portable { proof, roster: self.history_for(by).await? })
+    }
+
+    /// Each page of a chain may have come from another node.
+    pub async fn portable_chain<'a>(&self, proof: &'a Chain) -> Result<Portable<'a, Chain>> {
+        let mut roster = self.history_for(&proof.receipt).await?;
+        for page in &proof.time_receipts {
+            roster = self.history_for(&page.receipt).await?.or(roster);
+        }
+        Ok(Portable { proof, roster })
     }
 
     /// What a reader needs beside a proof with this receipt, if anything.

@@ -1,9 +1,14 @@
 //! `quorate key`.
 
-use super::replace;
+mod plan;
+mod retire;
+mod signed;
+
 use crate::exit::usage;
-use crate::session::{self, Session};
+use crate::session::{self, IN_FLIGHT, Session};
+use crate::terminal;
 use anyhow::Result;
+use futures_util::{StreamExt, stream};
 use quorate_crypto::{Algorithm, SecretKey};
 use serde_json::json;
 use std::path::PathBuf;
@@ -29,7 +34,14 @@ pub enum Command {
     ///
     /// Every member runs this same command, and so does the holder of the new key, to consent. It
     /// approves only proposals whose one change is this swap, and proposes where there is none.
-    Replace(replace::Args),
+    Replace(retire::Replace),
+    /// Propose, or approve, removing a key from every committee that holds it
+    ///
+    /// Every member runs this same command, with the same options. It first shows what it would
+    /// sign in each committee, and where the key cannot be removed.
+    Revoke(retire::Revoke),
+    /// List every founding, proposal and decision that a key has signed
+    Signed(signed::Args),
 }
 
 pub async fn run(session: &Session, command: Command) -> Result<()> {
@@ -55,8 +67,21 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
                 spec.map_or_else(|| session.public_key(), |spec| session::public_key(&spec))?;
             session.print(&json!({"key": key}), || key.to_string())
         }
-        Command::Replace(args) => replace::run(session, args).await,
+        Command::Replace(args) => retire::replace(session, args).await,
+        Command::Revoke(args) => retire::revoke(session, args).await,
+        Command::Signed(args) => signed::run(session, args).await,
     }
+}
+
+/// Works on many committees at once, with progress, and keeps their order.
+async fn each<T, F: Future>(
+    what: &str,
+    items: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>,
+    work: impl FnMut(T) -> F,
+) -> Vec<F::Output> {
+    let items = items.into_iter();
+    let progress = terminal::progress(what, Some(items.len()));
+    stream::iter(items).map(work).buffered(IN_FLIGHT).inspect(|_| progress.inc(1)).collect().await
 }
 
 fn new_passphrase() -> Result<String> {

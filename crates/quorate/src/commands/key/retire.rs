@@ -1,0 +1,258 @@
+//! `quorate key replace` and `key revoke`: one change, in every committee that holds the old key.
+//!
+//! Committees share nothing, so each has its own [`Plan`] and its own result. A plan looks at what
+//! is pending before it proposes, which makes the command safe to run again and the same for everyone.
+
+use super::each;
+use super::plan::{Goal, Plan, Planner};
+use crate::commands::{all_reached, nothing};
+use crate::describe::{self, count};
+use crate::exit::{self, usage};
+use crate::session::Session;
+use crate::signing::{Act, Done, Offline, Signable};
+use crate::{edits, terminal};
+use anyhow::Result;
+use quorate_crypto::PublicKey;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{Millis, Name};
+use serde_json::{Value, json};
+
+#[derive(clap::Args)]
+pub struct Replace {
+    /// The public key to retire
+    #[arg(value_parser = quorate_keys::read_public_key)]
+    old: PublicKey,
+    /// The public key that takes its seats
+    #[arg(value_parser = quorate_keys::read_public_key)]
+    new: PublicKey,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+pub struct Revoke {
+    /// The public key to remove
+    #[arg(value_parser = quorate_keys::read_public_key)]
+    old: PublicKey,
+    /// Also freeze each committee; one with a time lock freezes first, since that does not wait
+    #[arg(long)]
+    freeze: bool,
+    /// Also reject the open decisions that the key opened
+    #[arg(long)]
+    reject_opened: bool,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+struct Common {
+    /// How long new proposals stay open [default: 3d]
+    #[arg(long, value_name = "DURATION", value_parser = edits::millis)]
+    life: Option<Millis>,
+    #[command(flatten)]
+    offline: Offline,
+}
+
+pub async fn replace(session: &Session, Replace { old, new, common }: Replace) -> Result<()> {
+    if old == new {
+        return Err(usage("the two keys are the same"));
+    }
+    run(session, old, Goal::Replace { new }, &common).await
+}
+
+pub async fn revoke(session: &Session, args: Revoke) -> Result<()> {
+    let Revoke { old, freeze, reject_opened, common } = args;
+    run(session, old, Goal::Revoke { freeze, reject_opened }, &common).await
+}
+
+/// What became of one committee's plan.
+struct Report {
+    plan: Plan,
+    /// Nothing if there was no proposal to sign.
+    rotation: Option<Result<Done>>,
+    rejections: Vec<Result<Done>>,
+}
+
+async fn run(session: &Session, old: PublicKey, goal: Goal, common: &Common) -> Result<()> {
+    let Common { life, offline } = common;
+    let keys = offline.out.is_none().then(|| session.signing_keys()).transpose()?;
+    let planner = Planner { session, old, goal, keys, life: *life, offline };
+    let holders = session.client()?.committees(Some(old)).await?;
+    let names: Vec<_> = holders.epochs.iter().map(|epoch| epoch.committee()).collect();
+    let plans = each("checking committees", &names, |name| planner.plan(*name)).await;
+    let signing = review(&planner, &plans.iter().flatten().collect::<Vec<_>>());
+    if let Some(path) = &offline.out {
+        let items =
+            plans.iter().flatten().flat_map(|plan| plan.votes.iter().chain(&plan.rejections));
+        match items.cloned().collect::<Vec<_>>().as_slice() {
+            [] => session.print(&json!({"items": 0}), || "there is nothing to sign".into())?,
+            items => session.write_unsigned(path, items)?,
+        }
+        for (name, why) in
+            names.iter().zip(&plans).filter_map(|(name, it)| Some((name, it.as_ref().err()?)))
+        {
+            terminal::note(format!("{name} {}: {why:#}", exit::label(why)));
+        }
+        all_reached(&holders.unreachable)?;
+        let code = |plan: &Result<Plan>| plan.as_ref().map_or_else(exit::code, Plan::code);
+        return exit::conclude(plans.iter().map(code));
+    }
+    if signing > 0 {
+        session.confirm(&format!("Sign in {}?", count(signing, "committee")))?;
+    }
+    let reports = each("signing", plans, async |plan| Ok(carry_out(&planner, plan?).await)).await;
+
+    let rows = || names.iter().zip(&reports);
+    let json = rows().map(|(name, report): (_, &Result<Report>)| match report {
+        Ok(report) => report.json(*name),
+        Err(why) => json!({"committee": name, "failure": exit::to_json(why)}),
+    });
+    let json = json!({"results": json.collect::<Vec<_>>(), "unreachable": holders.unreachable});
+    session.print(&json, || {
+        let lines = rows().map(|(name, report)| match report {
+            Ok(report) => report.text(*name),
+            Err(why) => failed(*name, why),
+        });
+        match names.len() {
+            0 => nothing("no committee holds the old key", &holders.unreachable).into(),
+            _ => lines.collect(),
+        }
+    })?;
+    all_reached(&holders.unreachable)?;
+    exit::conclude(reports.iter().filter_map(|report| match report {
+        Ok(report) => report.code(),
+        Err(why) => Some(exit::code(why)),
+    }))
+}
+
+/// Shows the plans, and returns how many have something to sign.
+fn review(planner: &Planner<'_>, plans: &[&Plan]) -> usize {
+    let row = |plan: &&Plan| {
+        let live = &*plan.live;
+        [
+            live.committee().to_string(),
+            format!("genesis {:.12}", live.genesis()),
+            format!("epoch {} -> {}", live.number(), live.number() + 1),
+            format!("{}'s seat", describe::holder(&planner.old, [live])),
+            plan.summary(),
+        ]
+    };
+    let is_idle = |plan: &Plan| plan.votes.is_empty() && plan.rejections.is_empty();
+    let rows: Vec<_> = plans.iter().filter(|plan| !is_idle(plan)).map(row).collect();
+    let warnings: String = plans.iter().map(|plan| &*plan.warnings).collect();
+    let signing = rows.len();
+    if signing == 0 {
+        warnings.lines().for_each(terminal::note);
+        return 0;
+    }
+    let title = match planner.goal {
+        Goal::Replace { new } => {
+            format!("REPLACE {}\n   WITH {new}\nand change nothing else, in:", planner.old)
+        }
+        Goal::Revoke { .. } => format!("REVOKE {}\nin:", planner.old),
+    };
+    terminal::note(format!("{title}\n{}{warnings}", terminal::indent(&terminal::table(rows))));
+    signing
+}
+
+async fn carry_out(planner: &Planner<'_>, plan: Plan) -> Report {
+    let mut rejections = Vec::new();
+    for item in &plan.rejections {
+        rejections.push(sign_and_submit(planner, item.clone()).await);
+    }
+    let mut rotation = vote(planner, &plan.votes).await;
+    // The removal names the frozen epoch, so nobody could propose it before.
+    if let Some(Ok(freeze)) = rotation.take_if(|it| plan.removal_follows && is_executed(it)) {
+        let next = planner.plan(plan.live.committee()).await;
+        let removal = match next {
+            Ok(next) => vote(planner, &next.votes).await,
+            Err(why) => Some(Err(why)),
+        };
+        rotation = Some(Ok(match removal {
+            Some(Ok(removal)) => removal,
+            failed => Done { setback: failed.and_then(Result::err), ..freeze },
+        }));
+    }
+    Report { plan, rotation, rejections }
+}
+
+fn is_executed(result: &Result<Done>) -> bool {
+    result.as_ref().is_ok_and(|done| done.outcome() == Some(Outcome::Executed))
+}
+
+/// The result of the proposal that passed, or else of the last that took a signature of ours.
+async fn vote(planner: &Planner<'_>, items: &[Signable]) -> Option<Result<Done>> {
+    let mut result: Option<Result<Done>> = None;
+    for item in items {
+        result = Some(match (result, sign_and_submit(planner, item.clone()).await) {
+            (_, done) if is_executed(&done) => return Some(done),
+            (_, Ok(done)) if done.is_waiting() => return Some(Ok(done)),
+            (Some(Ok(done)), Err(why)) => Ok(Done { setback: Some(why), ..done }),
+            (Some(Err(earlier)), Err(_)) if exit::code(&earlier) == exit::UNKNOWN => Err(earlier),
+            (_, latest) => latest,
+        });
+    }
+    result
+}
+
+async fn sign_and_submit(planner: &Planner<'_>, mut item: Signable) -> Result<Done> {
+    let session = planner.session;
+    if !matches!(item.act, Act::Propose { .. }) {
+        session.sign_confirmed(&mut item)?;
+        return session.submit_one(&item).await;
+    }
+    let voters = session.signers()?.iter().filter(|it| item.may_sign(&it.public_key()).is_ok());
+    if let Some(proposer) = voters.min_by_key(|signer| signer.public_key() == planner.old) {
+        item.sign(proposer.as_ref())?;
+    }
+    Ok(session.approve_own(session.submit_one(&item).await?).await)
+}
+
+fn failed(committee: Name, why: &anyhow::Error) -> String {
+    format!("{committee} {}: {why:#}\n", exit::label(why))
+}
+
+impl Report {
+    fn results(&self) -> impl Iterator<Item = &Result<Done>> {
+        self.rotation.iter().chain(&self.rejections)
+    }
+
+    /// Nothing if there was nothing to do.
+    fn code(&self) -> Option<u8> {
+        let codes = self.results().map(|it| it.as_ref().map_or_else(exit::code, Done::code));
+        let codes: Vec<_> = codes.chain(self.plan.obstacle.as_ref().map(exit::code)).collect();
+        (!codes.is_empty()).then(|| exit::overall(codes))
+    }
+
+    fn json(&self, committee: Name) -> Value {
+        let result = |result: &Result<Done>| match result {
+            Ok(done) => done.json(),
+            Err(why) => json!({"committee": committee, "failure": exit::to_json(why)}),
+        };
+        let skipped = || json!({"committee": committee, "skipped": self.plan.skipped});
+        let mut json = self.rotation.as_ref().map_or_else(skipped, result);
+        json["frozen"] = self.plan.live.config().frozen.into();
+        json["lingering"] = json!(self.plan.lingering);
+        if !self.rejections.is_empty() {
+            json["rejections"] = self.rejections.iter().map(result).collect();
+        }
+        if let Some(why) = &self.plan.obstacle {
+            json["cannot"] = format!("{why:#}").into();
+        }
+        json
+    }
+
+    fn text(&self, committee: Name) -> String {
+        let line =
+            |it: &Result<Done>| it.as_ref().map_or_else(|why| failed(committee, why), Done::text);
+        let mut text: String = self.results().map(line).collect();
+        match &self.plan.obstacle {
+            Some(why) => text += &failed(committee, why),
+            None if self.rotation.is_none() => {
+                text += &format!("{committee} is skipped: {}\n", self.plan.skipped);
+            }
+            None => {}
+        }
+        text
+    }
+}

@@ -1,0 +1,168 @@
+//! `quorate key signed`: everything that the service holds with one key's signature.
+
+use super::each;
+use crate::commands::{all_reached, missing_from_list, nothing};
+use crate::describe::{self, short, verb};
+use crate::session::Session;
+use crate::verified::{chain_error, epoch_in};
+use crate::{edits, hindsight, terminal};
+use anyhow::Result;
+use quorate_crypto::PublicKey;
+use quorate_protocol::proof::Chain;
+use quorate_protocol::reply::{Cast, DecisionView, Gap, Outcome};
+use quorate_protocol::{Choice, Endorsement, EpochNumber, Id, Link, MAX_PAGE, Millis, Name};
+use serde::Serialize;
+use serde_json::json;
+use std::collections::BTreeMap;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The public key
+    #[arg(value_name = "KEY", value_parser = quorate_keys::read_public_key)]
+    signer: PublicKey,
+    /// Look only in these [default: every committee]
+    #[arg(value_name = "COMMITTEE", value_parser = edits::name)]
+    committees: Vec<Name>,
+}
+
+#[derive(Serialize)]
+struct Row {
+    committee: Name,
+    kind: &'static str,
+    id: Option<Id>,
+    /// The epoch that it founded, proposed or captured.
+    epoch: EpochNumber,
+    /// When a decision opened or an epoch was activated. For a proposal that did not execute, the
+    /// time by which it had to be submitted.
+    time_ms: Option<Millis>,
+    signed: Vec<&'static str>,
+    outcome: Outcome,
+}
+
+pub async fn run(session: &Session, Args { signer, mut committees }: Args) -> Result<()> {
+    let mut unreachable = Vec::new();
+    if committees.is_empty() {
+        let all = session.client()?.committees(None).await?;
+        committees.extend(all.epochs.iter().map(|epoch| epoch.committee()));
+        unreachable = all.unreachable;
+    }
+    let (mut rows, mut gaps) = (Vec::new(), BTreeMap::new());
+    let found = each("reading histories", &committees, |name| search(session, *name, &signer));
+    for (name, found) in committees.iter().zip(found.await) {
+        let (more, missing) = found?;
+        rows.extend(more);
+        gaps.extend(Some((*name, missing)).filter(|(_, missing)| !missing.is_empty()));
+    }
+    rows.sort_by_key(|row| row.time_ms);
+    session.print(&json!({"signed": rows, "gaps": gaps, "unreachable": unreachable}), || {
+        let cells = |row: &Row| {
+            [
+                row.time_ms.map_or("not recorded".into(), describe::time),
+                row.committee.to_string(),
+                row.kind.into(),
+                row.id.map(short).unwrap_or_default(),
+                row.epoch.to_string(),
+                row.signed.join(", "),
+                row.outcome.to_string(),
+            ]
+        };
+        let headings = ["TIME", "COMMITTEE", "KIND", "ID", "EPOCH", "SIGNED", "OUTCOME"];
+        let empty = nothing("this key has signed nothing that is kept", &unreachable);
+        let missing = gaps.iter().map(|(name, gaps)| (name, missing_from_list(gaps)));
+        let missing = missing.filter(|(_, text)| !text.is_empty());
+        terminal::listing(headings, rows.iter().map(cells), empty)
+            + &missing.map(|(name, text)| format!("{name}: {text}")).collect::<String>()
+    })?;
+    all_reached(&unreachable)
+}
+
+/// A key that a committee never held may still have consented to a proposal that failed, so every
+/// history is read.
+async fn search(
+    session: &Session,
+    committee: Name,
+    key: &PublicKey,
+) -> Result<(Vec<Row>, Vec<Gap>)> {
+    let client = session.client()?;
+    let (mut decisions, mut proposals, mut after) = (Vec::new(), Vec::new(), None);
+    let choices = |votes: &[Cast]| -> Vec<_> {
+        votes.iter().filter(|cast| cast.key == *key).map(|cast| verb(cast.choice)).collect()
+    };
+    let chain = client.chain_with_times(committee).await.map_err(chain_error)?;
+    let opened = |view: &DecisionView| {
+        let captured = epoch_in(&chain, view.tally.epoch);
+        captured.and_then(|it| hindsight::opener(view, it)).is_some_and(|it| it.key == *key)
+    };
+    let gaps = loop {
+        let page = client.history(committee, after, MAX_PAGE).await?;
+        let rows = page.decisions.iter().map(|view| Row {
+            committee,
+            kind: "decision",
+            id: Some(view.id),
+            epoch: view.tally.epoch,
+            time_ms: Some(view.opened_ms),
+            signed: opened(view)
+                .then_some("open")
+                .into_iter()
+                .chain(choices(&view.votes))
+                .collect(),
+            outcome: view.tally.outcome,
+        });
+        decisions.extend(rows.filter(|row| !row.signed.is_empty()));
+        proposals.extend(page.proposals.iter().map(|view| {
+            let body = &view.proposal.body;
+            let proposed = (body.proposer == *key).then_some("propose");
+            Row {
+                committee,
+                kind: "proposal",
+                id: Some(view.id),
+                epoch: body.next.number(),
+                time_ms: Some(body.terms.submit_by_ms),
+                signed: proposed.into_iter().chain(choices(&view.votes)).collect(),
+                outcome: view.outcome,
+            }
+        }));
+        proposals.retain(|row| !row.signed.is_empty());
+        after = page.next;
+        if after.is_none() {
+            break page.gaps;
+        }
+    };
+    // The chain outlasts the history, and has the times. The history also has rejections.
+    for link in links(&chain, key) {
+        match proposals.iter_mut().find(|row| row.id == link.id) {
+            Some(row) => row.time_ms = link.time_ms,
+            None => decisions.extend(Some(link).filter(|row| !row.signed.is_empty())),
+        }
+    }
+    decisions.append(&mut proposals);
+    Ok((decisions, gaps))
+}
+
+fn links<'a>(chain: &'a Chain, key: &'a PublicKey) -> impl Iterator<Item = Row> + 'a {
+    chain.links.iter().map(move |link| {
+        let is_among = |all: &[Endorsement]| all.iter().any(|by| by.key == *key);
+        let (kind, id, deeds) = match &**link {
+            Link::Genesis { founders, .. } => {
+                ("genesis", None, vec![("found", is_among(founders))])
+            }
+            Link::Rotation { proposal, approvals, wait, .. } => {
+                let deeds = vec![
+                    ("propose", proposal.body.proposer == *key),
+                    (verb(Choice::Approve), is_among(approvals)),
+                    (verb(Choice::Veto), wait.as_ref().is_some_and(|it| is_among(&it.vetoes))),
+                ];
+                ("proposal", Some(proposal.body.id()), deeds)
+            }
+        };
+        Row {
+            committee: link.epoch().committee(),
+            kind,
+            id,
+            epoch: link.epoch().number(),
+            time_ms: link.activated_ms(),
+            signed: deeds.into_iter().filter_map(|(deed, did)| did.then_some(deed)).collect(),
+            outcome: Outcome::Executed,
+        }
+    })
+}
