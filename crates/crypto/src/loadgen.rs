@@ -76,7 +76,11 @@ pub fn sign_many(jobs: &[(&ThrowawayKey, &[u8])]) -> Vec<Signature> {
         })
         .unzip();
     let parts = jobs.iter().zip(nonces).zip(challenges(Engine::chosen(), &transcripts));
-    parts.map(|(((key, _), nonce), challenge)| key.finish(nonce, challenge)).collect()
+    parts
+        .map(|(((key, _), nonce), challenge)| {
+            key.finish(nonce, Scalar::from_bytes_mod_order(challenge))
+        })
+        .collect()
 }
 
 #[cfg(test)]

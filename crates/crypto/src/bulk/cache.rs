@@ -1,67 +1,124 @@
 //! The tables of keys that have signed lately, within a budget of bytes.
 //!
-//! Keys queue for eviction in the order they came, and one that was used since its last turn goes
-//! to the back. So a flood of keys that sign once mostly evicts itself.
+//! A hand goes round the slots to evict, and spares one that was used since it last came by. So a
+//! flood of keys that sign once mostly evicts itself.
+//!
+//! The tables are far larger than the CPU's cache, and each signature reads most of one. So they lie
+//! side by side on huge pages, and the index holds only slot numbers, to be small enough to stay warm.
 
 use super::Bytes;
-use std::collections::VecDeque;
+use crate::engine::prefetch;
+use bytemuck::Pod;
+use hashbrown::HashTable;
+use memmap2::MmapMut;
+use std::hash::BuildHasher;
+use std::marker::PhantomData;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-/// A key's share of the map and the queue when both have just doubled, and of the allocator.
-const BOOKKEEPING_BYTES: usize = 256;
+/// A key's share of the index and the owners when both have just doubled.
+const BOOKKEEPING_BYTES: usize = 96;
 /// Bounds the work of one eviction, which runs under the write lock.
 const MAX_KEYS_SPARED: usize = 32;
+const CHUNK_BYTES: usize = 16 << 20;
 
 pub(super) struct Cache<Table> {
-    entries: foldhash::HashMap<Bytes, Entry<Table>>,
-    queue: VecDeque<Bytes>,
+    index: HashTable<u32>,
+    hasher: foldhash::fast::RandomState,
+    /// By slot.
+    owners: Vec<Owner>,
+    chunks: Vec<MmapMut>,
+    hand: usize,
     capacity: usize,
+    tables: PhantomData<Table>,
 }
 
-struct Entry<Table> {
-    table: Box<Table>,
+struct Owner {
+    key: Bytes,
     used: AtomicBool,
 }
 
-impl<Table> Cache<Table> {
+impl<Table: Pod> Cache<Table> {
+    const PER_CHUNK: usize = CHUNK_BYTES / size_of::<Table>();
+
     pub fn new(bytes: usize) -> Self {
-        let capacity = bytes / (size_of::<Table>() + BOOKKEEPING_BYTES);
-        Self { entries: Default::default(), queue: VecDeque::new(), capacity }
+        let capacity = (bytes / (size_of::<Table>() + BOOKKEEPING_BYTES)).min(u32::MAX as usize);
+        let (index, hasher, owners, chunks, tables) = Default::default();
+        Self { index, hasher, owners, chunks, hand: 0, capacity, tables }
     }
 
     pub fn len(&self) -> usize {
-        self.entries.len()
+        self.owners.len()
+    }
+
+    /// Starts to fetch what [`Self::get`] will most likely compare `key` with.
+    pub fn prefetch(&self, key: &Bytes) {
+        if let Some(&slot) = self.index.find(self.hasher.hash_one(key), |_| true) {
+            prefetch(&self.owners[slot as usize].key);
+        }
     }
 
     pub fn get(&self, key: &Bytes) -> Option<&Table> {
-        let entry = self.entries.get(key)?;
+        let slot = self.slot_of(key)?;
+        let used = &self.owners[slot].used;
         // Writing every time would bounce a hot key's cache line between cores.
-        if !entry.used.load(Relaxed) {
-            entry.used.store(true, Relaxed);
+        if !used.load(Relaxed) {
+            used.store(true, Relaxed);
         }
-        Some(&entry.table)
+        Some(bytemuck::from_bytes(&self.chunks[slot / Self::PER_CHUNK][Self::place(slot)]))
     }
 
-    pub fn admit(&mut self, tables: impl IntoIterator<Item = (Bytes, Box<Table>)>) {
-        for (key, table) in tables {
-            // Another thread may have met the same key at the same time.
-            if self.entries.insert(key, Entry { table, used: AtomicBool::new(false) }).is_none() {
-                self.queue.push_back(key);
-            }
-            if self.len() > self.capacity {
-                self.evict();
-            }
-        }
+    fn slot_of(&self, key: &Bytes) -> Option<usize> {
+        let owns = |slot: &u32| self.owners[*slot as usize].key == *key;
+        self.index.find(self.hasher.hash_one(key), owns).map(|slot| *slot as usize)
     }
 
-    fn evict(&mut self) {
+    fn place(slot: usize) -> std::ops::Range<usize> {
+        let start = slot % Self::PER_CHUNK * size_of::<Table>();
+        start..start + size_of::<Table>()
+    }
+
+    pub fn admit(&mut self, key: Bytes, table: &Table) {
+        // Another thread may have met the same key at the same time.
+        if self.slot_of(&key).is_some() {
+            return;
+        }
+        let Some(slot) = self.grow().or_else(|| self.evict()) else { return };
+        self.owners[slot] = Owner { key, used: AtomicBool::new(false) };
+        self.chunks[slot / Self::PER_CHUNK][Self::place(slot)]
+            .copy_from_slice(bytemuck::bytes_of(table));
+        let hash = |slot: &u32| self.hasher.hash_one(self.owners[*slot as usize].key);
+        self.index.insert_unique(hash(&(slot as u32)), slot as u32, hash);
+    }
+
+    /// A new slot, if there is memory for one.
+    fn grow(&mut self) -> Option<usize> {
+        let slot = Some(self.len()).filter(|slot| *slot < self.capacity)?;
+        if slot / Self::PER_CHUNK == self.chunks.len() {
+            let chunk = MmapMut::map_anon(CHUNK_BYTES).ok()?;
+            // A node with few keys must stay small. It is only advice, which a kernel may refuse.
+            #[cfg(target_os = "linux")]
+            if slot > 0 {
+                let _ = chunk.advise(memmap2::Advice::HugePage);
+            }
+            self.chunks.push(chunk);
+        }
+        self.owners.push(Owner { key: Bytes::default(), used: AtomicBool::new(false) });
+        Some(slot)
+    }
+
+    fn evict(&mut self) -> Option<usize> {
+        let len = Some(self.len()).filter(|len| *len > 0)?;
         for _ in 0..MAX_KEYS_SPARED {
-            if !self.entries[&self.queue[0]].used.swap(false, Relaxed) {
+            if !std::mem::take(self.owners[self.hand].used.get_mut()) {
                 break;
             }
-            self.queue.rotate_left(1);
+            self.hand = (self.hand + 1) % len;
         }
-        self.entries.remove(&self.queue.pop_front().expect("more keys than the capacity"));
+        let slot = self.hand;
+        self.hand = (slot + 1) % len;
+        let hash = self.hasher.hash_one(self.owners[slot].key);
+        self.index.find_entry(hash, |it| *it as usize == slot).expect("an indexed slot").remove();
+        Some(slot)
     }
 }
 
@@ -73,10 +130,25 @@ mod tests {
     fn a_key_in_use_outlives_a_flood_of_strangers() {
         let mut cache = Cache::new(10 * (1 + BOOKKEEPING_BYTES));
         for n in 0..=u8::MAX {
-            cache.admit([([n; 32], Box::new(n)), ([n; 32], Box::new(n))]);
+            (0..2).for_each(|_| cache.admit([n; 32], &n));
             assert_eq!(cache.get(&[0; 32]), Some(&0));
             assert_eq!(cache.len(), 10.min(usize::from(n) + 1));
-            assert_eq!(cache.queue.len(), cache.len());
+            assert_eq!(cache.index.len(), cache.len());
+        }
+        let kept = (0..=u8::MAX).filter_map(|n| Some((n, *cache.get(&[n; 32])?)));
+        assert_eq!(kept.filter(|(key, table)| key == table).count(), 10);
+    }
+
+    #[test]
+    fn tables_in_later_chunks_are_their_own() {
+        const WORDS: usize = 300_000;
+        let mut cache = Cache::<[u64; WORDS]>::new(usize::MAX);
+        let keys = 0..2 * Cache::<[u64; WORDS]>::PER_CHUNK as u8 + 1;
+        for n in keys.clone() {
+            cache.admit([n; 32], vec![n.into(); WORDS][..].try_into().unwrap());
+        }
+        for n in keys {
+            assert!(cache.get(&[n; 32]).unwrap().iter().all(|word| *word == u64::from(n)));
         }
     }
 }

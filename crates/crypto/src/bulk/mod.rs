@@ -90,22 +90,35 @@ impl BulkVerifier {
         let (places, transcripts): (Vec<_>, Vec<_>) = (claims.iter().enumerate())
             .filter_map(|(place, claim)| Some((place, ordinary(claim)?)))
             .unzip();
+        let mut cache = self.read();
+        transcripts.iter().for_each(|transcript| cache.prefetch(transcript.key));
         let challenges = challenges(self.engine, &transcripts);
+        let mut tables = tables_of(&cache, &transcripts);
 
         // Building a table costs little more than one verification without it, so there is no
         // path without it. No lock is held meanwhile.
-        let strangers = self.strangers(&transcripts);
-        let mut fresh = self.engine.0.prepare(&strangers);
+        let lacking = transcripts.iter().zip(&tables).filter(|(_, table)| table.is_none());
+        let mut strangers: Vec<_> = lacking.map(|(transcript, _)| *transcript.key).collect();
+        strangers.sort_unstable();
+        strangers.dedup();
+        let mut fresh = Vec::new();
+        if !strangers.is_empty() {
+            drop(cache);
+            fresh = self.engine.0.prepare(&strangers);
+            cache = self.read();
+            tables = tables_of(&cache, &transcripts);
+        }
 
-        let cache = self.read();
         let mut pending = Vec::with_capacity(places.len());
         let mut equations = Vec::with_capacity(places.len());
-        for ((place, transcript), k) in places.into_iter().zip(&transcripts).zip(challenges) {
+        for (((place, transcript), k), table) in
+            places.into_iter().zip(&transcripts).zip(challenges).zip(tables)
+        {
             let stranger = strangers.binary_search(transcript.key).ok();
-            let table = stranger.map_or_else(|| cache.get(transcript.key), |i| fresh[i].as_deref());
             // No table means a key off the curve, or one evicted a moment ago.
-            if let Some(key) = table.filter(|_| is_short(k.as_bytes())) {
-                equations.push(Equation { s: *halves(&claims[place]).1, k: k.to_bytes(), key });
+            let table = stranger.map_or(table, |i| fresh[i].as_deref());
+            if let Some(key) = table.filter(|_| is_short(&k)) {
+                equations.push(Equation { s: *halves(&claims[place]).1, k, key });
                 pending.push((place, transcript.r, stranger));
             }
         }
@@ -123,7 +136,8 @@ impl BulkVerifier {
             }
         }
         if !proven.is_empty() {
-            self.cache.write().expect("no panic under the lock").admit(proven);
+            let mut cache = self.cache.write().expect("no panic under the lock");
+            proven.into_iter().for_each(|(key, table)| cache.admit(key, &table));
         }
         verdicts
     }
@@ -131,16 +145,13 @@ impl BulkVerifier {
     fn read(&self) -> std::sync::RwLockReadGuard<'_, Cache<KeyTable>> {
         self.cache.read().expect("no panic under the lock")
     }
+}
 
-    /// The keys that have no table, sorted and distinct.
-    fn strangers(&self, transcripts: &[Transcript<'_>]) -> Vec<Bytes> {
-        let cache = self.read();
-        let keys = transcripts.iter().map(|transcript| *transcript.key);
-        let mut strangers: Vec<_> = keys.filter(|key| cache.get(key).is_none()).collect();
-        strangers.sort_unstable();
-        strangers.dedup();
-        strangers
-    }
+fn tables_of<'a>(
+    cache: &'a Cache<KeyTable>,
+    transcripts: &[Transcript<'_>],
+) -> Vec<Option<&'a KeyTable>> {
+    transcripts.iter().map(|transcript| cache.get(transcript.key)).collect()
 }
 
 /// Asks for `[s]B - [k]A`. Both scalars are [`is_short`].

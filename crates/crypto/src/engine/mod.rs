@@ -114,7 +114,7 @@ impl<F: Field> Curve for F {
 /// Starts to bring `bytes` into the CPU's cache, where stable Rust has a way to ask.
 #[inline(always)]
 #[allow(unsafe_code)]
-fn prefetch(bytes: &Bytes) {
+pub(crate) fn prefetch(bytes: &Bytes) {
     cfg_select! {
         target_arch = "x86_64" => {
             use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};

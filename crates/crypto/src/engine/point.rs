@@ -26,8 +26,8 @@ struct Extended<F: Field> {
 }
 
 /// One point as a table holds it: (y + x)/2, (y - x)/2 and dxy. The halves spare a doubling of Z.
-#[derive(Clone, Copy, Default)]
-#[repr(align(32))]
+#[derive(Clone, Copy, Default, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C, align(32))]
 pub struct Row(pub [Bytes; 3]);
 
 impl<F: Field> Point<F> {
