@@ -23,7 +23,7 @@ and the question is how little that can cost.
 ## The protocol
 
 Approval and rejection exclude each other by signatures, so they need no help. Everything else is tied to the ledger by a *mark*,
-a record that names the log entry which appended it. The rules are in `rules/src/book/{endings,recovery}.rs`. Each has a schedule
+a record that names the log entry which appended it. The rules are in `shard/src/state/{endings,recovery}.rs`. Each has a schedule
 that needs it, in `sim/tests/scripts/rollbacks.rs`, and [the model](rollback-model.md) finds a counterexample without it.
 
 | Rule | Without it |
@@ -68,8 +68,10 @@ something, put the copy back. It starts generation 5 again, and the approval rea
 | **The clock's milliseconds, skipping used values** | Never within 65 s, then 1 in 65,535. More often if a restored machine repeats its clock |
 | More bits | Would change how an id is computed, and so break every client |
 
-The founding stays at 0, because programs and examples assume it. A fleet with every disk empty can therefore run an old request
-again, if somebody also sends the old founding again.
+The founding stays at 0, because programs and examples assume it. A fleet with every disk empty could therefore run an old request
+again, if somebody also sent the old founding again. The docs called that impossible to close, and the independent check's author
+pointed out that it is not: each node keeps a small file outside its data directory. That file now says whether the node has lost a
+disk, and a founding with such a replica takes a generation from the clock.
 
 ## What was given up
 

@@ -38,6 +38,7 @@ pub(crate) struct Host {
     pub handing_over: bool,
     /// Set while a base is damaged that no peer has. Only another leader can refill a follower then.
     pub lacks_a_base: bool,
+    pub has_lost_data: bool,
 }
 
 impl Host {
@@ -62,6 +63,7 @@ impl Host {
             disk_is_low: self.disk.is_low,
             is_handing_over: self.handing_over,
             lacks_a_base: self.lacks_a_base,
+            has_lost_data: self.has_lost_data,
             may_seal: self.may_seal,
         }
     }
@@ -110,6 +112,7 @@ impl Host {
         Vitals {
             wall_ms: self.now.wall_ms,
             disk_low: self.disk.is_low,
+            has_lost_data: self.has_lost_data,
             stopping: self.handing_over || self.lacks_a_base,
         }
     }

@@ -116,6 +116,7 @@ impl Core {
                 elections_won: 0,
                 handing_over: false,
                 lacks_a_base: false,
+                has_lost_data: false,
             },
             shards: Shards::new(),
             fleet: Fleet::default(),
@@ -195,6 +196,11 @@ impl Core {
             repairs.has_news |= host.health().damaged > 0;
             Ok(())
         });
+    }
+
+    /// Reports that this node has once lost a data directory. Call it before the first step.
+    pub fn admit_loss_of_data(&mut self) {
+        self.host.has_lost_data = true;
     }
 
     /// Starts to give up every leadership, before a planned stop. [`Metrics::leading`] tells when it has.

@@ -55,6 +55,10 @@ impl Node {
         self.report.lock().expect("no holder panics")
     }
 
+    pub fn has_lost_data(&self) -> bool {
+        self.known.borrow().has_lost_data
+    }
+
     /// Why the node is not ready, in one word.
     pub fn unready(&self) -> Option<&'static str> {
         let report = self.report();

@@ -119,12 +119,15 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
     let contacts: Vec<_> = config.contacts.as_deref().map_or(Ok(Vec::new()), read_json)?;
     let [peer_address, client_address] = addresses(config, key.public_key(), &charter, &contacts)?;
     let network = charter.network();
+    let is_empty = data_dir::is_unclaimed(&config.data_dir);
     let disk = Arc::new(data_dir::open(&config.data_dir, network, id)?);
 
     let cache = config.verifier_cache_mib.map(|mib| (mib as usize) << 20);
     let cache = cache.unwrap_or(BulkVerifier::DEFAULT_CACHE_BYTES);
     let peers_file = config.peers_file.clone().unwrap_or(known_peers::default_path(&args.config));
-    let known = watch::Sender::new(KnownPeers::load(&peers_file, network, id));
+    let mut known = KnownPeers::load(&peers_file, network, id);
+    known.note_start(&peers_file, is_empty);
+    let known = watch::Sender::new(known);
     let node = Arc::new(Node::new(config.id, BulkVerifier::new(cache), known.subscribe()));
     tokio::spawn(known_peers::keep_saved(peers_file, known.subscribe()));
     tokio::spawn(tell_of_removal(known.subscribe()));

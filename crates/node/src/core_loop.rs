@@ -80,6 +80,9 @@ impl EventLoop {
 
     async fn serve(&mut self, lanes: &Lanes) -> Result<(), Stop> {
         let mut core = self.open().await?;
+        if self.node.has_lost_data() {
+            core.admit_loss_of_data();
+        }
         let (mut inputs, mut next_report_ms) = (Vec::new(), 0);
         loop {
             let (now, woke) = (self.clock.now(), Instant::now());

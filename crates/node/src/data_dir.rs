@@ -14,6 +14,11 @@ const OWNER: &str = "owner";
 /// would take newer records for damage, and set them aside.
 const FORMAT: u32 = 2;
 
+/// Whether no node has claimed the directory.
+pub fn is_unclaimed(dir: &Path) -> bool {
+    !dir.join(OWNER).exists()
+}
+
 /// Creates and locks the directory, and makes it private. Another node's state would make two replicas of one.
 pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
     let attempt = || {

@@ -69,11 +69,24 @@ pub struct KnownPeers {
     /// This node is out for good, by its own roster or by a peer's word.
     pub removed: bool,
     pub admitted: Admitted,
+    /// The node has had a data directory.
+    #[serde(default)]
+    has_started: bool,
+    /// It has lost one. So a shard that finds no history anywhere may still have had one.
+    #[serde(default)]
+    pub has_lost_data: bool,
 }
 
 impl KnownPeers {
     pub fn none(network: Hash, node: NodeId) -> Self {
-        Self { network, node, removed: false, admitted: Admitted::default() }
+        Self {
+            network,
+            node,
+            removed: false,
+            admitted: Admitted::default(),
+            has_started: false,
+            has_lost_data: false,
+        }
     }
 
     /// A file that is damaged, or another node's, is passed over: the replica knows as much
@@ -86,6 +99,21 @@ impl KnownPeers {
             None => {}
         }
         Self::none(network, node)
+    }
+
+    /// Must come before the node writes to its data directory, which `is_empty` or not.
+    pub fn note_start(&mut self, path: &Path, is_empty: bool) {
+        let before = self.clone();
+        self.has_lost_data |= std::mem::replace(&mut self.has_started, true) && is_empty;
+        if *self != before {
+            self.save_or_warn(path);
+        }
+    }
+
+    fn save_or_warn(&self, path: &Path) {
+        if let Err(error) = self.save(path) {
+            warn!("{error:#}; set `peers_file`, or a lost disk may let removed nodes back in");
+        }
     }
 
     fn save(&self, path: &Path) -> Result<()> {
@@ -127,12 +155,7 @@ pub async fn keep_saved(path: PathBuf, mut known: watch::Receiver<KnownPeers>) {
         if latest.admitted.roster_version == 0 && !latest.removed {
             continue;
         }
-        let save = move || {
-            if let Err(error) = latest.save(&path) {
-                warn!("{error:#}; set `peers_file`, or a lost disk may let removed nodes back in");
-            }
-        };
         // It fails only when the runtime is shutting down.
-        let _ = tokio::task::spawn_blocking(save).await;
+        let _ = tokio::task::spawn_blocking(move || latest.save_or_warn(&path)).await;
     }
 }

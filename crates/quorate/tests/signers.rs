@@ -415,7 +415,7 @@ fn what_a_restart_leaves_in_doubt_is_never_said_to_have_had_no_effect() {
     let late = result(&desk, 6, "quorate submit late.json");
     assert_eq!([&late["error"], &late["code"]], ["unknown", "interrupted"]);
     desk.exits(0, &format!("quorate decision withdraw treasury {id} -y"), "cannot vouch for how");
-    desk.exits(8, &format!("quorate decision wait treasury {id}"), "is interrupted");
+    desk.exits(6, &format!("quorate decision wait treasury {id}"), "is interrupted");
     assert_same(watched(&desk, "treasury --state state.json", 1), &[(&id, "interrupted")]);
     desk.ok("quorate audit export treasury --out audit.jsonl");
     let report = desk.exits(0, "quorate verify audit.jsonl", "most of the shard restarted");

@@ -66,6 +66,8 @@ pub struct Context<'a> {
     pub is_handing_over: bool,
     /// A base is damaged that no peer has. Only another leader can refill a follower then.
     pub lacks_a_base: bool,
+    /// It has once lost its whole disk, and knows it.
+    pub has_lost_data: bool,
     /// Whether a leader may start new entries and rounds. The host batches by holding this back.
     pub may_seal: bool,
 }
@@ -78,6 +80,10 @@ impl Context<'_> {
     /// The monotonic clock.
     pub(crate) fn clock(&self) -> u64 {
         self.now.monotonic_ms
+    }
+
+    pub(crate) fn admits_loss(&self, node: NodeId) -> bool {
+        if node == self.id() { self.has_lost_data } else { self.peers.has_lost_data(node) }
     }
 
     pub(crate) fn has_low_disk(&self, node: NodeId) -> bool {

@@ -17,6 +17,8 @@ pub struct Vitals {
     pub wall_ms: Millis,
     /// Its disk is nearly full.
     pub disk_low: bool,
+    /// It has once lost its whole disk, and knows it.
+    pub has_lost_data: bool,
     /// It wants to lead nothing.
     pub stopping: bool,
 }
@@ -63,6 +65,10 @@ impl Peers {
     /// Whether it said that its disk is nearly full.
     pub fn disk_is_low(&self, node: NodeId) -> bool {
         self.heard.get(&node).is_some_and(|heard| heard.vitals.disk_low)
+    }
+
+    pub(crate) fn has_lost_data(&self, node: NodeId) -> bool {
+        self.heard.get(&node).is_some_and(|heard| heard.vitals.has_lost_data)
     }
 
     /// Whether it has been heard, and would take a shard.

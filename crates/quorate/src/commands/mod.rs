@@ -120,8 +120,13 @@ fn succeeded(outcome: Outcome) -> Result<()> {
     match outcome {
         Outcome::Approved | Outcome::Executed => Ok(()),
         other => {
-            Err(Stop::NotApproved(format!("its outcome is `{other}`{}", describe::caveat(other)))
-                .into())
+            let summary = format!("its outcome is `{other}`{}", describe::caveat(other));
+            // A lost history may have approved it, so no script may take it for turned down.
+            Err(match other {
+                Outcome::Interrupted => Stop::Partly { code: crate::exit::UNKNOWN, summary },
+                _ => Stop::NotApproved(summary),
+            }
+            .into())
         }
     }
 }

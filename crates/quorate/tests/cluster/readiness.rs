@@ -1,7 +1,8 @@
 //! A node says that it is ready only when the fleet can afford to lose another.
 
 use crate::harness::{Network, until};
-use quorate_protocol::NodeId;
+use quorate_crypto::SecretKey;
+use quorate_protocol::{Config, Epoch, Link, Member, NodeId, Open, Payload, Refusal, Terms};
 use std::fs;
 use std::time::Duration;
 
@@ -115,4 +116,34 @@ fn damage_that_awaits_repair_shows_in_readyz_and_in_the_fleets_status() {
     network.assert_unready(0, "damaged");
     assert!(network.metric(0, "quorate_damaged_records") > Some(0.0));
     until("the status says so", || network.quorate("fleet status").contains("awaiting repair"));
+}
+
+#[test]
+fn a_fleet_whose_every_disk_was_wiped_runs_no_old_request_again() {
+    let network = Network::up(3, 3);
+    let key = SecretKey::from_seed([7; 32]);
+    let config = Config::new(vec![Member::voter("a".parse().unwrap(), key.public_key())], 1);
+    let (founding, open) = network.with_client(async |client| {
+        let epoch = Epoch::first(client.trust().network, "vault".parse().unwrap(), config).unwrap();
+        let founding = Link::found(epoch, [&key]);
+        let live = client.found(founding.clone()).await.unwrap();
+        let open = Open {
+            committee: live.epoch.committee(),
+            genesis: live.epoch.genesis(),
+            opener: key.public_key(),
+            terms: quorate_client::terms(&live, 3_600_000),
+            payload: Payload("pay".into()),
+        };
+        let terms = Terms { submit_by_ms: open.terms.deadline_ms, ..open.terms };
+        let open = Open { terms, ..open }.sign(&key);
+        client.open(open.clone()).await.unwrap();
+        (founding, open)
+    });
+    network.kill(0..3);
+    (0..3).for_each(|id| fs::remove_dir_all(network.data_dir(id)).unwrap());
+    network.heal();
+    network.with_client(async |client| {
+        client.found(founding).await.unwrap();
+        assert_eq!(client.open(open).await, Err(Refusal::Interrupted.into()));
+    });
 }

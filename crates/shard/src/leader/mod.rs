@@ -304,6 +304,7 @@ impl Sweep {
             ballot: self.ballot,
             placement: shard.placement(),
             found: self.best.length,
+            had_wiped_replica: shard.placement().nodes().any(|node| cx.admits_loss(node)),
             had_intact_quorum: shard.raft.had_intact_quorum(),
             salvage,
         };

@@ -217,18 +217,15 @@ mod tests {
         for step in 0..5 * RING_AT_LEAST as u64 {
             plain.insert(arena.next_serial());
             arena.push(decision(arena.next_serial()));
-            let victim = match step % 500 {
-                0 => Serial(rng.random_range(0..=step)),
-                _ => Serial(step.saturating_sub(rng.random_range(0..3))),
-            };
-            for &serial in Vec::from_iter(plain.range(victim..).take(2).copied()).iter() {
-                if serial.0 % 1000 != 0 || step % 500 == 0 {
-                    plain.remove(&serial);
-                    assert_eq!(arena.remove(arena.find(serial).unwrap()).serial, serial);
-                    assert!(
-                        arena.find(serial).is_none() && arena.by_id(&decision(serial).id).is_none()
-                    );
-                }
+            // Most end at once. One in a thousand stays, and some of those end much later.
+            let soon = step.checked_sub(3).filter(|serial| serial % 1000 != 0);
+            let late = (step % 2000 == 1999).then(|| rng.random_range(0..=step / 1000) * 1000);
+            for serial in soon.into_iter().chain(late).map(Serial) {
+                let removed = arena.find(serial).map(|place| arena.remove(place).serial);
+                assert_eq!(removed, plain.take(&serial));
+                assert!(
+                    arena.find(serial).is_none() && arena.by_id(&decision(serial).id).is_none()
+                );
             }
         }
         assert!(!arena.stragglers.is_empty() && arena.len() == plain.len());

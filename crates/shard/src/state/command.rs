@@ -73,6 +73,8 @@ pub struct Adoption {
     pub found: u64,
     /// A quorum of the replicas that elected this leader had not restarted.
     pub had_intact_quorum: bool,
+    /// One of the replicas has once lost its whole disk.
+    pub had_wiped_replica: bool,
     /// Present if the shard has lost data.
     pub salvage: Option<Salvage>,
 }

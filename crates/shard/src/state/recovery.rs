@@ -83,7 +83,8 @@ impl ShardState {
     }
 
     pub(super) fn apply_adoption(&mut self, adoption: Adoption, times: Times) {
-        let Adoption { ballot, placement, found, had_intact_quorum, salvage } = adoption;
+        let Adoption { ballot, placement, found, had_intact_quorum, had_wiped_replica, salvage } =
+            adoption;
         // An earlier election, whose winner never got this far, may have followed a restart.
         let is_intact =
             std::mem::take(&mut self.saved.recovery.elections) == 1 && had_intact_quorum;
@@ -103,6 +104,10 @@ impl ShardState {
         } else if ledger.needs_sweep && has_served && !is_intact {
             self.doubt(reported);
             self.saved.recovery.add_gap(times.before_ms, self.saved.time_ms, GapCause::Restart);
+            self.begin_generation(times);
+        } else if !has_served && had_wiped_replica {
+            // It looks like a founding, but the whole fleet may have been wiped.
+            self.saved.recovery.add_gap(0, self.saved.time_ms, GapCause::Loss);
             self.begin_generation(times);
         }
         self.saved.ledger.adopt(ballot, placement);

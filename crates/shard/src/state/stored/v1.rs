@@ -98,6 +98,8 @@ struct Adoption {
     found: u64,
     #[serde(skip)]
     had_intact_quorum: bool,
+    #[serde(skip)]
+    had_wiped_replica: bool,
 }
 
 #[derive(Deserialize)]

@@ -175,6 +175,7 @@ struct Adoption {
     placement: Placement,
     found: u64,
     had_intact_quorum: bool,
+    had_wiped_replica: bool,
     #[serde(with = "V2")]
     salvage: Option<state::Salvage>,
 }
