@@ -140,6 +140,11 @@ impl Client {
         finished.await.unwrap_or_else(|_| Response { answer: Err(runtime_gone()), served_by: 0 })
     }
 
+    /// Shows a restored fleet the epochs that its backup lacked.
+    pub async fn prove(&self, chain: Chain) -> Result<CommitteeView, Failure> {
+        ask!(self, Request::Prove(Arc::new(chain)), Reply::Committee(view) => view)
+    }
+
     pub async fn found(&self, genesis: Link) -> Result<CommitteeView, Failure> {
         ask!(self, Request::Found(Arc::new(genesis)), Reply::Committee(view) => view)
     }

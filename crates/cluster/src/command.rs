@@ -68,6 +68,20 @@ enum Command {
         #[arg(long, conflicts_with = "nodes")]
         no_certificates: bool,
     },
+    /// Make a cluster with new keys and addresses from a backup; `up` then starts it
+    Restore {
+        /// The directory that `quorate fleet backup` wrote
+        #[arg(long, value_name = "DIR")]
+        from: PathBuf,
+        #[command(flatten)]
+        at: At,
+        /// Chains or audit exports that may hold epochs from after the backup
+        #[arg(long, value_name = "FILE", num_args = 1..)]
+        chain: Vec<PathBuf>,
+        /// A TOML file that lists machines to restore to [default: this one]
+        #[arg(long, value_name = "FILE")]
+        fleet: Option<PathBuf>,
+    },
     /// Add nodes to a local cluster, and wait until the shards have spread over them
     Grow {
         #[command(flatten)]
@@ -115,7 +129,7 @@ struct Up {
     /// How long a new cluster keeps finished decisions, such as 30days [default: for ever]
     #[arg(long)]
     retention: Option<Retention>,
-    /// Worker threads of each node of a new cluster [default: by the cores, at most 4]
+    /// The most threads of each node of a new cluster [default: the cores, at most 16]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
     /// Keep each node's state in DIR/ID from now on
@@ -179,6 +193,13 @@ pub fn run(args: Args) -> Result<()> {
             let list = at.dir.join(JOINING);
             let order = format!("quorate fleet add {}", list.display());
             format!("Prepared nodes {ids:?}.\n{advice}\nThen have them voted in: {order}")
+        }
+        Command::Restore { from, at: At { dir }, chain, fleet } => {
+            let restored = crate::backup::restore(&from, &dir, &chain, fleet.as_deref())?;
+            let local = || format!("Start it with: quorate cluster up --dir {}", dir.display());
+            let (start, file) =
+                (fleet.map_or_else(local, |_| copy_advice(&dir)), dir.join(CLUSTER_FILE));
+            format!("{restored}\n{start}\nClients need the new {}.", file.display())
         }
         Command::Grow { at, nodes } => format!("Nodes {:?} joined.", at.open()?.grow(nodes.get())?),
         Command::Remove(Chosen { at, ids }) => {

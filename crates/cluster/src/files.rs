@@ -13,6 +13,7 @@ pub const CHARTER: &str = "charter.json";
 pub const CONTACTS: &str = "contacts.json";
 pub const CLUSTER_FILE: &str = "cluster.toml";
 pub const JOINING: &str = "joining.json";
+pub const STAND_INS: &str = "stand-ins.json";
 pub const FLEET_KEYS: &str = "fleet";
 pub const NODES: &str = "nodes";
 pub const REMOVED: &str = "removed";

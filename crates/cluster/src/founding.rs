@@ -79,6 +79,7 @@ impl Newcomer {
             key: NODE_KEY.into(),
             charter: shared(CHARTER),
             contacts: Some(shared(CONTACTS)),
+            stand_ins: cluster.join(STAND_INS).exists().then(|| shared(STAND_INS)),
             data_dir: NODE_DATA.into(),
             ..template.clone()
         };

@@ -7,6 +7,7 @@
 //! charter.json      the founding document, shared by the nodes
 //! contacts.json     the nodes as of the last change, for those that join or lose their disks
 //! cluster.toml      what clients need
+//! stand-ins.json    after a restore: the nodes that have taken the places of the roster's
 //! fleet/            keys of the fleet committee, where they were generated here
 //! nodes/ID/         node.toml, node.key, node.log, node.pid, node.peers.json, and data/ with nothing but state
 //! ```
@@ -15,6 +16,7 @@
 //! down. Production machines should run each node under their service manager.
 
 mod authority;
+mod backup;
 mod command;
 mod files;
 mod fleet_file;
@@ -28,6 +30,7 @@ mod ports;
 mod process;
 mod retention;
 
+pub use backup::{BackupSummary, read_chains, take_backup, verify_backup};
 pub use command::{Args, run};
 pub use founding::LocalOptions;
 pub use health::{Health, ShardHealth, ShardState};

@@ -34,14 +34,27 @@ pub fn found(path: &Path, out: &Path) -> Result<Charter> {
     if !fleet.allow_crowding {
         layout::check_spread(&founding.charter)?;
     }
-    let mut clients = ClusterFile::new(&founding.charter);
+    founding.write(out, &cluster_file(&founding.charter))?;
+    write_with_new_secrets(&fleet, &machines, &founding.charter, out)?;
+    Ok(founding.charter)
+}
+
+/// What clients need of machines that [`write_with_new_secrets`] has written.
+pub fn cluster_file(charter: &Charter) -> ClusterFile {
+    let mut clients = ClusterFile::new(charter);
     clients.ca_file = Some(AUTHORITY.into());
     clients.token_file = Some(TOKEN.into());
-    founding.write(out, &clients)?;
+    clients
+}
+
+pub fn write_with_new_secrets(
+    fleet: &FleetFile,
+    machines: &Machines,
+    charter: &Charter,
+    out: &Path,
+) -> Result<()> {
     private::write(&out.join(TOKEN), &(hex::encode(rand::random::<[u8; 32]>()) + "\n"))?;
-    let authority = Authority::create(out, founding.charter.network())?;
-    write(&fleet, &machines, Some(&authority), out)?;
-    Ok(founding.charter)
+    write(fleet, machines, Some(&Authority::create(out, charter.network())?), out)
 }
 
 /// Adds the machines of a fleet file to the network that was founded in `out`.
@@ -78,7 +91,7 @@ fn authority(out: &Path) -> Result<Authority> {
 }
 
 /// The new nodes, unless one would listen where another does.
-fn nodes(machines: &Machines, present: &[Node]) -> Result<Vec<Node>> {
+pub fn nodes(machines: &Machines, present: &[Node]) -> Result<Vec<Node>> {
     let newcomers = machines.iter().flat_map(|(_, newcomers)| newcomers);
     let nodes: Vec<_> = newcomers.map(|newcomer| newcomer.node.clone()).collect();
     // The roster's own zones were voted in, however they are spelt.
@@ -108,8 +121,8 @@ fn write(
     for (host, newcomers) in machines {
         let dir = out.join(MACHINES).join(host);
         files::create_private_dir(&dir)?;
-        let own_authority = out.join(AUTHORITY).exists().then_some(AUTHORITY);
-        for name in [CHARTER, CONTACTS, CLUSTER_FILE, TOKEN].into_iter().chain(own_authority) {
+        let optional = [AUTHORITY, STAND_INS].into_iter().filter(|name| out.join(name).exists());
+        for name in [CHARTER, CONTACTS, CLUSTER_FILE, TOKEN].into_iter().chain(optional) {
             files::share(name, out, &dir)?;
         }
         authority.map_or(Ok(()), |authority| authority.certify(host, &dir))?;

@@ -7,7 +7,7 @@ use quorate_protocol::NodeId;
 use quorate_store::{Error, Loan, Store, Supply};
 
 /// The store of the shards' logs, within the data directory.
-pub(crate) const LOG_DIR: &str = "log";
+pub const LOG_DIR: &str = "log";
 
 const FULL_RETRY_MS: u64 = 200;
 

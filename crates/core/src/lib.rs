@@ -32,13 +32,16 @@ mod rewind;
 mod router;
 mod settings;
 mod shard;
+mod stand_ins;
 mod stop;
 
-pub use disk::{Done, Job, Lane};
+pub use disk::{LOG_DIR, Done, Job, Lane};
 pub use frame::{Frame, FrameError, MAX_FRAME_BYTES};
 pub use metrics::Metrics;
 pub use node_core::Core;
 pub use outbox::Output;
 pub use quorate_shard::{Now, Ticket};
 pub use settings::{Settings, Tuning};
+pub use shard::backup::{BackedUp, Cut, Pinned};
+pub use stand_ins::{StandIn, StandIns};
 pub use stop::Stop;

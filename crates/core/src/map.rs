@@ -27,7 +27,11 @@ pub(crate) fn network(host: &Host, shards: &Shards, losses: &Losses) -> NetworkV
         replicas: charter.replicas,
         roster_version: roster.version(),
         next_node: roster.next_id(),
-        nodes: roster.nodes().to_vec(),
+        nodes: roster
+            .nodes()
+            .iter()
+            .map(|it| host.settings.stand_ins.resolve(it).clone())
+            .collect(),
         written_off: host.witness.written_off().iter().copied().collect(),
         shards: (0..charter.shards).map(shard_view).collect(),
     }
@@ -72,7 +76,9 @@ impl AllowedPeers {
             };
             // The newest entry of a node wins, so a replaced key stops working at once.
             for node in earlier.nodes().iter().filter(is_needed) {
-                nodes.entry(node.id).or_insert_with(|| node.clone());
+                nodes
+                    .entry(node.id)
+                    .or_insert_with(|| host.settings.stand_ins.resolve(node).clone());
             }
         }
         host.outbox.output.peers = Some(nodes.into_values().collect());

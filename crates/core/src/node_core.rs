@@ -221,6 +221,9 @@ impl Core {
 
     fn dispatch(&mut self, pending: Pending) {
         let Self { host, shards, router, fleet, .. } = self;
+        if let Err(refusal) = host.settings.stand_ins.check(&pending.request) {
+            return host.reply(pending.caller, Err(refusal.into()));
+        }
         match pending.request.route(host.settings.charter.shards) {
             Route::Shard(shard) if shard < host.settings.charter.shards => {
                 router.dispatch(host, shards, shard, pending)
@@ -473,6 +476,10 @@ impl Core {
         ];
         let due = self.shards.values().map(Shard::next_deadline).chain(timers).min();
         due.filter(|_| !self.has_input).unwrap_or(now).max(self.rests_until())
+    }
+
+    pub fn pin_files(&self) -> crate::Pinned {
+        crate::Pinned::new(&self.host, &self.shards)
     }
 
     pub fn metrics(&self) -> Metrics {

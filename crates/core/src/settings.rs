@@ -12,6 +12,7 @@ pub struct Settings {
     pub charter: Arc<Charter>,
     /// Nodes to learn the roster from, for a node that joined after the founding.
     pub contacts: Vec<NodeId>,
+    pub stand_ins: Arc<crate::StandIns>,
     /// Random, and different at every start. Start ids and timeouts are drawn from it.
     pub seed: u64,
     pub tuning: Tuning,

@@ -1,5 +1,6 @@
 //! The node as the server and the transport see it.
 
+use crate::config::Config;
 use crate::inbox::{Inbox, Input};
 use crate::known_peers::KnownPeers;
 use crate::readiness::{Moment, Sample};
@@ -9,6 +10,7 @@ use quorate_core::{Frame, MAX_FRAME_BYTES};
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::{NodeId, Request, Response, Unknown, Verified};
 use quorate_server::{Backend, Metric, Responder, Ticket};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::{Semaphore, watch};
 
@@ -16,7 +18,8 @@ use tokio::sync::{Semaphore, watch};
 const MAX_INBOX_BYTES: usize = 2 * MAX_FRAME_BYTES;
 
 pub struct Node {
-    id: NodeId,
+    pub id: NodeId,
+    pub data_dir: PathBuf,
     pub responder: Responder,
     pub inbox: Arc<Inbox>,
     pub verifier: Arc<BulkVerifier>,
@@ -38,9 +41,14 @@ pub struct Report {
 }
 
 impl Node {
-    pub fn new(id: NodeId, verifier: BulkVerifier, known: watch::Receiver<KnownPeers>) -> Self {
+    pub fn new(
+        config: &Config,
+        verifier: BulkVerifier,
+        known: watch::Receiver<KnownPeers>,
+    ) -> Self {
         Self {
-            id,
+            id: config.id,
+            data_dir: config.data_dir.clone(),
             responder: Responder::default(),
             inbox: Arc::default(),
             verifier: Arc::new(verifier),
@@ -97,6 +105,10 @@ impl Backend for Node {
             self.turn_away(refused.collect(), "was removed from the fleet");
         }
         self.inbox.push(Input::Requests(batch));
+    }
+
+    fn backup(&self, request: &[u8]) -> std::io::Result<quorate_server::Pieces> {
+        crate::backup::start(self, request)
     }
 
     fn is_ready(&self) -> bool {

@@ -128,7 +128,7 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
     let mut known = KnownPeers::load(&peers_file, network, id);
     known.note_start(&peers_file, is_empty);
     let known = watch::Sender::new(known);
-    let node = Arc::new(Node::new(config.id, BulkVerifier::new(cache), known.subscribe()));
+    let node = Arc::new(Node::new(config, BulkVerifier::new(cache), known.subscribe()));
     tokio::spawn(known_peers::keep_saved(peers_file, known.subscribe()));
     tokio::spawn(tell_of_removal(known.subscribe()));
 
@@ -151,6 +151,7 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
         key: key.clone(),
         charter: Arc::new(charter),
         contacts: others.into_iter().collect(),
+        stand_ins: Arc::new(config.stand_ins.as_deref().map_or(Ok(<_>::default()), read_json)?),
         seed: rand::random(),
         tuning: tuning(config, args)?,
     };

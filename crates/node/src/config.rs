@@ -22,6 +22,8 @@ pub struct Config {
     pub charter: PathBuf,
     /// A JSON list of recent nodes, for a node that is younger than the charter or has lost its disk.
     pub contacts: Option<PathBuf>,
+    /// Written by a restore: the nodes that have taken the places of the roster's.
+    pub stand_ins: Option<PathBuf>,
     pub data_dir: PathBuf,
     /// Where the node notes who is in the fleet, to know it after losing `data_dir`. By default,
     /// `node.peers.json` beside `node.toml`.
@@ -104,9 +106,11 @@ impl Config {
     }
 
     pub(crate) fn paths(&mut self) -> Vec<&mut PathBuf> {
-        let Self { key, charter, contacts, data_dir, peers_file, token_file, tls, .. } = self;
+        let Self {
+            key, charter, contacts, stand_ins, data_dir, peers_file, token_file, tls, ..
+        } = self;
         let mut paths = vec![key, charter, data_dir];
-        paths.extend(contacts.iter_mut().chain(peers_file).chain(token_file));
+        paths.extend(contacts.iter_mut().chain(stand_ins).chain(peers_file).chain(token_file));
         paths.extend(tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]));
         paths
     }

@@ -98,6 +98,7 @@ impl EventLoop {
                     }
                     Input::PeerDown(peer) => core.handle_peer_down(now, peer),
                     Input::Done(done) => core.handle_done(now, done),
+                    Input::Pin(to) => drop(to.send(core.pin_files())),
                     Input::HandOver => core.hand_over(),
                     Input::Exit => return Ok(()),
                 }

@@ -18,6 +18,8 @@ pub enum Input {
     },
     PeerDown(NodeId),
     Done(Done),
+    /// A backup wants the files as they are now.
+    Pin(tokio::sync::oneshot::Sender<quorate_core::Pinned>),
     /// A planned stop has begun.
     HandOver,
     /// The last client has been answered.

@@ -10,6 +10,7 @@
 
 mod alarm;
 mod backend;
+pub mod backup;
 mod command;
 pub mod config;
 mod core_loop;

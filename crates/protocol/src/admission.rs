@@ -4,13 +4,14 @@
 //! shard then looks for that very key in the epoch, so no cached membership can go stale here.
 
 use crate::{
-    Choice, Endorsement, LinkError, MAX_EXACT_NUMBER, MAX_MEMBERS, MAX_PAGE, MAX_PAYLOAD_BYTES,
-    MAX_WAIT_MS, Refusal, Request, Subject, Terms, Vote,
+    Choice, Endorsement, Link, LinkError, MAX_EXACT_NUMBER, MAX_MEMBERS, MAX_PAGE,
+    MAX_PAYLOAD_BYTES, MAX_WAIT_MS, Refusal, Request, Subject, Terms, Vote,
 };
 use quorate_crypto::{BulkVerifier, Claim, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 use std::fmt::Display;
 use std::ops::{Deref, Range};
+use std::sync::Arc;
 
 /// A well-formed request whose signatures are valid. Only [`admit`] makes one, here or on a peer.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -107,6 +108,11 @@ fn check_alone(request: &Request, verifier: &BulkVerifier) -> Result<(), Refusal
                 why => Refusal::invalid(format!("the genesis: {why}")),
             })?;
             link.epoch().check_new().map_err(Refusal::invalid)
+        }
+        Request::Prove(chain) => {
+            let follows = |[parent, next]: &[Arc<Link>; 2]| next.epoch().follows(parent.epoch());
+            let is_chain = !chain.links.is_empty() && chain.links.array_windows().all(follows);
+            is_chain.then_some(()).ok_or(Refusal::invalid("the links do not form a chain"))
         }
         Request::Order(order) => {
             at_most("the number of signatures", order.approvals.len(), MAX_MEMBERS)?;

@@ -205,9 +205,14 @@ impl Chain {
         {
             return Err(ProofError::MissesTrusted(trusted.number()));
         }
+        self.check_receipts(trust).map(|()| last.epoch().clone())
+    }
+
+    /// Checks the nodes' word alone, and no member's signature. The links must be consecutive.
+    pub fn check_receipts(&self, trust: &Trust) -> Result<(), ProofError> {
+        let last = self.links.last().ok_or(ProofError::Empty)?;
         trust.check_receipt(&self.receipt, &Self::receipt_message(last.epoch()))?;
-        self.check_times(trust)?;
-        Ok(last.epoch().clone())
+        self.check_times(trust)
     }
 }
 

@@ -260,6 +260,8 @@ pub struct FleetView {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct NodeReport {
     pub node: NodeId,
+    /// The release that it runs.
+    pub version: String,
     pub disk_low: bool,
     /// Whether its copy of every shard's ledger has caught up since it started.
     pub witness_sure: bool,

@@ -1,6 +1,7 @@
 //! Everything that a client can ask.
 
 use crate::fleet::SignedOrder;
+use crate::proof::Chain;
 use crate::{
     EpochNumber, Generation, Id, Link, Name, Open, Proposal, ShardId, Signed, Subject, Vote,
 };
@@ -45,6 +46,8 @@ pub enum Request {
     Fleet,
     /// `Roster`: the signed orders that made the roster, as far as this node knows them.
     Roster,
+    /// `Committee`. After a restore, shows epochs that the backup lacked.
+    Prove(Arc<Chain>),
 }
 
 /// What a list or a watch is about.
@@ -98,6 +101,7 @@ impl Request {
             Self::Open(open) => Some(open.body.committee),
             Self::Propose(proposal) => Some(proposal.body.next.committee()),
             Self::Found(link) => Some(link.epoch().committee()),
+            Self::Prove(chain) => chain.links.first().map(|link| link.epoch().committee()),
             Self::Order(signed) => (!signed.order.is_detached()).then(Name::fleet),
             Self::Pending { topic, .. } | Self::Events { topic, .. } => topic.committee(),
             Self::Committees { .. } | Self::Network | Self::Fleet | Self::Roster => None,
@@ -116,7 +120,12 @@ impl Request {
     pub fn is_write(&self) -> bool {
         matches!(
             self,
-            Self::Vote(_) | Self::Open(_) | Self::Propose(_) | Self::Found(_) | Self::Order(_)
+            Self::Vote(_)
+                | Self::Open(_)
+                | Self::Propose(_)
+                | Self::Found(_)
+                | Self::Order(_)
+                | Self::Prove(_)
         )
     }
 
@@ -124,7 +133,10 @@ impl Request {
     pub fn is_governance(&self) -> bool {
         matches!(
             self,
-            Self::Propose(_) | Self::Order(_) | Self::Vote(Vote { subject: Subject::Proposal, .. })
+            Self::Propose(_)
+                | Self::Order(_)
+                | Self::Prove(_)
+                | Self::Vote(Vote { subject: Subject::Proposal, .. })
         )
     }
 

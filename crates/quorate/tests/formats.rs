@@ -63,6 +63,7 @@ impl Node {
 
     fn on(desk: &Desk, disk: Arc<RealDisk>) -> Self {
         let settings = Settings {
+            stand_ins: Default::default(),
             id: 0,
             key: key(desk, "node.key"),
             charter: Arc::new(read_charter(&desk.path("charter.json")).unwrap()),

@@ -1,9 +1,13 @@
 //! What the server needs from the node behind it.
 
 use quorate_protocol::Verified;
+use std::io;
 
 /// Says where a response belongs. The backend hands it back unchanged.
 pub type Ticket = u64;
+
+/// A long reply, as it is made.
+pub type Pieces = tokio::sync::mpsc::Receiver<io::Result<bytes::Bytes>>;
 
 /// The service behind a listener. Its methods run among the connections, so none may block.
 pub trait Backend: Send + Sync + 'static {
@@ -11,6 +15,11 @@ pub trait Backend: Send + Sync + 'static {
     ///
     /// The server bounds the requests that are unanswered, so the backend may queue them all.
     fn submit(&self, batch: Vec<(Ticket, Verified)>);
+
+    /// Answers the body of a `POST /backup`.
+    fn backup(&self, _request: &[u8]) -> io::Result<Pieces> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
 
     /// Whether a load balancer should send requests here.
     fn is_ready(&self) -> bool;

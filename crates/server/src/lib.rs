@@ -27,7 +27,7 @@ mod room;
 mod ticket;
 
 pub use access::{Credentials, Security, Tls};
-pub use backend::{Backend, Metric, Ticket};
+pub use backend::{Backend, Metric, Pieces, Ticket};
 pub use crew::Crew;
 pub use limits::ServerLimits;
 pub use listener::{Options, Server, SetupError};

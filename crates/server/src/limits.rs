@@ -116,6 +116,10 @@ pub(crate) fn weight(request: &Request) -> u32 {
         Request::Open(open) => open.body.payload.0.len() / UNIT_BYTES,
         Request::Propose(proposal) => proposal.body.next.members().len() / MEMBERS_PER_UNIT,
         Request::Found(link) => link.epoch().members().len() / MEMBERS_PER_UNIT,
+        Request::Prove(chain) => {
+            chain.links.iter().map(|link| link.epoch().members().len()).sum::<usize>()
+                / MEMBERS_PER_UNIT
+        }
         Request::Chain { limit, .. }
         | Request::Pending { limit, .. }
         | Request::History { limit, .. }

@@ -118,9 +118,18 @@ impl Replay {
         group: Group,
         checkpoint: Option<&[u8]>,
     ) -> Result<Self, Unreadable> {
-        let mut state = settings.empty_state(group.shard);
+        Self::onto(settings.empty_state(group.shard), group, checkpoint)
+    }
+
+    /// The same where there is no node. `state` is that of an empty log.
+    pub fn onto(mut state: ShardState, group: Group, checkpoint: Option<&[u8]>) -> Result<Self, Unreadable> {
         let summary = checkpoint.map(|bytes| restore(&mut state, bytes)).transpose()?;
         Ok(Self { group, state, summary: summary.unwrap_or_default() })
+    }
+
+    /// The state so far, and the entries that made it.
+    pub fn reached(&self) -> (&ShardState, &Summary) {
+        (&self.state, &self.summary)
     }
 
     /// The entry to apply next.

@@ -336,6 +336,11 @@ impl Replica {
         self.replicated.group
     }
 
+    /// The last entry in its state, which is committed and durable here.
+    pub fn applied(&self) -> Index {
+ self.core.applied
+}
+
     /// Its view of the log.
     pub fn raft(&self) -> &Raft {
         &self.replicated.raft

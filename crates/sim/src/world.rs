@@ -149,6 +149,7 @@ impl World {
         let (now, seed) = (self.clocks(id), self.rng.random());
         let machine = &mut self.machines[id as usize];
         let settings = Settings {
+            stand_ins: Default::default(),
             id,
             key: node_key(id).clone(),
             charter: self.charter.clone(),

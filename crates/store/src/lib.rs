@@ -64,7 +64,7 @@ pub use error::{Error, unless_damaged};
 pub use job::{Done, Job};
 pub use repair::{Health, Loan, Lost, Scrub, Supply, Want};
 pub use snapshot::{FileSet, Snapshot};
-pub use store::{Base, Checkpoint, Options, Recovered, RecoveredGroup, Store};
+pub use store::{Base, Checkpoint, Options, ReadOnlyDisk, Recovered, RecoveredGroup, Store};
 
 /// Names one of the logs in a store.
 pub type GroupId = u64;

@@ -51,6 +51,7 @@ mod tally;
 mod witness;
 
 pub use event::{Effect, Event, Token};
+pub use ledger::StoredLedgers;
 pub use ledger::{Chain, View};
 pub use message::Message;
 /// A witness fails only when its store does.

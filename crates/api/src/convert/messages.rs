@@ -168,13 +168,13 @@ structs! {
     ReplicaReport {
         shard, sure, leads, serving, term, applied, waiting_for, roster_version, moving
     }
-    NodeReport { node, disk_low, witness_sure, lacks, damaged, replicas }
+    NodeReport { node, version, disk_low, witness_sure, lacks, damaged, replicas }
     FleetView { network, reports, down, order_epoch }
 }
 
 oneofs! {
     Request in request {
-        Vote, Open, Propose, Found, Order;
+        Vote, Open, Propose, Found, Order, Prove;
         Committee { committee }
         Chain { committee, from, limit, times }
         Item { committee, subject, id, wait_ms }

@@ -178,6 +178,7 @@ pub(crate) fn publish_status(host: &mut Host, shards: &Shards) -> Result<(), Sto
         .collect();
     let report = NodeReport {
         node: host.id(),
+        version: env!("CARGO_PKG_VERSION").into(),
         disk_low: host.disk.is_low,
         witness_sure: host.witness_is_sure(),
         lacks: readiness::lacks(host, shards),

@@ -50,7 +50,8 @@ pub(crate) fn unready(host: &Host, shards: &Shards) -> Option<&'static str> {
 
 /// Whether the newest roster that this node knows lists it, under the key that it holds.
 pub(crate) fn is_member(host: &Host) -> bool {
-    let listed = host.witness.roster().node(host.id());
+    let listed =
+        host.witness.roster().node(host.id()).map(|it| host.settings.stand_ins.resolve(it));
     listed.is_some_and(|node| node.key == host.settings.key.public_key())
 }
 

@@ -1,6 +1,7 @@
 //! A [`Replica`] of one shard, joined to this node's store, witness and outbox.
 
 mod archive;
+pub(crate) mod backup;
 mod log;
 mod replay;
 mod salvage;

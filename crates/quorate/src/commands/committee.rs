@@ -56,6 +56,12 @@ pub enum Command {
         #[arg(long)]
         times: bool,
     },
+    /// Show a restored fleet the epochs that its backup lacked
+    Prove {
+        /// Chains from `committee history --out`, or audit exports
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+    },
     /// Drop this machine's pin of a committee
     Forget {
         /// The committee's name
@@ -88,6 +94,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         Command::Show { committee, epoch, .. } => show(session, committee, epoch).await,
         Command::List => list(session).await,
         Command::History { committee, out, times } => history(session, committee, out, times).await,
+        Command::Prove { files } => super::prove::run(session, &files).await,
         Command::Forget { committee } => {
             session.pins.forget(session.cluster()?.network, committee)?;
             session.print(&json!({"committee": committee}), || format!("forgot {committee}"))

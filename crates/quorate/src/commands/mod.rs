@@ -9,6 +9,7 @@ pub mod inbox;
 pub mod key;
 pub mod offline;
 pub mod profile;
+mod prove;
 pub mod rotation;
 pub mod signer;
 pub mod verify;

@@ -1,5 +1,6 @@
 //! The HTTP side: JSON routes under `/v1`, their description, probes, metrics and the console.
 
+mod backup;
 mod batch;
 mod body;
 mod console;
@@ -31,6 +32,7 @@ pub(crate) fn router(intake: Arc<Intake>, gauges: Arc<Gauges>) -> Router {
         .into_router()
         .merge(console::router())
         .route("/openapi.json", get(async || json(StatusCode::OK, &*DESCRIPTION)))
+        .route("/backup", axum::routing::post(backup::backup))
         .route("/healthz", get(async || "up\n"))
         .route("/readyz", get(readiness))
         .route("/metrics", get(metrics_page))

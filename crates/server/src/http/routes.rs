@@ -19,11 +19,13 @@ pub(super) fn table() -> Table {
 
 fn committees(table: Table) -> Table {
     let found = Route("found", "/v1/committees", "Found a committee from its signed genesis");
+    let prove = Route("prove", "/v1/chains", "Show a restored fleet the epochs that it lacks");
     let list = Route("listCommittees", "/v1/committees", "List live epochs by name");
     let read = Route("getCommittee", "/v1/committees/{committee}", "Read the live epoch");
     let chain = Route("getChain", "/v1/committees/{committee}/chain", "Read a page of the chain");
     table
         .post::<_, LiveEpoch>(found, Request::Found)
+        .post::<_, LiveEpoch>(prove, Request::Prove)
         .get::<_, Committees>(list, |CommitteesPage { key, after, limit }| Request::Committees {
             key,
             after,

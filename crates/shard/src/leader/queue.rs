@@ -79,6 +79,9 @@ fn logged_bytes(request: &Request) -> usize {
         Request::Open(open) => 128 + open.body.payload.0.len(),
         Request::Propose(proposal) => SEAT_BYTES * proposal.body.next.members().len(),
         Request::Found(link) => SEAT_BYTES * link.epoch().members().len(),
+        Request::Prove(chain) => {
+            SEAT_BYTES * chain.links.iter().map(|it| it.epoch().members().len()).max().unwrap_or(0)
+        }
         Request::Order(signed) => match &signed.order {
             Order::ChangeRoster { put, .. } => NODE_BYTES * (put.len() + signed.approvals.len()),
             _ => 0,

@@ -54,6 +54,7 @@ impl ShardState {
             Request::Found(ref link) => {
                 Ok(self.done(request, self.answer_founding(link.epoch(), now.reached_ms)))
             }
+            Request::Prove(ref chain) => Ok(self.done(request, self.answer_proof(chain))),
             Request::Order(ref order) => {
                 Ok(self.done(request, self.answer_order(order, now.reached_ms)))
             }
@@ -173,7 +174,7 @@ impl ShardState {
         self.slot_of(name).map_or(0, |slot| self.committee(slot).live().ledger_position)
     }
 
-    fn committee_reply(&self, epoch: &Arc<Epoch>) -> Reply {
+    pub(super) fn committee_reply(&self, epoch: &Arc<Epoch>) -> Reply {
         Reply::Committee(CommitteeView { epoch: epoch.clone(), generation: self.saved.generation })
     }
 

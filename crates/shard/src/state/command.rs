@@ -60,6 +60,12 @@ pub enum Command {
     Tick,
     /// Follows an order, and counts only if that made the roster that it names.
     RosterReceipt(Box<RosterReceipt>),
+    /// The log was restored from a backup, and lacks all that happened from its end until this time.
+    Restored {
+        until_ms: Millis,
+    },
+    /// A link that was activated after that backup.
+    Prove(Arc<Link>),
 }
 
 /// The result of a sweep of the witnesses.

@@ -35,6 +35,7 @@ mod lookup;
 mod proposal;
 mod rate;
 mod recovery;
+mod restore;
 mod retention;
 mod stored;
 mod v1;
@@ -236,6 +237,7 @@ impl ShardState {
                 .check_founding(link.epoch(), now.reached_ms)
                 .ok()
                 .map(|()| Command::Found(link.clone())),
+            Request::Prove(chain) => self.next_proved(chain).unwrap_or_default().cloned().map(Command::Prove),
             Request::Order(order) => {
                 self.check_order(order, now.reached_ms).ok().map(|_| Command::Order(order.clone()))
             }
@@ -326,6 +328,8 @@ impl ShardState {
             Command::Stage { ballot, piece } => self.apply_stage(ballot, *piece),
             Command::Mark { lease_ms } => self.apply_mark(lease_ms),
             Command::Age { lived_ms, retention_ms } => self.apply_age(lived_ms, retention_ms),
+            Command::Restored { until_ms } => self.apply_restored(until_ms),
+ Command::Prove(link) => self.apply_proved(link),
             Command::Tick => {}
             Command::SetTimeBack => self.apply_time_set_back(times),
         }

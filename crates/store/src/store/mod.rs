@@ -1,10 +1,12 @@
 //! The store's entries, states and write lane. Opening and checkpoints have their own files.
 
+mod backup;
 mod checkpoints;
 mod lend;
 mod open;
 mod repairs;
 
+pub use backup::ReadOnlyDisk;
 pub use checkpoints::Base;
 pub use open::{Checkpoint, Recovered, RecoveredGroup};
 

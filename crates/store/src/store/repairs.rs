@@ -184,7 +184,7 @@ impl Store {
     }
 
     /// Nothing, if the file is not needed, is not yet written, or is being replaced.
-    fn inspection(&self, name: Name) -> Option<Inspection> {
+    pub(super) fn inspection(&self, name: Name) -> Option<Inspection> {
         if self.repairs.open.get(&name).is_some_and(|repair| repair.draft(name).is_some()) {
             return None;
         }

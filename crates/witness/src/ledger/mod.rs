@@ -7,6 +7,7 @@
 //! A long prefix arrives in pieces, which lie past the end of the accepted one until it is whole.
 //! Taking its ballot any sooner would let a short copy outrank one with witnessed records.
 
+mod copy;
 mod directory;
 pub(crate) mod format;
 mod stalled;
@@ -23,6 +24,7 @@ use quorate_store::{Disk, Options, Run, Store, unless_damaged};
 
 use crate::message::Offer;
 use crate::{Error, STORE_DIR};
+pub use copy::StoredLedgers;
 use directory::{Directory, witnesses_named};
 use format::{Entry, Header, State, decode, encode};
 pub(crate) use stamp::{Rank, Stamp};

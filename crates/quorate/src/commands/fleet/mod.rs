@@ -1,5 +1,6 @@
 //! `quorate fleet`: the health of the nodes, and the orders of the fleet committee.
 
+mod backup;
 mod health;
 mod rebuild;
 mod retention;
@@ -16,7 +17,7 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::{MAX_NODES, Node, Order};
 use quorate_protocol::reply::{FleetView, NetworkView};
 use quorate_protocol::{Epoch, Millis, Name, NodeId, Refusal, Request, Unknown};
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 
 /// How long a node gets to show that it is alive.
 const PROBE_TIME: Duration = Duration::from_secs(2);
@@ -25,8 +26,10 @@ const PROBE_TIME: Duration = Duration::from_secs(2);
 pub enum Command {
     /// Show what is down, unsure, short of replicas, moving or waiting, and for whom
     Status(health::Args),
-    /// List the roster
+    /// List the roster, and the release that each node runs
     Nodes,
+    /// Back up the running fleet to a directory, or verify a backup
+    Backup(backup::Args),
     /// Order nodes to join
     Add {
         /// JSON lists of nodes, from `quorate cluster prepare`
@@ -104,11 +107,16 @@ fn numbers(text: &str) -> Result<Numbers, &'static str> {
 }
 
 pub async fn run(session: &Session, command: Command) -> Result<()> {
+    // Verifying a backup needs no cluster file.
+    if let Command::Backup(args) = command {
+        return backup::run(session, args);
+    }
     let client = session.client()?;
     match command {
+        Command::Backup(_) => unreachable!("it has been run"),
         Command::Status(args) => health::run(session, args).await,
         Command::Retention(args) => retention::run(session, args).await,
-        Command::Nodes => nodes(session, &client.network().await?),
+        Command::Nodes => nodes(session, &client.fleet().await?),
         Command::Add { files, how } => {
             let lists: Vec<Vec<Node>> =
                 files.iter().map(|path| files::read_json(path)).collect::<Result<_>>()?;
@@ -153,14 +161,18 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     }
 }
 
-fn nodes(session: &Session, network: &NetworkView) -> Result<()> {
+fn nodes(session: &Session, FleetView { network, reports, .. }: &FleetView) -> Result<()> {
+    let versions = BTreeMap::from_iter(reports.iter().map(|it| (it.node, &*it.version)));
     let row = |node: &Node| {
         let gone = if network.written_off.contains(&node.id) { " (written off)" } else { "" };
         let Node { id, key, peer_address, client_address, zone } = node.clone();
-        [format!("{id}{gone}"), zone, client_address, peer_address, key.to_string()]
+        let version = versions.get(&id).unwrap_or(&"down").to_string();
+        [format!("{id}{gone}"), version, zone, client_address, peer_address, key.to_string()]
     };
-    let headings = ["NODE", "ZONE", "CLIENTS", "PEERS", "KEY"];
-    session.print(network, || terminal::listing(headings, network.nodes.iter().map(row), ""))
+    let headings = ["NODE", "VERSION", "ZONE", "CLIENTS", "PEERS", "KEY"];
+    let mut json = serde_json::to_value(network)?;
+    json["versions"] = serde_json::to_value(&versions)?;
+    session.print(&json, || terminal::listing(headings, network.nodes.iter().map(row), ""))
 }
 
 fn find(network: &NetworkView, id: NodeId) -> Result<&Node> {

@@ -164,6 +164,10 @@ enum Command {
     SetTimeBack,
     Tick,
     RosterReceipt(#[serde(with = "V2")] Box<fleet::RosterReceipt>),
+    Restored {
+        until_ms: u64,
+    },
+    Prove(#[serde(with = "V2")] Arc<Link>),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,0 +1,37 @@
+//! Chains that clients have saved, which may be newer than a backup.
+
+use anyhow::{Context, Result, ensure};
+use quorate_protocol::fleet::RosterHistory;
+use quorate_protocol::proof::{Chain, Trust};
+use serde_json::Value;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+/// The verified chains in a saved chain or an audit export. Each starts at its genesis.
+pub fn read_chains(path: &Path, trust: &Trust) -> Result<Vec<Chain>> {
+    let read = || {
+        let (mut trust, mut chains) = (trust.clone(), Vec::new());
+        let mut text = BufReader::new(File::open(path)?);
+        if text.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
+            text.consume(BYTE_ORDER_MARK.len());
+        }
+        for value in serde_json::Deserializer::from_reader(text).into_iter() {
+            let mut value: serde_json::Map<String, Value> = value?;
+            if let Some(roster) = value.remove("roster") {
+                trust = trust.extended(&serde_json::from_value::<RosterHistory>(roster)?)?;
+            }
+            let bare = value.contains_key("links").then(|| std::mem::take(&mut value).into());
+            if let Some(chain) = bare.or(value.remove("chain")) {
+                let chain: Chain = serde_json::from_value(chain)?;
+                chain.verify(&trust, None)?;
+                chains.push(chain);
+            }
+        }
+        ensure!(!chains.is_empty(), "it holds no chain");
+        Ok(chains)
+    };
+    read().with_context(|| path.display().to_string())
+}

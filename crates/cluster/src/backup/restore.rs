@@ -1,0 +1,204 @@
+//! Making a new cluster's directory from a backup.
+
+use super::*;
+use crate::files::{self, *};
+use crate::fleet_file::FleetFile;
+use crate::founding::Newcomer;
+use crate::machines;
+use quorate_client::ClusterFile;
+use quorate_core::{StandIn, StandIns};
+use quorate_node::config::{Config, read_toml};
+use quorate_protocol::fleet::Node;
+use quorate_protocol::{Link, Name, NodeId};
+use quorate_store::{Options, RealDisk};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::time::SystemTime;
+
+/// The links that the backup lacks, by committee.
+type Later = BTreeMap<Name, Vec<Arc<Link>>>;
+
+/// Writes a local cluster into `out`, or with a `fleet` file a directory for each machine. Returns
+/// what to tell the operator. On an error, `out` is as it was.
+pub fn restore(
+    from: &Path,
+    out: &Path,
+    chains: &[PathBuf],
+    fleet: Option<&Path>,
+) -> Result<String> {
+    let is_vacant = fs::read_dir(out).map_or(!out.exists(), |mut it| it.next().is_none());
+    ensure!(is_vacant, "{} is not empty", out.display());
+    let lock = File::open(from).with_context(|| from.display().to_string())?;
+    lock.try_lock_shared().context("a backup is being written there")?;
+    let manifest = Manifest::load(from)?;
+    let (shards, ledgers) = manifest.check(from)?;
+    let later = later_links(&manifest, &shards, chains)?;
+
+    let parent = std::path::absolute(out)?.with_file_name("");
+    fs::create_dir_all(&parent)?;
+    let draft = tempfile::tempdir_in(&parent)?;
+    let homes = write_nodes(&manifest, draft.path(), fleet)?;
+    let data = |id: &NodeId| node_dir(&homes[id], *id).join(NODE_DATA);
+
+    // Each source first gets its own files back. That is one replica of every shard.
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    for listing in &manifest.logs {
+        let dir = data(&listing.node);
+        let (disk, _) = open_store(from, listing, LOG_DIR, |_| false)?;
+        let files = disk.0.iter().map(|(path, place)| (place.clone(), Path::new(path).file_name()));
+        copy_files(files.filter_map(|(place, name)| Some((place, name?.into()))), &dir, LOG_DIR)?;
+        let (mut store, _) =
+            Store::open(Arc::new(RealDisk::open(dir)?), LOG_DIR, Options::default())?;
+        let kept = BTreeSet::from_iter(listing.cuts.iter().map(|cut| cut.group()));
+        let others = Vec::from_iter(store.groups().filter(|group| !kept.contains(group)));
+        others.into_iter().for_each(|group| store.drop_group(group));
+        for cut in &listing.cuts {
+            let own = later.iter().filter(|(name, _)| name.shard(shards.len() as u32) == cut.shard);
+            let links = Vec::from_iter(own.flat_map(|(_, links)| links.iter().cloned()));
+            shards[cut.shard as usize].declare_restored(&mut store, now_ms, &links);
+        }
+        store.flush()?;
+    }
+    let witness = manifest.witness.node;
+    ledgers.copy_to(Arc::new(RealDisk::open(data(&witness))?), &heads(&shards))?;
+
+    // A node that needs more than one source's shards refills the rest when it starts.
+    for id in homes.keys() {
+        let log = closest_source(&manifest, *id).map(|source| (source, LOG_DIR));
+        for (source, store) in log.into_iter().chain([(witness, STORE_DIR)]) {
+            if source != *id {
+                let entries = fs::read_dir(data(&source).join(store))?;
+                let files = entries.map(|entry| entry.map(|it| (it.path(), it.file_name().into())));
+                copy_files(files.collect::<Result<Vec<_>, _>>()?, &data(id), store)?;
+            }
+        }
+    }
+    rustix::fs::syncfs(File::open(draft.path())?)?;
+    fs::rename(draft.keep(), out)?;
+    File::open(parent)?.sync_all()?;
+    Ok(report(&manifest, &later))
+}
+
+fn copy_files(
+    files: impl IntoIterator<Item = (PathBuf, PathBuf)>,
+    data: &Path,
+    store: &str,
+) -> Result<()> {
+    let to = data.join(store);
+    create_private_dir(&to)?;
+    for (from, name) in files {
+        fs::copy(&from, to.join(name))
+            .with_context(|| format!("cannot copy {}", from.display()))?;
+    }
+    Ok(())
+}
+
+/// The source that has the most shards that belong on `node`, if any has one.
+fn closest_source(manifest: &Manifest, node: NodeId) -> Option<NodeId> {
+    let shared = |listing: &Listing| {
+        let views = listing.cuts.iter().map(|cut| &manifest.network.shards[cut.shard as usize]);
+        (listing.node == node, views.filter(|view| view.replicas.contains(&node)).count())
+    };
+    let closest = manifest.logs.iter().max_by_key(|listing| shared(listing))?;
+    (shared(closest) > (false, 0)).then_some(closest.node)
+}
+
+fn later_links(manifest: &Manifest, shards: &[BackedUp], paths: &[PathBuf]) -> Result<Later> {
+    let mut later = Later::new();
+    for path in paths {
+        for chain in read_chains(path, &manifest.trust)? {
+            let name = chain.links[0].epoch().committee();
+            let stored = shards[name.shard(shards.len() as u32) as usize].epoch(name);
+            let (held, links) = (stored.as_ref().map_or(0, |it| it.number()), later.entry(name));
+            let links = links.or_default();
+            let known = stored.iter().chain(links.iter().map(|link| link.epoch()));
+            for epoch in known {
+                let (number, file) = (epoch.number(), path.display());
+                let agrees =
+                    chain.links.get(number as usize - 1).is_none_or(|it| it.epoch() == epoch);
+                ensure!(agrees, "{file} has another epoch {number} of {name}");
+            }
+            let have = held as usize + links.len();
+            links.extend(chain.links.into_iter().skip(have));
+        }
+    }
+    later.retain(|_, links| !links.is_empty());
+    Ok(later)
+}
+
+/// Gives every node of the roster a stand-in, and returns the directory that holds each.
+fn write_nodes(
+    manifest: &Manifest,
+    out: &Path,
+    fleet: Option<&Path>,
+) -> Result<BTreeMap<NodeId, PathBuf>> {
+    let (charter, mut homes) = (&manifest.roster.charter, BTreeMap::new());
+    let nodes = if let Some(path) = fleet {
+        let fleet: FleetFile = read_toml(path)?;
+        let mut machines = fleet.newcomers(path, 0)?;
+        machines::nodes(&machines, &[])?;
+        let newcomers = machines.iter_mut().flat_map(|(_, newcomers)| newcomers).collect();
+        let nodes = stand_in(manifest, newcomers, machines::cluster_file(charter), out)?;
+        machines::write_with_new_secrets(&fleet, &machines, charter, out)?;
+        for (host, newcomers) in &machines {
+            homes.extend(newcomers.iter().map(|it| (it.node.id, out.join(MACHINES).join(host))));
+        }
+        nodes
+    } else {
+        let mut newcomers =
+            Newcomer::local(0, manifest.network.nodes.len() as u32, &[String::new()])?;
+        let nodes =
+            stand_in(manifest, newcomers.iter_mut().collect(), ClusterFile::new(charter), out)?;
+        newcomers.iter().try_for_each(|it| it.write(out, &Config::default()))?;
+        homes.extend(nodes.iter().map(|node| (node.id, out.to_owned())));
+        nodes
+    };
+    let network = NetworkView { nodes, ..manifest.network.clone() };
+    for (id, home) in &homes {
+        quorate_node::introduce(&node_dir(home, *id).join(NODE_CONFIG), *id, &network)?;
+    }
+    Ok(homes)
+}
+
+/// Gives the newcomers the roster's numbers and zones, in order, and writes the files that say so.
+fn stand_in(
+    manifest: &Manifest,
+    newcomers: Vec<&mut Newcomer>,
+    mut clients: ClusterFile,
+    out: &Path,
+) -> Result<Vec<Node>> {
+    let Manifest { network, roster, trust, .. } = manifest;
+    let (have, need) = (newcomers.len(), network.nodes.len());
+    ensure!(have == need, "the fleet file has {have} nodes, and the backup's roster has {need}");
+    let mut stand_ins = StandIns { earlier: Some(trust.clone()), ..StandIns::default() };
+    for (Newcomer { node, .. }, old) in newcomers.into_iter().zip(&network.nodes) {
+        (node.id, node.zone) = (old.id, old.zone.clone());
+        let replaces = roster.entries().filter(|it| it.id == old.id).cloned().collect();
+        stand_ins.nodes.insert(old.id, StandIn { node: node.clone(), replaces });
+    }
+    let nodes = Vec::from_iter(stand_ins.nodes.values().map(|it| it.node.clone()));
+    (clients.nodes, clients.distrusted_keys) = (Vec::new(), trust.distrusted.clone());
+    clients.add_nodes(&nodes);
+    clients.retire(trust.nodes.iter().copied());
+    files::write(&out.join(CLUSTER_FILE), &clients.to_toml())?;
+    files::write_json(&out.join(CHARTER), &roster.charter)?;
+    files::write_json(&out.join(CONTACTS), &nodes)?;
+    files::write_json(&out.join(STAND_INS), &stand_ins).map(|()| nodes)
+}
+
+fn report(manifest: &Manifest, later: &Later) -> String {
+    let taken = SystemTime::UNIX_EPOCH + std::time::Duration::from_millis(manifest.taken_ms);
+    let mut text = format!(
+        "Restored network {} as of {}, on {} new nodes.\n",
+        manifest.trust.network,
+        humantime::format_rfc3339_seconds(taken),
+        manifest.network.nodes.len()
+    );
+    for link in later.values().filter_map(|links| links.last()) {
+        let epoch = link.epoch();
+        text += &format!("  {} is brought up to epoch {}\n", epoch.committee(), epoch.number());
+    }
+    text + "Decisions and proposals that had not ended by then read `interrupted`.\n\
+        WARNING: any other committee that rotated since is back at its old epoch, removed keys included, \
+        until someone runs `quorate committee prove` with its chain."
+}

@@ -1,0 +1,106 @@
+//! What a backup takes from a node, and what a restore makes of it.
+//!
+//! Copies of running disks would not do as they are. A log may end in entries that were never
+//! committed, and a ledger that is a moment ahead of its log proves a loss, which costs every decision
+//! that is not yet archived. So a restore cuts each log at a committed entry, and each ledger where
+//! that log has it. To the nodes, that is a power cut. An entry behind the cut says that it was not.
+
+use super::log::Log;
+use super::Group;
+use crate::host::Host;
+use crate::router::Shards;
+use crate::{Stop, format};
+use quorate_consensus::{Entry, Index, Payload};
+use quorate_protocol::fleet::{Charter, Roster};
+use quorate_protocol::ledger::Head;
+use quorate_protocol::{Epoch, Link, Millis, Name, ShardId};
+use quorate_shard::state::{Clocks, Command, Draft, ShardState};
+use quorate_shard::Replay;
+use quorate_store::{FileSet, GroupId, Store};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// A node's files at one moment. None is deleted while this lives.
+pub struct Pinned {
+    pub log: FileSet,
+    pub witness: FileSet,
+    pub cuts: Vec<Cut>,
+}
+
+/// An entry of a shard's log that is committed, and in the files.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cut {
+    pub shard: ShardId,
+    pub lineage: u32,
+    pub index: Index,
+}
+
+impl Pinned {
+    pub(crate) fn new(host: &Host, shards: &Shards) -> Self {
+        let cut = |it: &super::Shard| {
+            let Group { shard, lineage } = it.group();
+            Cut { shard, lineage, index: it.applied() }
+        };
+        let (log, witness) = (host.disk.store.file_set(), host.witness.store().file_set());
+        Self { log, witness, cuts: shards.values().map(cut).collect() }
+    }
+}
+
+impl Cut {
+    pub fn group(self) -> GroupId {
+        Group { shard: self.shard, lineage: self.lineage }.id()
+    }
+}
+
+/// A shard as of a [`Cut`].
+pub struct BackedUp {
+    cut: Cut,
+    replay: Replay,
+}
+
+impl BackedUp {
+    /// `founders` is the charter's roster.
+    pub fn read(
+        store: &Store,
+        charter: &Charter,
+        founders: &Roster,
+        cut: Cut,
+    ) -> Result<Self, Stop> {
+        let log = Log { store, group: Group::from_id(cut.group()) };
+        let empty = ShardState::new(charter, founders, cut.shard, Arc::default());
+        let checkpoint = store.checkpoint_up_to(cut.group(), cut.index)?;
+        let mut replay = Replay::onto(empty, log.group, checkpoint.as_ref().map(|it| &it.bytes[..]))?;
+        while replay.next_index() <= cut.index {
+            let entries = log.read(replay.next_index(), 1 << 20)?;
+            if entries.is_empty() {
+                return Err(Stop::unreadable_log(format!("it ends before entry {}", cut.index)));
+            }
+            for entry in entries.iter().filter(|entry| entry.index <= cut.index) {
+replay.apply(entry)?;
+            }
+        }
+        Ok(Self { cut, replay })
+    }
+
+    pub fn ledger_head(&self) -> Head {
+        self.replay.reached().0.ledger().head()
+    }
+
+    pub fn epoch(&self, committee: Name) -> Option<Arc<Epoch>> {
+        self.replay.reached().0.live_epoch(committee).cloned()
+    }
+
+    /// Stages the cut in a copy of the store, and behind it the news of the restore and later links.
+    pub fn declare_restored(&self, store: &mut Store, now_ms: Millis, links: &[Arc<Link>]) {
+        let links = links.iter().cloned().map(Command::Prove);
+        let commands = [Command::Restored { until_ms: now_ms }].into_iter().chain(links);
+        let (term, mut bytes) = (self.replay.reached().1.last().term, Vec::new());
+        for (index, command) in (self.cut.index + 1..).zip(commands) {
+            // It carries no time, which would expire what the lost history may have approved.
+let payload = Payload::Data(Draft::new(Clocks::default(), vec![command]).encode().into());
+            format::encode(&Entry { term, index, payload }, &mut bytes);
+            store.append(self.cut.group(), index, &bytes);
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! The nodes that a restore put in the places of the roster's.
+//!
+//! A backup holds no node's private key, and the roster changes only by the fleet committee's order,
+//! which needs a running fleet. So restored nodes keep the roster, and read its old entries as theirs.
+//! With new keys all round, they can never talk to the fleet that the backup came from.
+
+use quorate_protocol::fleet::Node;
+use quorate_protocol::proof::Trust;
+use quorate_protocol::{NodeId, Refusal, Request};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// The default is that of a fleet that was never restored.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StandIns {
+    pub nodes: BTreeMap<NodeId, StandIn>,
+    /// Whose receipt shows that an epoch was activated after the backup.
+    pub earlier: Option<Trust>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StandIn {
+    pub node: Node,
+    /// Every entry that the roster had held under this number. A later order overrides the stand-in.
+    pub replaces: Vec<Node>,
+}
+
+impl StandIns {
+    /// Who does the work of this entry of a roster.
+    pub(crate) fn resolve<'a>(&'a self, entry: &'a Node) -> &'a Node {
+        let stand_in = self.nodes.get(&entry.id).filter(|it| it.replaces.contains(entry));
+        stand_in.map_or(entry, |it| &it.node)
+    }
+
+    /// Members' signatures are no proof that a rotation ran: its proposal may have been withdrawn.
+    pub(crate) fn check(&self, request: &Request) -> Result<(), Refusal> {
+        let Request::Prove(chain) = request else { return Ok(()) };
+        let never = || Refusal::invalid("this fleet was not restored from a backup");
+        chain.check_receipts(self.earlier.as_ref().ok_or_else(never)?).map_err(Refusal::invalid)
+    }
+}
