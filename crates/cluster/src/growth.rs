@@ -11,8 +11,8 @@ use anyhow::{Context, Result, ensure};
 use quorate_client::ClusterFile;
 use quorate_crypto::SecretKey;
 use quorate_node::config::{Config, read_json, read_toml};
-use quorate_protocol::fleet::{Node, Order, SignedOrder};
-use quorate_protocol::reply::NetworkView;
+use quorate_protocol::fleet::{Node, Order, RosterHistory, SignedOrder};
+use quorate_protocol::reply::{FleetView, NetworkView};
 use quorate_protocol::{Endorsement, Name, NodeId};
 use rustix::process::Signal;
 use std::collections::BTreeSet;
@@ -29,16 +29,16 @@ pub struct Contacts {
     pub nodes: Vec<Node>,
     pub next_id: NodeId,
     pub retention: Retention,
-    /// Absent if the charter says as much, or if a shard may still need a node that it does not list.
-    settled: Option<NetworkView>,
+    /// Its nodes include removed ones that a shard still needs. Absent if the charter says as much.
+    admitted: Option<NetworkView>,
 }
 
 impl Contacts {
     pub fn fetch(dir: &Path) -> Result<Self> {
-        let fleet = ask(dir, PATIENCE, async |client| client.fleet().await)?
-            .context("cannot read the roster")?;
-        let network = fleet.network.clone();
-        let has_settled = Health::of(&fleet).is_settled() && network.roster_version > 0;
+        let read = ask(dir, PATIENCE, async |client| Ok((client.fleet().await?, client.roster().await)))?;
+        let (fleet, history) = read.context("cannot read the roster")?;
+        let (network, mut admitted) = (fleet.network.clone(), fleet.network.clone());
+        admitted.nodes.extend(still_needed(&fleet, &history?.0));
         let mut prepared: Vec<Node> = read_json(&dir.join(CONTACTS))?;
         prepared.retain(|node| node.id >= network.next_node);
         let next_id = prepared.iter().map(|node| node.id + 1).max().unwrap_or(network.next_node);
@@ -46,14 +46,14 @@ impl Contacts {
             nodes: [network.nodes, prepared].concat(),
             next_id,
             retention: Retention(network.retention_ms),
-            settled: has_settled.then_some(fleet.network),
+            admitted: (admitted.roster_version > 0).then_some(admitted),
         })
     }
 
     /// Tells a new node, whose files are in `cluster`, which nodes are out.
     pub fn introduce(&self, cluster: &Path, id: NodeId) -> Result<()> {
         let config = node_dir(cluster, id).join(NODE_CONFIG);
-        self.settled.iter().try_for_each(|network| quorate_node::introduce(&config, id, network))
+        self.admitted.iter().try_for_each(|network| quorate_node::introduce(&config, id, network))
     }
 
     /// Tells the nodes and the clients of `dir` about `joining`, and lists them for the order.
@@ -67,6 +67,21 @@ impl Contacts {
         files::write_json(&dir.join(CONTACTS), &nodes)?;
         files::write_json(&dir.join(JOINING), &joining)
     }
+}
+
+/// Removed nodes that hold a replica, or belong to a roster that still witnesses a shard.
+fn still_needed(fleet: &FleetView, history: &RosterHistory) -> Vec<Node> {
+    let replicas = fleet.reports.iter().flat_map(|report| &report.replicas);
+    let oldest = replicas.map(|replica| replica.roster_version).min().unwrap_or(0);
+    let placed = fleet.network.shards.iter().flat_map(|shard| &shard.replicas);
+    let mut needed = BTreeSet::from_iter(placed.copied());
+    for signed in history.orders.iter().skip(oldest as usize) {
+        if let Order::ChangeRoster { remove, .. } = &signed.order {
+            needed.extend(remove);
+        }
+    }
+    needed.retain(|id| fleet.network.nodes.iter().all(|node| node.id != *id));
+    needed.iter().filter_map(|id| history.entries().filter(|it| it.id == *id).last().cloned()).collect()
 }
 
 impl LocalCluster {

@@ -172,11 +172,6 @@ impl Health {
         first_of(&self.damaged).map_or(Ok(()), |node| Err(format!("node {node} awaits a repair")))
     }
 
-    /// Whether every shard's leader says that it has followed the last change of roster.
-    pub(crate) fn is_settled(&self) -> bool {
-        self.serving && self.check_moved(self.roster_version).is_ok()
-    }
-
     /// `Ok` once every shard has followed roster `version`, and needs no removed node.
     pub(crate) fn check_moved(&self, version: u64) -> Result<(), String> {
         if self.roster_version < version {

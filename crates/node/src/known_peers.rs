@@ -138,7 +138,7 @@ pub fn default_path(config: &Path) -> PathBuf {
 }
 
 /// Tells a node that has yet to start who is in the fleet, so that it never trusts the founders that
-/// have left. No shard of `network` may still need a removed node.
+/// have left. `network` must also list the removed nodes that a shard still needs.
 pub fn introduce(config: &Path, node: NodeId, network: &NetworkView) -> Result<()> {
     let admitted = Admitted {
         roster_version: network.roster_version,
