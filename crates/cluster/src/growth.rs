@@ -35,7 +35,8 @@ pub struct Contacts {
 
 impl Contacts {
     pub fn fetch(dir: &Path) -> Result<Self> {
-        let read = ask(dir, PATIENCE, async |client| Ok((client.fleet().await?, client.roster().await)))?;
+        let read =
+            ask(dir, PATIENCE, async |client| Ok((client.fleet().await?, client.roster().await)))?;
         let (fleet, history) = read.context("cannot read the roster")?;
         let (network, mut admitted) = (fleet.network.clone(), fleet.network.clone());
         admitted.nodes.extend(still_needed(&fleet, &history?.0));
@@ -81,7 +82,10 @@ fn still_needed(fleet: &FleetView, history: &RosterHistory) -> Vec<Node> {
         }
     }
     needed.retain(|id| fleet.network.nodes.iter().all(|node| node.id != *id));
-    needed.iter().filter_map(|id| history.entries().filter(|it| it.id == *id).last().cloned()).collect()
+    needed
+        .iter()
+        .filter_map(|id| history.entries().filter(|it| it.id == *id).last().cloned())
+        .collect()
 }
 
 impl LocalCluster {

@@ -35,7 +35,7 @@ mod shard;
 mod stand_ins;
 mod stop;
 
-pub use disk::{LOG_DIR, Done, Job, Lane};
+pub use disk::{Done, Job, LOG_DIR, Lane};
 pub use frame::{Frame, FrameError, MAX_FRAME_BYTES};
 pub use metrics::Metrics;
 pub use node_core::Core;

@@ -122,7 +122,11 @@ impl Replay {
     }
 
     /// The same where there is no node. `state` is that of an empty log.
-    pub fn onto(mut state: ShardState, group: Group, checkpoint: Option<&[u8]>) -> Result<Self, Unreadable> {
+    pub fn onto(
+        mut state: ShardState,
+        group: Group,
+        checkpoint: Option<&[u8]>,
+    ) -> Result<Self, Unreadable> {
         let summary = checkpoint.map(|bytes| restore(&mut state, bytes)).transpose()?;
         Ok(Self { group, state, summary: summary.unwrap_or_default() })
     }

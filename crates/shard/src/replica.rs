@@ -337,9 +337,9 @@ impl Replica {
     }
 
     /// The last entry in its state, which is committed and durable here.
-    pub fn applied(&self) -> Index {
- self.core.applied
-}
+    pub fn applied(&self) -> quorate_consensus::Index {
+        self.replicated.applied
+    }
 
     /// Its view of the log.
     pub fn raft(&self) -> &Raft {

@@ -5,8 +5,8 @@
 //! that is not yet archived. So a restore cuts each log at a committed entry, and each ledger where
 //! that log has it. To the nodes, that is a power cut. An entry behind the cut says that it was not.
 
-use super::log::Log;
 use super::Group;
+use super::log::Log;
 use crate::host::Host;
 use crate::router::Shards;
 use crate::{Stop, format};
@@ -14,8 +14,8 @@ use quorate_consensus::{Entry, Index, Payload};
 use quorate_protocol::fleet::{Charter, Roster};
 use quorate_protocol::ledger::Head;
 use quorate_protocol::{Epoch, Link, Millis, Name, ShardId};
-use quorate_shard::state::{Clocks, Command, Draft, ShardState};
 use quorate_shard::Replay;
+use quorate_shard::state::{Clocks, Command, Draft, ShardState};
 use quorate_store::{FileSet, GroupId, Store};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -70,14 +70,15 @@ impl BackedUp {
         let log = Log { store, group: Group::from_id(cut.group()) };
         let empty = ShardState::new(charter, founders, cut.shard, Arc::default());
         let checkpoint = store.checkpoint_up_to(cut.group(), cut.index)?;
-        let mut replay = Replay::onto(empty, log.group, checkpoint.as_ref().map(|it| &it.bytes[..]))?;
+        let mut replay =
+            Replay::onto(empty, log.group, checkpoint.as_ref().map(|it| &it.bytes[..]))?;
         while replay.next_index() <= cut.index {
             let entries = log.read(replay.next_index(), 1 << 20)?;
             if entries.is_empty() {
                 return Err(Stop::unreadable_log(format!("it ends before entry {}", cut.index)));
             }
             for entry in entries.iter().filter(|entry| entry.index <= cut.index) {
-replay.apply(entry)?;
+                replay.apply(entry)?;
             }
         }
         Ok(Self { cut, replay })
@@ -98,7 +99,8 @@ replay.apply(entry)?;
         let (term, mut bytes) = (self.replay.reached().1.last().term, Vec::new());
         for (index, command) in (self.cut.index + 1..).zip(commands) {
             // It carries no time, which would expire what the lost history may have approved.
-let payload = Payload::Data(Draft::new(Clocks::default(), vec![command]).encode().into());
+            let payload =
+                Payload::Data(Draft::new(Clocks::default(), vec![command]).encode().into());
             format::encode(&Entry { term, index, payload }, &mut bytes);
             store.append(self.cut.group(), index, &bytes);
         }

@@ -237,7 +237,9 @@ impl ShardState {
                 .check_founding(link.epoch(), now.reached_ms)
                 .ok()
                 .map(|()| Command::Found(link.clone())),
-            Request::Prove(chain) => self.next_proved(chain).unwrap_or_default().cloned().map(Command::Prove),
+            Request::Prove(chain) => {
+                self.next_proved(chain).unwrap_or_default().cloned().map(Command::Prove)
+            }
             Request::Order(order) => {
                 self.check_order(order, now.reached_ms).ok().map(|_| Command::Order(order.clone()))
             }
@@ -329,7 +331,7 @@ impl ShardState {
             Command::Mark { lease_ms } => self.apply_mark(lease_ms),
             Command::Age { lived_ms, retention_ms } => self.apply_age(lived_ms, retention_ms),
             Command::Restored { until_ms } => self.apply_restored(until_ms),
- Command::Prove(link) => self.apply_proved(link),
+            Command::Prove(link) => self.apply_proved(link),
             Command::Tick => {}
             Command::SetTimeBack => self.apply_time_set_back(times),
         }

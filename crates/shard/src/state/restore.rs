@@ -41,7 +41,7 @@ impl ShardState {
             return Ok(None);
         }
         let live = self.live_epoch(chain.links[0].epoch().committee());
-Ok(Some(self.committee_reply(live.ok_or(Refusal::NoSuchCommittee)?)))
+        Ok(Some(self.committee_reply(live.ok_or(Refusal::NoSuchCommittee)?)))
     }
 
     fn check_proved(&self, link: &Link) -> Result<(), Refusal> {
