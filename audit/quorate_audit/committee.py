@@ -52,6 +52,8 @@ class Committee:
         """Every open and proposal, oldest first."""
         self.leader = 0
         self.freeze_share = 0.05
+        self.only_votes = False
+        """While set, no new decision expires and none is withdrawn."""
         self.rotating = asyncio.Lock()
         """Held during each rotation. Hold it to stop them."""
         self.last_vote_leaves = asyncio.Event()
@@ -196,7 +198,7 @@ class Committee:
         if rng.random() < 0.1:
             openers = self._removed[-2:] or openers
         opener = rng.choice(openers)
-        life_ms = SHORT_LIFE_MS if rng.random() < 0.08 else LONG_LIFE_MS
+        life_ms = SHORT_LIFE_MS if rng.random() < 0.08 and not self.only_votes else LONG_LIFE_MS
         request, judge = await self._open(opener, life_ms)
         if judge is None:
             return
@@ -210,7 +212,7 @@ class Committee:
             if voter == lingers_before:
                 await asyncio.sleep(rng.expovariate(1 / 1.5))
                 await self._intrude(judge, request.item)
-            if rng.random() < 0.05:
+            if rng.random() < 0.05 and not self.only_votes:
                 await self._vote(
                     judge, "decision", request.item, rng.choice([opener, voter]), "withdraw"
                 )

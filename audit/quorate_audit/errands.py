@@ -1,4 +1,4 @@
-"""R through the shipped clients: a proxy delays, duplicates or silences one open of each."""
+"""The shipped clients at work: opens that a proxy delays, duplicates or silences, and a watch."""
 
 import asyncio
 import json
@@ -10,8 +10,9 @@ from functools import partial
 from pathlib import Path
 
 from .cluster import CommandFailed
-from .record import Errand, now
+from .record import Errand, Watch, now
 from .stage import Stage
+from .wire import Json
 
 PAYLOAD = "pay the errand boy"
 PYTHON_CLIENT = Path(__file__).with_name("python_open.py")
@@ -135,3 +136,28 @@ async def _run_errand(stage: Stage, client: str, plot: str, bar: str) -> None:
     listed = json.loads(await quorate("decision", "list", name, "--all", *options))
     plot = f"{plot}, {bar}"
     stage.recorder.add(Errand(client, plot, start, said, len(listed["decisions"]), output))
+
+
+async def watch_through_restarts(stage: Stage) -> None:
+    """Stop `quorate watch`, restart every node twice, and let it resume from its saved state."""
+    cluster, committee = stage.cluster, stage.any_committee()
+    state = cluster.file.parent.with_name("watch.json")
+    events: list[Json] = []
+
+    async def catch_up() -> None:
+        """Watches until an epoch that is yet to come."""
+        live, options = committee.live["number"], ("--json", "--state", state, "-c", cluster.file)
+        while not any(each["epoch"] > live + 1 and not each.get("recovered") for each in events):
+            output = await cluster.quorate("watch", committee.name, "--count", 10, *options)
+            events.extend(map(json.loads, output.splitlines()))
+
+    await stage.expect("the watch prints", catch_up())
+    start = now()
+    for _ in range(2):
+        await stage.progress()
+        await cluster.kill(stage.nodes)
+        await cluster.start(stage.nodes)
+        await stage.recovery()
+    end = now()
+    await stage.expect("the watch resumes", catch_up())
+    stage.recorder.add(Watch(committee.name, start, end, events))

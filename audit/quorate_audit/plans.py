@@ -34,6 +34,7 @@ PLANS: dict[Shape, list[faults.Fault]] = {
     ],
     Shape("rollbacks", nodes=15, clocks=True): [
         rollbacks.roll_back_shard_unseen,
+        rollbacks.roll_back_shard_past_withdrawals,
         rollbacks.roll_back_shard_majority,
         rollbacks.roll_back_shard_and_clocks,
         rollbacks.roll_back_shard,
@@ -48,6 +49,7 @@ PLANS: dict[Shape, list[faults.Fault]] = {
     ],
     Shape("restores", nodes=5): [
         errands.trick_shipped_clients,
+        errands.watch_through_restarts,
         faults.late_copies,
         faults.rolling_restart,
         rollbacks.restore_stopped_fleet,

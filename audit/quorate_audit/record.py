@@ -124,7 +124,17 @@ class Errand:
     output: str
 
 
-Entry = Call | Trust | Fault | Upset | Wait | Retention | Errand
+@dataclass(slots=True)
+class Watch:
+    """What `quorate watch` printed. It was off from `start` to `end`, and then caught up."""
+
+    committee: str
+    start: float
+    end: float
+    events: list[Json]
+
+
+Entry = Call | Trust | Fault | Upset | Wait | Retention | Errand | Watch
 _ENTRY_TYPES = {kind.__name__: kind for kind in get_args(Entry)}
 
 
@@ -151,6 +161,7 @@ class Record:
     faults: list[Fault] = field(default_factory=list)
     upsets: list[Upset] = field(default_factory=list)
     retentions: list[Retention] = field(default_factory=list)
+    watches: list[Watch] = field(default_factory=list)
     errands: list[Errand] = field(default_factory=list)
     waits: list[Wait] = field(default_factory=list)
 
@@ -166,6 +177,7 @@ class Record:
             faults=[entry for entry in entries if isinstance(entry, Fault)],
             upsets=[entry for entry in entries if isinstance(entry, Upset)],
             retentions=[entry for entry in entries if isinstance(entry, Retention)],
+            watches=[entry for entry in entries if isinstance(entry, Watch)],
             errands=[entry for entry in entries if isinstance(entry, Errand)],
             waits=[entry for entry in entries if isinstance(entry, Wait)],
         )

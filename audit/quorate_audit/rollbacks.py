@@ -36,14 +36,17 @@ class Bait:
     deadline: float
 
     @staticmethod
-    async def lay(stage: Stage, committee: Committee) -> "Bait":
+    async def lay(stage: Stage, committee: Committee, only_votes: bool = False) -> "Bait":
         async def lay_one(is_decision: bool, first: str, second: str) -> tuple[Pending, str, str]:
             life_ms = BRIEF_LIFE_S * 1000 if "expire" in (first, second) else LONG_LIFE_MS
             submit = committee.open_one if is_decision else committee.propose_one
             return await submit(life_ms), first, second
 
-        laying = [lay_one(True, *turn) for turn in _TURNS]
-        laying += [lay_one(False, *turn) for turn in _TURNS if turn[0] != "approve"]
+        if only_votes:
+            laying = [lay_one(True, *turn) for turn in _TURNS if turn[0] in ("approve", "reject")]
+        else:
+            laying = [lay_one(True, *turn) for turn in _TURNS]
+            laying += [lay_one(False, *turn) for turn in _TURNS if turn[0] != "approve"]
         turns = await stage.expect("items open", asyncio.gather(*laying))
         return Bait(stage, committee, turns, now() + BRIEF_LIFE_S)
 
@@ -87,7 +90,17 @@ async def roll_back_shard(stage: Stage) -> None:
 
 
 async def roll_back_shard_unseen(stage: Stage) -> None:
-    """Roll back all replicas of a shard, with no rotation to betray it."""
+    """Roll back all replicas of a shard past votes alone, of which no other node knows."""
+    for committee in stage.load.committees:
+        committee.only_votes = True
+    await stage.hold()
+    await _roll_back_quietly(stage, await_expiry=False)
+    for committee in stage.load.committees:
+        committee.only_votes = False
+
+
+async def roll_back_shard_past_withdrawals(stage: Stage) -> None:
+    """Roll back all replicas of a shard past withdrawals, with no rotation to betray it."""
     await _roll_back_quietly(stage, await_expiry=False)
 
 
@@ -109,7 +122,7 @@ async def _roll_back_quietly(
     paused = stage.rng.sample(cell, lagging)
     victims = [node for node in cell if node not in paused]
     async with stage.load.without_rotations():
-        bait, kept_until = await Bait.lay(stage, committee), now()
+        bait, kept_until = await Bait.lay(stage, committee, committee.only_votes), now()
         await stage.isolate(paused)
         stage.cluster.signal(paused, SIGSTOP)
         await stage.cluster.snapshot(victims)

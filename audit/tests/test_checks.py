@@ -9,7 +9,7 @@ import pytest
 from quorate_audit import checks, report, wire
 from quorate_audit.checks.history import History, Item
 from quorate_audit.checks.rules import Findings, Rule
-from quorate_audit.record import Call, Errand, Record, Retention, Upset
+from quorate_audit.record import Call, Errand, Record, Retention, Upset, Watch
 from quorate_audit.wire import Json
 
 SAMPLE = Path(__file__).with_name("sample.jsonl.gz")
@@ -439,6 +439,28 @@ def valid_token_is_refused(history: History) -> None:
     refuse(done(history, "epoch")[-1], 401, "unauthenticated")
 
 
+def watch_all(history: History) -> list[Json]:
+    """Adds a shipped watch that printed all that the check's own watchers saw."""
+    pages = done(history, "events")
+    seen = {str(event["cursor"]): event for page in pages for event in page.reply["events"]}
+    events = list(seen.values())
+    start, end = pages[0].received, history.record.faults[0].end
+    history.record.watches.append(Watch(pages[0].committee, start, end, events))
+    return events
+
+
+@breaks(Rule.SHIPPED_WATCH)
+def shipped_watch_repeats_an_event(history: History) -> None:
+    events = watch_all(history)
+    events.append(events[0])
+
+
+@breaks(Rule.SHIPPED_WATCH)
+def shipped_watch_skips_approvals(history: History) -> None:
+    events = watch_all(history)
+    events[:] = [event for event in events if "approved" not in str(event["change"])]
+
+
 @breaks(Rule.INBOX)
 def inboxes_are_empty(history: History) -> None:
     for call in done(history, "inbox"):
@@ -534,6 +556,12 @@ def test_a_loss_of_disks_excuses_what_the_documents_allow(lie: Lie) -> None:
     upset(history, "loss")
     lie(history)
     assert not broken_rules(record) & {Rule.ITEM_KEPT, Rule.PRICE}
+
+
+def test_a_true_watch_breaks_nothing() -> None:
+    record = Record.load(SAMPLE)
+    watch_all(History(record))
+    assert broken_rules(record) == set()
 
 
 def test_every_rule_has_a_lie() -> None:

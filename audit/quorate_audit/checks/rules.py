@@ -4,7 +4,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from enum import Enum
 
-from ..record import Call, Errand, Fault, Wait
+from ..record import Call, Errand, Fault, Wait, Watch
 
 
 class Rule(Enum):
@@ -45,6 +45,7 @@ class Rule(Enum):
     REPLY_FORM = "Replies", "A reply is done, refused or unknown, with a documented code"
     EVENT_ORDER = "W", "Events come once and in order, and a cursor means the same on all nodes"
     EVENT_MISSED = "W", "A watch from a list's cursor misses no epoch, open or outcome"
+    SHIPPED_WATCH = "W", "The shipped watch prints each outcome and epoch once, across restarts"
     INBOX = "W", "An inbox lists exactly what its key can still vote on"
     INBOX_EVENTS = "W", "Its events are the committee's, and miss no decision of that key"
     CHAIN_PROOF = "Proofs", "Every link and chain receipt verifies"
@@ -60,7 +61,7 @@ class Rule(Enum):
         return self.value[1]
 
 
-Evidence = Call | Wait | Errand
+Evidence = Call | Wait | Errand | Watch
 
 
 class Findings:

@@ -6,9 +6,9 @@ other replies showed to have happened within it.
 """
 
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 
-from ..record import Call
+from ..record import Call, Watch
 from ..wire import Json
 from .durability import listed_ids
 from .history import History, precedes
@@ -30,6 +30,20 @@ def check(history: History, findings: Findings) -> None:
             lists = [c for c in calls if c.kind == "pending" and start <= _end_of(c) <= end]
             if lists:
                 _check_nothing_missed(history, findings, lists, changes)
+    for watch in history.record.watches:
+        _check_shipped_watch(history, findings, watch)
+
+
+def _check_shipped_watch(history: History, findings: Findings, watch: Watch) -> None:
+    printed = Counter(map(_change_of, watch.events))
+    findings.expect(Rule.SHIPPED_WATCH, max(printed.values(), default=0) == 1, watch)
+    for item in history.items_of[watch.committee]:
+        ended = item.ended
+        if ended and watch.start < item.first_sent and ended.call.received < watch.end:
+            seen = (item.id, ended.outcome) in printed
+            if ended.outcome == "executed":
+                seen = seen and ("epoch", item.body["next"]["number"]) in printed
+            findings.expect(Rule.SHIPPED_WATCH, seen, watch, ended.call)
 
 
 def _check_order(findings: Findings, pages: list[Call]) -> set[Change]:

@@ -1,0 +1,40 @@
+# Checking R and F from outside
+
+## The problem
+
+The independent check knew one allowance: a shard that lost its disks may say `interrupted`. F makes that wrong in both directions. A plain
+restart may now say it too, and after a rollback that nobody notices, an approved decision must read `open` again. A checker that simply
+stops judging such a shard would pass a second outcome.
+
+## What was chosen
+
+**Allowances come from what the check did, never from what the service says.** Each is a line in the record: which shards, when the disks were
+copied, and when the last node was killed. A reply is excused from an earlier one only if that one arrived after the copy and was sent before
+the kill. Taking a new generation as the sign of a restart was the other option. It would let a service excuse itself, so the generation is a
+rule of its own instead: it must change after a restart of most, and at no other time.
+
+**The load tries for the second outcome.** Random votes almost never get one, since few items are open at the copy and nobody returns to them.
+So each rollback lays items, ends them one way, and pushes them the other way on the old disks, with nobody signing both ways.
+
+**R is checked with the shipped clients, through a proxy that replays bytes.** The check's own client records every attempt, so it can judge the
+service, but not what a client reports. The proxy holds the connection on which the open appears, lets a rotation bar the retries, lifts the
+bar, and then delivers all that was said, twice. That works for HTTP/2 as well, with no parsing.
+
+**Every surface is drawn for each attempt,** and answers are translated to the HTTP form, so one set of rules covers all four. The gRPC messages come
+from a node's reflection.
+
+## What it found
+
+| Binary | Faults | Result |
+|---|---|---|
+| `f81403a` | The proxy, and one rollback of a shard | The command line said `frozen` or `not_an_opener` of 2 opens that then ran. 56 replies gave a second outcome, and 17 denied an item |
+| `fbca9cb` | All 43 | After a rollback with clocks set back a minute, the history's gaps ended at the copy, and left out 41 lost items. After a restore of the fleet, 39 acknowledged proposals were refused as `wrong_parent` in place of `interrupted` |
+
+## Wrong guesses
+
+- A rollback with no rotation was meant to go unnoticed. It never did: the load's withdrawals and expiries leave marks with the witnesses, so
+  the shard found out each time and gave up its items. Only a count of how outcomes changed showed that no decision had ever reopened. The fault now
+  stops those first, and 2 or 3 approved decisions reopen in each run.
+- Every request could be submitted for an hour, so that it could be retried at the end. A shard keeps an item in memory for that long, so nothing
+  reached the archive or the retention. Half now have three seconds.
+- 648 early `past_retention` replies looked like lost history. All were for ids that had never been accepted, after most clocks had been a year ahead.
