@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 
 /// A shard's time comes from clocks as it last heard them, so it may be this far behind.
 const CLOCK_LAG: Micros = 2_000_000;
+/// With one wrong clock, its guess at the time may rest on a reading that the network held this long.
+const STALEST_READING: Micros = 10_000_000;
 /// How far ahead a request may put the last moment for its submission.
 const SUBMIT_WINDOW: Micros = 24 * 60 * 60 * 1_000_000;
 
@@ -117,7 +119,8 @@ impl Moment<'_> {
 
     /// Whether the shard may have taken `time` to lie ahead while it answered.
     pub fn may_precede(&self, time: Micros) -> bool {
-        self.earliest_reading(self.sent) < time || self.upset_since(Upset::Clocks, self.sent)
+        self.sent.saturating_sub(self.header.clock_error).saturating_sub(STALEST_READING) < time
+            || self.upset_since(Upset::Clocks, self.sent)
     }
 
     /// The least that a shard with right clocks can take the time to be at `time`.

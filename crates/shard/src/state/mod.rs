@@ -329,9 +329,11 @@ impl ShardState {
             Command::WitnessBy { roster_version } => self.saved.ledger.witness_by(roster_version),
             Command::Stage { ballot, piece } => self.apply_stage(ballot, *piece),
             Command::Mark { lease_ms } => self.apply_mark(lease_ms),
-            Command::Age { lived_ms, retention_ms } => self.apply_age(lived_ms, retention_ms),
             Command::Restored { until_ms } => self.apply_restored(until_ms),
             Command::Prove(link) => self.apply_proved(link),
+            Command::Age { lived_ms, retention_ms } => {
+                self.apply_age(lived_ms, retention_ms, times.clocks.likely_ms)
+            }
             Command::Tick => {}
             Command::SetTimeBack => self.apply_time_set_back(times),
         }

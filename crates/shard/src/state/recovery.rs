@@ -11,13 +11,14 @@
 //! interrupted. `journal/rollbacks.md` has the argument, and the schedule that needs each rule.
 
 use super::arena::Arena;
+use super::committee::Pinned;
 use super::decision::Decision;
 use super::ended::Ended;
 use super::ids::Spent;
 use super::{Adoption, Clocks, Salvage, Salvaged, Serial, ShardState};
 use quorate_protocol::ledger::{Ballot, Record};
 use quorate_protocol::reply::{Gap, GapCause, Outcome};
-use quorate_protocol::{Generation, Link, MAX_SUBMIT_WINDOW_MS, Millis, Name};
+use quorate_protocol::{Epoch, Generation, Link, MAX_SUBMIT_WINDOW_MS, Millis, Name};
 use std::{collections::BTreeSet, sync::Arc};
 
 /// How far most clocks must be behind a shard's time before it is set back. Less mends itself.
@@ -92,18 +93,23 @@ impl ShardState {
         let ledger = &self.saved.ledger;
         let reported = found.max(ledger.witnessed().length);
         let has_served = ledger.established || reported > 0 || self.saved.generation != 0;
+        // The log's time stands still while most clocks are slow or silent, and items still open.
+        let until_ms = self.no_earlier(times.clocks).likely_ms;
         if self.is_v1() {
             self.recover_as_v1(ballot, salvage);
         } else if let Some(mut salvage) = salvage {
             let last = std::mem::replace(&mut salvage.rest, staged.unwrap_or_default().1);
             salvage.rest.extend(last);
-            let from_ms = self.earliest_resident_ms().min(times.before_ms);
+            let mut from_ms = self.earliest_resident_ms().min(times.before_ms);
+            if self.abandon_lost_chains(&salvage.rest.epochs) {
+                from_ms = 0;
+            }
             self.salvage(salvage);
-            self.saved.recovery.add_gap(from_ms, self.saved.time_ms, GapCause::Loss);
+            self.saved.recovery.add_gap(from_ms, until_ms, GapCause::Loss);
             self.begin_generation(times);
         } else if ledger.needs_sweep && has_served && !is_intact {
             self.doubt(reported);
-            self.saved.recovery.add_gap(times.before_ms, self.saved.time_ms, GapCause::Restart);
+            self.saved.recovery.add_gap(times.before_ms, until_ms, GapCause::Restart);
             self.begin_generation(times);
         } else if !has_served && had_wiped_replica {
             // It looks like a founding, but the whole fleet may have been wiped.
@@ -180,6 +186,28 @@ impl ShardState {
         self.reindex(decisions, Ended::after(self.ended.last()));
     }
 
+    /// A fleet that was rolled back may lack epochs that this log holds as witnessed. Their links are
+    /// gone, so such a committee goes on from the fleet's epoch. It takes a new slot, since its archive
+    /// names epochs by numbers that rivals will now take. Returns whether there was one.
+    fn abandon_lost_chains(&mut self, found: &[Arc<Epoch>]) -> bool {
+        let (trusted, before) = (self.saved.ledger.witnessed().length, self.slots.len());
+        for epoch in found {
+            let Ok(slot) = self.slot_of(epoch.committee()) else { continue };
+            let epochs = &mut self.committee_mut(slot).epochs;
+            let is_lost = |own: &Pinned| match epoch.number().checked_sub(own.number) {
+                None => true,
+                Some(0) => epoch.hash() != own.epoch.hash(),
+                Some(1) => epoch.parent() != own.epoch.hash(),
+                Some(_) => false,
+            };
+            if epochs.iter().filter(|own| own.ledger_position <= trusted).any(is_lost) {
+                epochs.clear();
+                self.slots.remove(&epoch.committee());
+            }
+        }
+        self.slots.len() < before
+    }
+
     /// No item in memory opened before this.
     fn earliest_resident_ms(&self) -> Millis {
         let ended = self.ended.blocks_after(self.ended.archived());
@@ -196,17 +224,15 @@ impl ShardState {
     /// Most clocks ran ahead, and have been corrected. Requests that the wrong time had made too
     /// late would be in time again, and those already archived would run twice, but for the new generation.
     pub(super) fn apply_time_set_back(&mut self, times: Times) {
-        if times.clocks.likely_ms + MAX_TIME_AHEAD_MS <= self.saved.time_ms {
+        // Of two clocks that run, the likely one is the later, and it may be fast too.
+        let time_ms = times.clocks.likely_ms.min(times.clocks.reached_ms);
+        if time_ms + MAX_TIME_AHEAD_MS <= self.saved.time_ms {
             tracing::warn!(
-                ahead_ms = self.saved.time_ms - times.clocks.likely_ms,
+                ahead_ms = self.saved.time_ms - time_ms,
                 "most clocks are behind a shard's time; setting it back under a new generation"
             );
-            self.saved.recovery.add_gap(
-                times.clocks.likely_ms,
-                self.saved.time_ms,
-                GapCause::Restart,
-            );
-            self.saved.time_ms = times.clocks.likely_ms;
+            self.saved.recovery.add_gap(time_ms, self.saved.time_ms, GapCause::Restart);
+            self.saved.time_ms = time_ms;
             self.saved.endings.leased_until_ms = 0;
             self.begin_generation(times);
         }

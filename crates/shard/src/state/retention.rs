@@ -96,7 +96,11 @@ impl Retention {
 }
 
 impl ShardState {
-    pub(super) fn apply_age(&mut self, lived_ms: Millis, retention_ms: Millis) {
+    pub(super) fn apply_age(&mut self, lived_ms: Millis, retention_ms: Millis, likely_ms: Millis) {
+        // Items that opened while the log's time stood still did so later than they say.
+        if let Some(fresh) = &mut self.saved.retention.fresh {
+            fresh.opened_ms = fresh.opened_ms.max(likely_ms.min(fresh.submit_by_ms));
+        }
         let before = self.forgotten_before();
         self.saved.retention.grow_older(self.saved.time_ms, lived_ms, retention_ms);
         // A replica that catches up would otherwise answer from memory what the others have dropped.

@@ -102,6 +102,8 @@ pub(crate) struct Faults {
     rewound: BTreeSet<NodeId>,
     pub destroyed: BTreeSet<NodeId>,
     wrong_clock: NodeId,
+    /// Some node's monotonic clock has jumped, so it may have taken a peer for long dead.
+    has_leapt: bool,
     sequels: Vec<(u64, Sequel)>,
     start_at: BTreeMap<NodeId, u64>,
     /// Whether every committee's founding has been acknowledged.
@@ -146,6 +148,7 @@ impl Faults {
             rewound: BTreeSet::new(),
             destroyed: BTreeSet::new(),
             wrong_clock: world.rng.random_range(world.ids()),
+            has_leapt: false,
             sequels: Vec::new(),
             start_at: BTreeMap::new(),
             is_founded: false,
@@ -234,8 +237,10 @@ impl Faults {
                 let machine = world.machine(self.wrong_clock);
                 machine.clock_error_ms += leap_ms;
                 machine.monotonic_error_ms += if both { leap_ms.max(0) } else { 0 };
+                self.has_leapt |= both;
             }
             MonotonicLeap => {
+                self.has_leapt = true;
                 world.machine(id).monotonic_error_ms +=
                     pick(&mut world.rng, &[700, 20_000, HOUR_MS])
             }
@@ -364,7 +369,9 @@ impl Faults {
 
     /// The upsets whose cause holds now.
     pub fn causes(&self, world: &World) -> Vec<(ShardId, Upset)> {
-        self.bounds.causes(world, world.scenario.moves_shards() || !self.destroyed.is_empty())
+        let may_move =
+            world.scenario.moves_shards() || !self.destroyed.is_empty() || self.has_leapt;
+        self.bounds.causes(world, may_move)
     }
 
     /// Ends every fault that can end. One node's clock stays wrong.

@@ -78,3 +78,47 @@ fn one_slow_clock_refuses_nothing_while_a_bare_majority_is_up() {
         assert_eq!(script.send(0, item.vote(Choice::Approve)), Ok(Outcome::Approved));
     }
 }
+
+#[test]
+fn a_leader_that_wakes_with_a_fast_clock_admits_no_deadline_past_the_longest_life() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let shard = script.replicas(0);
+    let item = script.sign_open(shard[0], 100 * DAY_MS);
+    // Its monotonic clock leaps too, so that every other clock seems long unheard.
+    let machine = script.world.machine(shard[0]);
+    (machine.clock_error_ms, machine.monotonic_error_ms) = (YEAR_MS, 1200);
+    assert!(matches!(script.send(shard[0], item.request), Err(Refusal::TooFarAhead { .. })));
+}
+
+#[test]
+fn time_is_not_set_back_to_a_clock_that_is_still_fast() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let shard = script.replicas(0);
+    script.skew(&shard[..2], YEAR_MS);
+    script.world.sleep(500);
+    let late = script.sign_open(shard[0], 60_000);
+    assert!(matches!(script.send(shard[0], late.request), Err(Refusal::TooLate { .. })));
+    script.cut_power(&shard[2..]);
+    script.world.sleep(2000);
+    script.skew(&shard[..1], 0);
+    script.skew(&shard[1..2], DAY_MS as i64);
+    script.world.sleep(3000);
+    script.decide(shard[0]);
+}
+
+#[test]
+fn a_history_owns_up_to_what_opened_while_its_time_stood_still() {
+    let mut scenario = Scenario { retention_ms: Some(2000), ..Scenario::calm(3, 3, 1) };
+    scenario.tuning.checkpoint_ms = 1000;
+    let mut script = Script::new(scenario);
+    script.cut_power(&[2]);
+    script.skew(&[1], -YEAR_MS);
+    script.world.sleep(20_000);
+    let (opened_ms, item) = (script.world.time_of_day(), script.approved(0));
+    script.world.sleep(5000);
+    script.skew(&[1], 0);
+    script.world.sleep(10_000);
+    assert_eq!(script.outcome(0, &item), Err(Refusal::PastRetention));
+    let gaps = script.gaps(0);
+    assert!(gaps.iter().any(|gap| gap.until_ms >= opened_ms), "{gaps:?}");
+}

@@ -5,6 +5,7 @@ use quorate_crypto::SecretKey;
 use quorate_protocol::fleet::{Order, SignedOrder};
 use quorate_protocol::*;
 use quorate_sim::{Scenario, operator};
+use quorate_store::Disk;
 use std::sync::Arc;
 
 fn pending(script: &Script) -> Request {
@@ -85,4 +86,39 @@ fn two_rebuild_orders_for_one_lineage_leave_a_shard_that_serves() {
         assert!(answer.is_ok(), "seed {seed}: {answer:?}");
         script.rotate(others[4]);
     }
+}
+
+/// Each disk comes back from another moment, and no ledger is as new as the best log.
+#[test]
+fn a_chain_that_the_whole_fleet_has_lost_the_end_of_is_read_and_goes_on() {
+    let mut scenario = Scenario::calm(3, 3, 1);
+    scenario.tuning.checkpoint_ms = 300;
+    let (mut script, all) = (Script::new(scenario), [0, 1, 2]);
+    let (first, ledgers) = (script.epoch.clone(), all.map(|id| ledger_files(&mut script, id)));
+    script.rotate(0);
+    let archived = script.approved(0);
+    script.world.sleep(5000);
+    script.cut_power(&all);
+    for (id, old) in (0..).zip(ledgers) {
+        let disk = script.world.machine(id).disk.clone();
+        ledger_files(&mut script, id).iter().for_each(|(path, _)| disk.remove(path).unwrap());
+        old.iter().for_each(|(path, bytes)| disk.create(path).unwrap().write_at(0, bytes).unwrap());
+    }
+    script.start(&all);
+
+    assert_eq!(script.outcome(0, &archived), Err(Refusal::Interrupted));
+    script.epoch = first;
+    script.rotate(0);
+    let chain = Request::Chain { committee: script.name, from: 1, limit: 10, times: false };
+    assert!(matches!(script.insist(0, chain), Ok(Reply::Chain(it)) if it.links.len() == 2));
+}
+
+fn ledger_files(script: &mut Script, id: NodeId) -> Vec<(String, Vec<u8>)> {
+    let disk = &script.world.machine(id).disk;
+    let read = |(path, size): (String, u64)| {
+        let mut bytes = vec![0; size as usize];
+        disk.open(&path).unwrap().read_at(0, &mut bytes).unwrap();
+        (path, bytes)
+    };
+    disk.files().into_iter().filter(|(path, _)| path.starts_with("witness/")).map(read).collect()
 }
