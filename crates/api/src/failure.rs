@@ -31,6 +31,7 @@ fn classify(failure: &Failure) -> (&'static str, Class) {
             BadSignature => ("bad_signature", INVALID),
             TooFarAhead { .. } => ("too_far_ahead", INVALID),
             Unauthenticated { .. } => ("unauthenticated", STRANGER),
+            Forbidden { .. } => ("forbidden", FORBIDDEN),
             NotAnOpener { .. } => ("not_an_opener", FORBIDDEN),
             NotAVoter { .. } => ("not_a_voter", FORBIDDEN),
             NotTheAuthor => ("not_the_author", FORBIDDEN),

@@ -7,6 +7,7 @@ use crate::core_loop::{Clock, EventLoop};
 use crate::inbox::Input;
 use crate::known_peers::{self, KnownPeers};
 use crate::listen::listen;
+use crate::memory::Budget;
 use crate::reload::{Reloader, guard_secrets, read_security};
 use crate::transport::{self, Transport};
 use crate::{data_dir, make_durable};
@@ -123,7 +124,8 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
     let disk = Arc::new(data_dir::open(&config.data_dir, network, id)?);
 
     let cache = config.verifier_cache_mib.map(|mib| (mib as usize) << 20);
-    let cache = cache.unwrap_or(BulkVerifier::DEFAULT_CACHE_BYTES);
+    let budget = Budget::of(config)?;
+    let cache = budget.for_verifier(cache.unwrap_or(BulkVerifier::DEFAULT_CACHE_BYTES));
     let peers_file = config.peers_file.clone().unwrap_or(known_peers::default_path(&args.config));
     let mut known = KnownPeers::load(&peers_file, network, id);
     known.note_start(&peers_file, is_empty);
@@ -136,7 +138,7 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
         node: id,
         network,
         security: read_security(config)?,
-        limits: config.limits.unwrap_or_default(),
+        limits: budget.for_clients(config),
         verifier: node.verifier.clone(),
         responder: node.responder.clone(),
     };
@@ -164,7 +166,7 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
     tokio::spawn(reloader.run(hangups));
     tokio::spawn(serve_clients(server, node.clone(), stop));
     let (version, verifier) = (env!("CARGO_PKG_VERSION"), node.verifier.engine());
-    info!(node = id, %network, peer_address, client_address, version, %verifier, "listening");
+    info!(node = id, %network, peer_address, client_address, version, %verifier, memory_mib = budget.bytes >> 20, "listening");
 
     Ok(EventLoop {
         node,

@@ -38,6 +38,8 @@ pub struct Config {
     pub retention: Option<Duration>,
     /// Threads for sockets, TLS and signatures.
     pub threads: Option<NonZeroUsize>,
+    /// All that the node may use. By default, what the machine or its cgroup allows.
+    pub memory_mib: Option<u32>,
     /// Memory for the tables that speed up the signatures of busy keys.
     pub verifier_cache_mib: Option<u32>,
     /// Under load, the time between a node's syncs and between its packets to each peer.
@@ -50,8 +52,10 @@ pub struct Config {
     pub disk_reserve_mib: Option<u32>,
     pub log_level: Option<LogLevel>,
     pub log_format: Option<LogFormat>,
-    /// A file with the bearer token that clients must present. Needed off loopback.
+    /// A file with the bearer token that has every scope. Off loopback, this or `credentials_file` is needed.
     pub token_file: Option<PathBuf>,
+    /// A TOML file of named credentials, with their scopes and quotas.
+    pub credentials_file: Option<PathBuf>,
     /// Needed off loopback.
     pub tls: Option<Tls>,
     /// Ceilings on what clients may hold open.
@@ -102,15 +106,15 @@ impl Config {
     /// The files that nobody else may read.
     pub(crate) fn secrets(&self) -> impl Iterator<Item = &PathBuf> {
         let tls_key = self.tls.iter().map(|tls| &tls.key);
-        [&self.key].into_iter().chain(&self.token_file).chain(tls_key)
+        [&self.key].into_iter().chain(&self.token_file).chain(&self.credentials_file).chain(tls_key)
     }
 
     pub(crate) fn paths(&mut self) -> Vec<&mut PathBuf> {
         let Self {
-            key, charter, contacts, stand_ins, data_dir, peers_file, token_file, tls, ..
+            key, charter, contacts, stand_ins, data_dir, peers_file, token_file, credentials_file, tls, ..
         } = self;
         let mut paths = vec![key, charter, data_dir];
-        paths.extend(contacts.iter_mut().chain(stand_ins).chain(peers_file).chain(token_file));
+        paths.extend(contacts.iter_mut().chain(stand_ins).chain(peers_file).chain(token_file).chain(credentials_file));
         paths.extend(tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]));
         paths
     }

@@ -20,6 +20,7 @@ mod inbox;
 mod known_peers;
 mod lanes;
 mod listen;
+mod memory;
 mod metrics;
 pub mod private;
 mod readiness;

@@ -1,19 +1,20 @@
-//! SIGHUP: new tokens and certificates, with no connection dropped.
+//! SIGHUP: new credentials and certificates. Only connections whose credential changed are dropped.
 
 use crate::backend::Node;
 use crate::config::Config;
 use crate::{make_durable, private};
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use quorate_keys::read_text;
-use quorate_server::{Credentials, Security, Tls};
-use std::collections::BTreeSet;
-use std::path::PathBuf;
+use quorate_protocol::Name;
+use quorate_server::{Credential, Credentials, Security, Tls};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tokio::signal::unix::Signal;
 use tracing::{error, info, warn};
 
 /// The settings that a reload applies.
-const RELOADED: [&str; 2] = ["token_file", "tls"];
+const RELOADED: [&str; 3] = ["token_file", "credentials_file", "tls"];
 
 pub struct Reloader {
     pub path: PathBuf,
@@ -58,7 +59,19 @@ pub fn read_security(config: &Config) -> Result<Security> {
         let (certificate_pem, key_pem) = (read_text(&tls.certificate)?, read_text(&tls.key)?);
         anyhow::Ok(Tls { certificate_pem, key_pem })
     });
-    Ok(Security { tls: tls.transpose()?, token })
+    let named = config.credentials_file.as_deref().map(read_credentials).transpose()?;
+    Ok(Security { tls: tls.transpose()?, token, named })
+}
+
+/// The parser's errors quote the line and the value, either of which may be a token.
+fn read_credentials(path: &Path) -> Result<BTreeMap<Name, Credential>> {
+    let text = read_text(path)?;
+    toml::from_str(&text).map_err(|error| {
+        let before = &text.as_bytes()[..error.span().map_or(0, |span| span.start)];
+        let line = 1 + before.iter().filter(|byte| **byte == b'\n').count();
+        let unquoted: Vec<_> = error.message().split('"').step_by(2).collect();
+        anyhow!("{}, line {line}: {}", path.display(), unquoted.join("..."))
+    })
 }
 
 /// A secret on a read-only mount cannot be mended, and is no reason to stay down.
@@ -79,6 +92,34 @@ fn needing_restart(old: &Config, new: &Config) -> Result<BTreeSet<String>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_mistake_in_the_credentials_is_located_and_shows_no_token() {
+        let dir = tempfile::tempdir().unwrap();
+        let read = |line: &str| {
+            let path = dir.path().join("credentials.toml");
+            std::fs::write(&path, format!("\u{feff}[acme]\r\nread = ['acme-*']\r\n{line}\r\n"))
+                .unwrap();
+            read_credentials(&path)
+        };
+        assert_eq!(
+            read("tokens = ['s3cret']").unwrap().values().next().unwrap().tokens,
+            ["s3cret"]
+        );
+        for (line, hint) in [
+            ("tokens = 's3cret'", "expected a sequence"),
+            ("token = ['s3cret']", "unknown field `token`"),
+            ("tokens = ['s3cret", "line 3"),
+            ("write = ['Acme']", "lower-case"),
+            ("quota.connections = 0", "nonzero"),
+        ] {
+            let error = read(line).err().unwrap().to_string();
+            assert!(
+                error.contains(hint) && error.contains("line 3") && !error.contains("s3cret"),
+                "{error}"
+            );
+        }
+    }
 
     #[test]
     fn only_credentials_change_without_a_restart() {

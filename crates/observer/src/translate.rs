@@ -178,6 +178,7 @@ pub fn refusal(refusal: &Refusal, limits: &Limits) -> Answer {
         Refusal::Invalid { .. }
         | Refusal::AlreadyApproved
         | Refusal::OrderRefused { .. }
+        | Refusal::Forbidden { .. }
         | Refusal::Unauthenticated { .. } => return unexpected(),
     })
 }

@@ -5,7 +5,7 @@
 
 use crate::{
     Choice, Endorsement, Link, LinkError, MAX_EXACT_NUMBER, MAX_MEMBERS, MAX_PAGE,
-    MAX_PAYLOAD_BYTES, MAX_WAIT_MS, Refusal, Request, Subject, Terms, Vote,
+    MAX_PAYLOAD_BYTES, MAX_WAIT_MS, Prefixes, Refusal, Request, Subject, Terms, Vote,
 };
 use quorate_crypto::{BulkVerifier, Claim, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
@@ -15,18 +15,29 @@ use std::sync::Arc;
 
 /// A well-formed request whose signatures are valid. Only [`admit`] makes one, here or on a peer.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Verified(Box<Request>);
+pub struct Verified(Box<(Request, Option<Prefixes>)>);
 
 impl Verified {
     pub fn into_request(self) -> Request {
-        *self.0
+        self.0.0
+    }
+
+    /// Cuts what a list or an inbox shows down to these committees.
+    pub fn within(mut self, scope: Prefixes) -> Self {
+        self.0.1 = Some(scope);
+        self
+    }
+
+    /// The committees that the answer may show, if the request names none.
+    pub fn scope(&self) -> &Prefixes {
+        self.0.1.as_ref().unwrap_or(&Prefixes::ALL)
     }
 }
 
 impl Deref for Verified {
     type Target = Request;
     fn deref(&self) -> &Request {
-        &self.0
+        &self.0.0
     }
 }
 
@@ -58,7 +69,7 @@ pub fn admit(
     requests
         .into_iter()
         .zip(verdicts)
-        .map(|(request, verdict)| verdict.map(|()| Verified(Box::new(request))))
+        .map(|(request, verdict)| verdict.map(|()| Verified(Box::new((request, None)))))
 }
 
 /// The single signer of a request, whose message is appended to `messages`.

@@ -60,8 +60,8 @@ pub enum Refusal {
     TooLate { now_ms: Millis },
     #[error("{field} is too far ahead; the latest allowed now is {latest_ms}")]
     TooFarAhead { field: String, latest_ms: Millis },
-    #[error("the limit `{name}` of {limit} is reached")]
-    LimitReached { name: String, limit: u64 },
+    #[error("the limit `{name}` of {limit} is reached by {whose}")]
+    LimitReached { name: String, limit: u64, whose: String },
     #[error(
         "those events are no longer held; read the history from the time of your last page, then watch anew"
     )]
@@ -75,6 +75,9 @@ pub enum Refusal {
     Unauthenticated { reason: String },
     #[error("the proposal is approved and waits out its delay, so only vetoes can stop it")]
     AlreadyApproved,
+    /// Outside the scope of the credential, whether or not the committee exists.
+    #[error("{reason}")]
+    Forbidden { reason: String },
 }
 
 impl Refusal {
@@ -87,7 +90,12 @@ impl Refusal {
     }
 
     pub fn limit(name: &str, limit: impl Into<u64>) -> Self {
-        Self::LimitReached { name: name.into(), limit: limit.into() }
+        Self::limit_of(name, limit, "this committee or its shard")
+    }
+
+    /// `whose` names who has used it up, such as "committee `vault`".
+    pub fn limit_of(name: &str, limit: impl Into<u64>, whose: impl ToString) -> Self {
+        Self::LimitReached { name: name.into(), limit: limit.into(), whose: whose.to_string() }
     }
 
     /// Whether `request` could take effect later, though it was refused for this reason now.
@@ -106,7 +114,8 @@ impl Refusal {
                 | Self::TooFarAhead { .. }
                 | Self::LimitReached { .. }
                 | Self::OrderRefused { .. }
-                | Self::Unauthenticated { .. } => true,
+                | Self::Unauthenticated { .. }
+                | Self::Forbidden { .. } => true,
                 // An order names no generation, and may name an epoch that is yet to come.
                 Self::TooLate { .. } | Self::WrongEpoch { .. } => is_order,
                 // A proposal that is yet to come looks like one that has been dropped.

@@ -32,6 +32,10 @@ impl Name {
         std::str::from_utf8(&self.bytes[..usize::from(self.len)]).expect("names are ASCII")
     }
 
+    pub fn starts_with(&self, prefix: &Self) -> bool {
+        self.bytes.starts_with(&prefix.bytes[..usize::from(prefix.len)])
+    }
+
     /// The shard, of `shards`, that owns the committee of this name.
     pub fn shard(&self, shards: u32) -> ShardId {
         let [a, b, c, d, ..] = Hash::of(&self.bytes[..usize::from(self.len)]).0;

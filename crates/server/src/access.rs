@@ -1,31 +1,40 @@
 //! Who may talk to this listener.
 //!
-//! Signatures already guard every change. The token guards reading, and the node's capacity.
+//! Signatures already guard every change. Credentials guard reading, names, and the node's capacity.
 //! Without a token, being on this machine is the credential, so a web page that the machine's
 //! browser happens to show must not borrow it: see [`Access::check`].
 
 use crate::SetupError;
+use crate::account::{Account, Users};
+use crate::credential::{Credential, Grant};
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::{HeaderMap, Uri, uri::Authority};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use quorate_api::NETWORK_HEADER;
 use quorate_crypto::Hash;
+use quorate_protocol::Name;
 use rustls::crypto::ring;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, SocketAddr};
-use std::sync::{Arc, RwLock};
-use subtle::ConstantTimeEq;
+use std::sync::Arc;
+use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 pub(crate) const MIN_TOKEN_CHARS: usize = 16;
 
-/// A listener off loopback needs both parts.
+/// The name of the credential that `Security::token` makes, and that of all clients if there is none.
+const DEFAULT_NAME: &str = "default";
+
+/// A listener off loopback needs TLS, and a token or named credentials.
 #[derive(Clone, Default)]
 pub struct Security {
     pub tls: Option<Tls>,
     /// What clients must present, as a bearer token or as the password of Basic authentication.
     /// Each line is a token and any will do, so that a new one can overlap the old.
+    /// They make one credential with every scope.
     pub token: Option<String>,
+    pub named: Option<BTreeMap<Name, Credential>>,
 }
 
 #[derive(Clone)]
@@ -73,7 +82,7 @@ pub(crate) enum Denial {
 #[derive(Clone)]
 pub struct Credentials {
     address: SocketAddr,
-    access: Arc<RwLock<Arc<Access>>>,
+    access: watch::Sender<Arc<Access>>,
 }
 
 impl Credentials {
@@ -82,55 +91,87 @@ impl Credentials {
         address: SocketAddr,
         network: Hash,
     ) -> Result<Self, SetupError> {
-        let access = Arc::new(Access::new(security, address, network)?);
-        Ok(Self { address, access: Arc::new(access.into()) })
+        let nobody = Access { tls: None, grants: HashMap::new(), users: Arc::default(), network };
+        let access = watch::Sender::new(nobody.successor(security, address)?.into());
+        Ok(Self { address, access })
     }
 
-    /// Later handshakes and calls use `security`. On an error, nothing changes.
+    /// Later handshakes and calls use `security`, and connections whose token it withdraws or whose
+    /// credential it changes are closed. On an error, nothing changes.
     pub fn replace(&self, security: &Security) -> Result<(), SetupError> {
-        let access = Access::new(security, self.address, self.access().network)?;
-        *self.access.write().expect("no holder of this lock panics") = Arc::new(access);
+        let old = self.access();
+        let new = old.successor(security, self.address)?;
+        for (key, grant) in &old.grants {
+            if !new.grants.get(key).is_some_and(|kept| Arc::ptr_eq(kept, grant)) {
+                grant.revoke();
+            }
+        }
+        self.access.send_replace(new.into());
         Ok(())
     }
 
     pub(crate) fn access(&self) -> Arc<Access> {
-        self.access.read().expect("no holder of this lock panics").clone()
+        self.access.borrow().clone()
+    }
+
+    pub(crate) fn reloads(&self) -> watch::Receiver<Arc<Access>> {
+        self.access.subscribe()
     }
 }
 
 pub(crate) struct Access {
     pub tls: Option<TlsAcceptor>,
-    /// Comparing digests keeps even a token's length out of the timing.
-    token_digests: Option<Vec<Hash>>,
+    /// By the token's digest, which keeps the token out of a lookup's timing. A node with no token
+    /// has one grant, under `None`.
+    grants: HashMap<Option<Hash>, Arc<Grant>>,
+    users: Arc<Users>,
     network: Hash,
 }
 
 impl Access {
-    fn new(security: &Security, address: SocketAddr, network: Hash) -> Result<Self, SetupError> {
-        let Security { tls, token } = security;
-        if !address.ip().to_canonical().is_loopback() && (tls.is_none() || token.is_none()) {
+    /// Accounts carry over by name, and so do grants that have not changed.
+    fn successor(&self, security: &Security, address: SocketAddr) -> Result<Self, SetupError> {
+        let is_open = security.token.is_none() && security.named.is_none();
+        if !address.ip().to_canonical().is_loopback() && (security.tls.is_none() || is_open) {
             return Err(SetupError::Exposed(address));
         }
-        let token_digests = token.as_deref().map(digests).transpose()?;
-        Ok(Self { tls: tls.as_ref().map(Tls::acceptor).transpose()?, token_digests, network })
+        let (accounts, mut grants) = (self.accounts(), HashMap::new());
+        for (name, mut terms) in credentials(security)? {
+            let tokens = std::mem::take(&mut terms.tokens);
+            let keys = if is_open { vec![None] } else { digests(name, &tokens)? };
+            let account = accounts.get(&name).map(|it| Arc::clone(it));
+            let account = account.unwrap_or_else(|| Account::new(name, self.users.clone()));
+            for key in keys {
+                let is_same = |old: &&Arc<Grant>| old.terms == terms && old.account.name == name;
+                let kept = self.grants.get(&key).filter(is_same).cloned();
+                let grant = kept.unwrap_or_else(|| Grant::new(terms.clone(), account.clone()));
+                if let Some(other) = grants.insert(key, grant)
+                    && other.account.name != name
+                {
+                    return Err(SetupError::SharedToken(other.account.name.into(), name.into()));
+                }
+            }
+        }
+        let tls = security.tls.as_ref().map(Tls::acceptor).transpose()?;
+        Ok(Self { tls, grants, users: self.users.clone(), network: self.network })
+    }
+
+    pub fn accounts(&self) -> BTreeMap<Name, &Arc<Account>> {
+        self.grants.values().map(|grant| (grant.account.name, &grant.account)).collect()
     }
 
     /// A hostile page can post to this port, which `Origin` gives away, or rebind its own name to
     /// 127.0.0.1 and then read as well, which `Host` gives away.
-    pub fn check(&self, uri: &Uri, headers: &HeaderMap) -> Result<(), Denial> {
+    pub fn check(&self, uri: &Uri, headers: &HeaderMap) -> Result<Arc<Grant>, Denial> {
         let text = |name: &str| headers.get(name).map(|value| value.to_str().unwrap_or_default());
         let host = uri.authority().map(Authority::as_str).or_else(|| text(HOST.as_str()));
-        match &self.token_digests {
-            Some(expected) => {
+        let grant = match self.grants.get(&None) {
+            Some(open) => host.is_some_and(is_loopback).then_some(open).ok_or(Denial::Host)?,
+            None => {
                 let given = text(AUTHORIZATION.as_str()).and_then(presented_token_digest);
-                let is_known = |given: Hash| expected.iter().any(|it| given.0.ct_eq(&it.0).into());
-                if !given.is_some_and(is_known) {
-                    return Err(Denial::Token);
-                }
+                self.grants.get(&given).ok_or(Denial::Token)?
             }
-            None if !host.is_some_and(is_loopback) => return Err(Denial::Host),
-            None => {}
-        }
+        };
         let is_own =
             |origin: &str| origin.split_once("://").is_some_and(|(_, at)| Some(at) == host);
         if !text(ORIGIN.as_str()).is_none_or(is_own) {
@@ -139,19 +180,32 @@ impl Access {
         if text(NETWORK_HEADER).is_some_and(|named| named.parse() != Ok(self.network)) {
             return Err(Denial::Network);
         }
-        Ok(())
+        Ok(grant.clone())
     }
 }
 
-fn digests(lines: &str) -> Result<Vec<Hash>, SetupError> {
-    let tokens: Vec<_> = lines.lines().map(str::trim).filter(|line| !line.is_empty()).collect();
-    let is_sound = |token: &&str| {
+fn credentials(security: &Security) -> Result<BTreeMap<Name, Credential>, SetupError> {
+    let mut all = security.named.clone().unwrap_or_default();
+    if security.token.is_some() || security.named.is_none() {
+        let lines = security.token.iter().flat_map(|text| text.lines());
+        let tokens = lines.filter(|line| !line.trim().is_empty()).map(String::from).collect();
+        let name = DEFAULT_NAME.parse().expect("a valid name");
+        if all.insert(name, Credential::full(tokens)).is_some() {
+            return Err(SetupError::NameOfToken(name));
+        }
+    }
+    if all.is_empty() { Err(SetupError::NoCredentials) } else { Ok(all) }
+}
+
+fn digests(name: Name, tokens: &[String]) -> Result<Vec<Option<Hash>>, SetupError> {
+    let tokens = tokens.iter().map(|token| token.trim());
+    let is_sound = |token: &str| {
         token.len() >= MIN_TOKEN_CHARS && token.bytes().all(|byte| byte.is_ascii_graphic())
     };
-    if tokens.is_empty() || !tokens.iter().all(is_sound) {
-        return Err(SetupError::WeakToken);
+    if tokens.len() == 0 || !tokens.clone().all(is_sound) {
+        return Err(SetupError::WeakToken(name));
     }
-    Ok(tokens.iter().map(|token| Hash::of(token.as_bytes())).collect())
+    Ok(tokens.map(|token| Some(Hash::of(token.as_bytes()))).collect())
 }
 
 fn presented_token_digest(authorization: &str) -> Option<Hash> {

@@ -1,5 +1,7 @@
 //! Reading a call's whole body, within the node's budget for all of them.
 
+use crate::credential::Grant;
+use crate::limits::UNIT_BYTES;
 use crate::room::{Job, Room};
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
@@ -17,6 +19,8 @@ pub(crate) enum Unread {
     #[error("busy, retry")]
     NoRoom,
     #[error(transparent)]
+    OverQuota(#[from] quorate_protocol::Refusal),
+    #[error(transparent)]
     Broken(#[from] axum::Error),
 }
 
@@ -26,18 +30,24 @@ pub(crate) async fn read(
     mut body: Body,
     most: usize,
     budget: &Arc<Room>,
+    grant: &Grant,
 ) -> Result<(Bytes, Job), Unread> {
     if body.size_hint().lower() > most as u64 {
         return Err(Unread::TooLarge);
     }
-    let share = budget.enter();
+    let share = budget.enter(Some(grant.account.clone()));
     let collect = async {
         let mut bytes = Vec::new();
         while let Some(frame) = body.frame().await {
             let data = frame?.into_data().unwrap_or_default();
             if bytes.len() + data.len() > most {
                 return Err(Unread::TooLarge);
-            } else if !share.grow(data.len()) {
+            }
+            // A vote always fits, so a credential at its quota can still remove whoever put it there.
+            if bytes.len() + data.len() > UNIT_BYTES {
+                grant.account.check_memory(&grant.terms.quota, data.len())?;
+            }
+            if !share.grow(data.len()) {
                 return Err(Unread::NoRoom);
             }
             bytes.extend_from_slice(&data);

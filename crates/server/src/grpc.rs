@@ -1,12 +1,13 @@
 //! The gRPC services: Quorate, health and reflection.
 
 use crate::body::{self, Unread};
+use crate::credential::Grant;
 use crate::intake::Intake;
 use crate::responder::Session;
 use crate::room::Room;
 use axum::body::Body;
 use axum::{extract, response};
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{FutureExt, Stream, StreamExt, future::BoxFuture, stream};
 use prost::Message;
 use quorate_api::pb::quorate_server::{Quorate, QuorateServer, SERVICE_NAME};
 use quorate_api::{
@@ -15,7 +16,6 @@ use quorate_api::{
 use quorate_protocol::{Request, Response};
 use std::task::{Context, Poll};
 use std::{pin::Pin, sync::Arc, time::Duration, vec};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::metadata::MetadataValue;
 use tonic::{Status, Streaming, service::Routes};
 use tonic_health::pb::health_check_response::ServingStatus;
@@ -36,7 +36,7 @@ const FRAME_HEAD_BYTES: usize = 5;
 
 type Rpc<T> = Result<tonic::Response<T>, Status>;
 
-pub(crate) fn routes(intake: &Arc<Intake>, streams: Arc<Semaphore>) -> Routes {
+pub(crate) fn routes(intake: &Arc<Intake>, streams: Arc<Room>) -> Routes {
     let reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(pb::DESCRIPTORS)
@@ -60,10 +60,20 @@ pub(crate) async fn serve(
     let (head, mut body) = call.into_parts();
     let mut _share = None;
     if head.uri.path() == CALL_PATH {
-        match body::read(body, FRAME_HEAD_BYTES + MAX_MESSAGE_BYTES, body_bytes).await {
+        match body::read(
+            body,
+            FRAME_HEAD_BYTES + MAX_MESSAGE_BYTES,
+            body_bytes,
+            &grant_of(&head.extensions),
+        )
+        .await
+        {
             Ok((bytes, share)) => (body, _share) = (bytes.into(), Some(share)),
             Err(why @ Unread::TooLarge) => {
                 return Status::out_of_range(why.to_string()).into_http();
+            }
+            Err(why @ Unread::OverQuota(_)) => {
+                return Status::resource_exhausted(why.to_string()).into_http();
             }
             Err(why) => return Status::unavailable(why.to_string()).into_http(),
         }
@@ -72,16 +82,25 @@ pub(crate) async fn serve(
     response.map(Body::new)
 }
 
+fn grant_of(call: &tonic::Extensions) -> Arc<Grant> {
+    call.get().cloned().expect("the listener lets no call to this service in without a grant")
+}
+
+fn too_many_streams() -> Status {
+    Status::unavailable("this node has too many streams")
+}
+
 struct Service {
     intake: Arc<Intake>,
-    streams: Arc<Semaphore>,
+    streams: Arc<Room>,
 }
 
 #[tonic::async_trait]
 impl Quorate for Service {
     async fn call(&self, request: tonic::Request<pb::Request>) -> Rpc<pb::Response> {
+        let grant = grant_of(request.extensions());
         let decoded = Request::from_wire(request.into_inner()).map_err(Into::into);
-        let response = self.intake.call(decoded).await;
+        let response = self.intake.call(&grant, decoded).await;
         let wire: pb::Response = response.to_wire();
         let Err(failure) = response.answer else { return Ok(wire.into()) };
         let mut status = Status::new(grpc_code(&failure), failure.to_string());
@@ -98,17 +117,18 @@ impl Quorate for Service {
         &self,
         request: tonic::Request<Streaming<pb::RequestBatch>>,
     ) -> Rpc<Exchange> {
-        let place = self.streams.clone().try_acquire_owned().ok();
-        let (place, session) = place
-            .zip(self.intake.responder.open_session())
-            .ok_or_else(|| Status::unavailable("this node has too many streams"))?;
+        let grant = grant_of(request.extensions());
+        let place = self.streams.enter(Some(grant.account.clone()));
+        let job = place.begin_job();
+        let session = place.grow(1).then(|| self.intake.responder.open_session(grant)).flatten();
+        let session = session.ok_or_else(too_many_streams)?;
         Ok(tonic::Response::new(Exchange {
             intake: self.intake.clone(),
             session,
             requests: Some(request.into_inner()),
             unsent: Vec::new().into_iter(),
             unanswered: 0,
-            _place: place,
+            evicted: async move { (place.evicted().await, job).0 }.boxed(),
         }))
     }
 }
@@ -123,7 +143,8 @@ pub(crate) struct Exchange {
     requests: Option<Streaming<pb::RequestBatch>>,
     unsent: vec::IntoIter<(u32, Response)>,
     unanswered: usize,
-    _place: OwnedSemaphorePermit,
+    /// Holds the stream's place, until another credential needs it.
+    evicted: BoxFuture<'static, ()>,
 }
 
 impl Exchange {
@@ -166,6 +187,10 @@ impl Stream for Exchange {
     type Item = Result<pb::ResponseBatch, Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        if self.evicted.poll_unpin(cx).is_ready() {
+            self.evicted = std::future::pending().boxed();
+            return Poll::Ready(Some(Err(too_many_streams())));
+        }
         while self.unsent.len() == 0 {
             let read = self.read(cx)?;
             match self.session.poll_responses(cx) {

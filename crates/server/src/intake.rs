@@ -1,17 +1,19 @@
 //! The one path from a decoded request to the backend: shed, verify, submit.
 //!
-//! Signatures are checked from one queue for the whole node. So lone HTTP requests share a call to the
-//! bulk verifier, governance overtakes a backlog, and the backlog is here, where it can be measured,
+//! Signatures are checked from one queue for each credential. So lone HTTP requests share a call to
+//! the bulk verifier, governance overtakes a backlog, and the backlog is here, where it can be measured,
 //! not in socket buffers. One task checks them among the connections. Only a backlog calls in other
 //! threads, and then a single stream can use them all.
 
+use crate::credential::Grant;
+use crate::fair::Turns;
 use crate::crew::{Crew, let_others_run};
 use crate::limits::{Class, effort, weight};
 use crate::pace::Pace;
 use crate::responder::Session;
 use crate::{Backend, Options, Responder, ServerLimits, Ticket};
 use quorate_crypto::BulkVerifier;
-use quorate_protocol::{Failure, NodeId, Refusal, Request, Response, Unknown, admit};
+use quorate_protocol::{Failure, NodeId, Prefixes, Refusal, Request, Response, Unknown, admit};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -38,7 +40,7 @@ pub(crate) struct Intake {
     crew: Crew,
     node: NodeId,
     verifier: Arc<BulkVerifier>,
-    queue: Mutex<Queue>,
+    queues: Mutex<Queues>,
 }
 
 #[derive(Default)]
@@ -50,15 +52,23 @@ pub(crate) struct Counters {
 }
 
 #[derive(Default)]
-struct Queue {
-    governance: VecDeque<Slice>,
-    others: VecDeque<Slice>,
-    governance_first: bool,
+struct Queues {
+    turns: Turns<Queue>,
     has_checker: bool,
-    /// Other threads that are draining the queue.
+    /// Other threads that are draining the queues.
     helpers: usize,
     /// What a full slice has lately taken.
     slice_time: Duration,
+}
+
+#[derive(Default)]
+struct Queue {
+    governance: VecDeque<Slice>,
+    others: VecDeque<Slice>,
+    /// Requests that would hold up the crew, one to a slice. Only helpers take them.
+    heavy: VecDeque<Slice>,
+    /// Which lane is asked first.
+    turn: usize,
     pace: Pace,
 }
 
@@ -66,21 +76,38 @@ struct Queue {
 struct Slice {
     tickets: Vec<Ticket>,
     requests: Vec<Request>,
+    /// Those that are cut down to a scope, by their place in `requests`.
+    scopes: Vec<(usize, Prefixes)>,
     effort: usize,
     since: Instant,
 }
 
 impl Queue {
     /// `more` is how many requests may follow this one.
-    fn push(&mut self, class: Class, ticket: Ticket, request: Request, now: Instant, more: usize) {
-        let lane = if class == Class::Governance { &mut self.governance } else { &mut self.others };
+    fn push(
+        &mut self,
+        class: Class,
+        ticket: Ticket,
+        request: Request,
+        grant: &Grant,
+        now: Instant,
+        more: usize,
+    ) {
+        let effort = effort(&request);
+        let is_heavy = effort >= HEAVY_EFFORT;
+        let lane = match class {
+            _ if is_heavy => &mut self.heavy,
+            Class::Governance => &mut self.governance,
+            _ => &mut self.others,
+        };
         if lane.back().is_none_or(|last| last.effort >= SLICE_EFFORT) {
-            let room = if class == Class::Governance { 1 } else { SLICE_EFFORT.min(more + 1) };
+            let room = if is_heavy || class == Class::Governance { 1 } else { SLICE_EFFORT.min(more + 1) };
             let (tickets, requests) = (Vec::with_capacity(room), Vec::with_capacity(room));
-            lane.push_back(Slice { tickets, requests, effort: 0, since: now });
+            lane.push_back(Slice { tickets, requests, scopes: Vec::new(), effort: 0, since: now });
         }
         let slice = lane.back_mut().expect("there is a slice with room");
-        slice.effort += effort(&request);
+        slice.effort += effort;
+        slice.scopes.extend(grant.scope_of(&request).map(|it| (slice.requests.len(), it.clone())));
         slice.tickets.push(ticket);
         slice.requests.push(request);
     }
@@ -93,18 +120,21 @@ impl Queue {
         self.governance.len() + self.others.len()
     }
 
-    /// The backlog is both the work that waits and how long it has waited, behind a heavy slice.
-    fn helpers_wanted(&self, now: Instant) -> usize {
-        let work = self.slice_time * self.len().saturating_sub(1) as u32;
-        (work.max(self.delay(now) / 2).div_duration_f32(SPILL_AFTER) as usize).min(self.len())
+    /// The backlog is both the work that waits and how long it has waited.
+    fn helpers_wanted(&self, slice_time: Duration, now: Instant) -> usize {
+        let work = slice_time * self.len().saturating_sub(1) as u32;
+        (work.max(self.delay(now) / 2).div_duration_f32(SPILL_AFTER) as usize).min(self.len()) + usize::from(!self.heavy.is_empty())
     }
 
     /// The lanes take turns, so that a flood of proposals cannot stop every vote.
-    fn pop(&mut self) -> Option<Slice> {
-        self.governance_first = !self.governance_first;
-        let mut lanes = [&mut self.others, &mut self.governance];
-        lanes.rotate_left(usize::from(self.governance_first));
-        lanes.into_iter().find_map(VecDeque::pop_front)
+    fn pop(&mut self, takes_heavy: bool) -> Option<(Slice, usize)> {
+        self.turn += 1;
+        let mut lanes = [&mut self.others, &mut self.governance, &mut self.heavy];
+        let lanes = &mut lanes[..2 + usize::from(takes_heavy)];
+        lanes.rotate_left(self.turn % lanes.len());
+        let slice = lanes.iter_mut().find_map(|lane| lane.pop_front())?;
+        let effort = slice.effort;
+        Some((slice, effort))
     }
 }
 
@@ -119,7 +149,7 @@ impl Intake {
             crew,
             node: options.node,
             verifier: options.verifier.clone(),
-            queue: Mutex::default(),
+            queues: Mutex::default(),
         }
     }
 
@@ -128,14 +158,19 @@ impl Intake {
     }
 
     pub fn delay(&self) -> Duration {
-        self.queue().delay(Instant::now())
+        let now = Instant::now();
+        self.queues().turns.all().map(|queue| queue.delay(now)).max().unwrap_or_default()
     }
 
     /// Each request's response comes to the session's mailbox, unless the session ends first.
     pub fn enter(self: &Arc<Self>, session: &Session, batch: Vec<(u32, Decoded)>) {
         self.counters.received.fetch_add(batch.len() as u64, Relaxed);
         let now = Instant::now();
-        let mut queue = self.queue();
+        let grant = &*session.grant;
+        grant.account.requests.fetch_add(batch.len() as u64, Relaxed);
+        let mut queues = self.queues();
+        let slice_time = queues.slice_time;
+        let queue = queues.turns.of(&grant.account);
         let delay = queue.delay(now);
         queue.pace.advance(now);
         session.with_desk(|desk| {
@@ -147,23 +182,28 @@ impl Intake {
                         continue;
                     }
                 };
+                if let Err(failure) = grant.permit(&request) {
+                    desk.answer(tag, self.fail(failure));
+                    continue;
+                }
                 let class = Class::of(&request);
-                let fits = class.fits(desk.load(delay), &self.limits);
+                let fits = class.fits(desk.load(delay), &self.limits)
+                    || class.fits(desk.own_load(delay, &self.limits), &self.limits);
                 let taken = if class == Class::NewWork { queue.pace.admit(fits) } else { fits };
                 if taken {
                     let ticket = desk.issue(tag, weight(&request), class == Class::Waiting);
-                    queue.push(class, ticket, request, now, more);
+                    queue.push(class, ticket, request, grant, now, more);
                 } else {
                     self.counters.shed[class as usize].fetch_add(1, Relaxed);
                     desk.answer(tag, self.fail(Unknown::Busy));
                 }
             }
         });
-        let wanted = queue.helpers_wanted(now).min(self.crew.most_helpers());
-        let missing = wanted.saturating_sub(queue.helpers);
-        queue.helpers += missing;
-        let lacks_checker = !std::mem::replace(&mut queue.has_checker, true);
-        drop(queue);
+        let wanted = queue.helpers_wanted(slice_time, now).min(self.crew.most_helpers().max(queue.heavy.len().min(1)));
+        let missing = wanted.saturating_sub(queues.helpers);
+        queues.helpers += missing;
+        let lacks_checker = !std::mem::replace(&mut queues.has_checker, true);
+        drop(queues);
         if lacks_checker {
             self.crew.spawn(self.clone().check_until_empty());
         }
@@ -174,8 +214,13 @@ impl Intake {
     }
 
     /// Returns once every request has its response.
-    pub async fn call_many(self: &Arc<Self>, requests: Vec<Decoded>) -> InOrder {
-        let (session, tags) = (self.responder.open_session(), 0..requests.len() as u32);
+    pub async fn call_many(
+        self: &Arc<Self>,
+        grant: &Arc<Grant>,
+        requests: Vec<Decoded>,
+    ) -> InOrder {
+        let (session, tags) =
+            (self.responder.open_session(grant.clone()), 0..requests.len() as u32);
         if let Some(session) = &session {
             self.enter(session, tags.clone().zip(requests).collect());
             poll_fn(|cx| session.poll_sorted(cx)).await;
@@ -183,51 +228,49 @@ impl Intake {
         InOrder { node: self.node, session, tags }
     }
 
-    pub async fn call(self: &Arc<Self>, request: Decoded) -> Response {
-        self.call_many(vec![request]).await.next().expect("one response for each request")
+    pub async fn call(self: &Arc<Self>, grant: &Arc<Grant>, request: Decoded) -> Response {
+        self.call_many(grant, vec![request]).await.next().expect("one response for each request")
     }
 
     async fn check_until_empty(self: Arc<Self>) {
-        while let Some(slice) = self.next_slice(|queue| queue.has_checker = false) {
-            if slice.effort < HEAVY_EFFORT {
-                self.check(slice);
-                let_others_run().await;
-            } else {
-                let intake = self.clone();
-                // This fails only when the runtime is shutting down.
-                let _ = spawn_blocking(move || intake.check(slice)).await;
-            }
+        while let Some(slice) = self.next_slice(false, |queues| queues.has_checker = false) {
+            self.check(slice);
+            let_others_run().await;
         }
     }
 
     fn help_until_empty(&self) {
-        while let Some(slice) = self.next_slice(|queue| queue.helpers -= 1) {
+        while let Some(slice) = self.next_slice(true, |queues| queues.helpers -= 1) {
             self.check(slice);
         }
     }
 
     /// If there is none, `leave` runs under the same lock, so that no slice is left unattended.
-    fn next_slice(&self, leave: impl FnOnce(&mut Queue)) -> Option<Slice> {
-        let mut queue = self.queue();
-        queue.pop().or_else(|| {
-            leave(&mut queue);
+    fn next_slice(&self, takes_heavy: bool, leave: impl FnOnce(&mut Queues)) -> Option<Slice> {
+        let mut queues = self.queues();
+        let has_work = |queue: &Queue| queue.len() > 0 || takes_heavy && !queue.heavy.is_empty();
+        queues.turns.next(has_work, |queue| queue.pop(takes_heavy)).or_else(|| {
+            leave(&mut queues);
             None
         })
     }
 
-    fn check(&self, Slice { tickets, requests, effort, .. }: Slice) {
+    fn check(&self, Slice { tickets, requests, scopes, effort, .. }: Slice) {
         let began = Instant::now();
         let (mut verified, mut refused) = (Vec::with_capacity(tickets.len()), Vec::new());
-        for (ticket, verdict) in tickets.into_iter().zip(admit(requests, &self.verifier)) {
-            match verdict {
-                Ok(request) => verified.push((ticket, request)),
-                Err(refusal) => refused.push((ticket, self.refuse(refusal))),
+        let mut scopes = scopes.into_iter().peekable();
+        let verdicts = admit(requests, &self.verifier).enumerate();
+        for (ticket, (at, verdict)) in tickets.into_iter().zip(verdicts) {
+            match (verdict, scopes.next_if(|(place, _)| *place == at)) {
+                (Ok(request), None) => verified.push((ticket, request)),
+                (Ok(request), Some((_, scope))) => verified.push((ticket, request.within(scope))),
+                (Err(refusal), _) => refused.push((ticket, self.refuse(refusal))),
             }
         }
         if effort >= SLICE_EFFORT {
             let took = began.elapsed().mul_f32(SLICE_EFFORT as f32 / effort as f32);
-            let mut queue = self.queue();
-            queue.slice_time = queue.slice_time.mul_f32(1.0 - SMOOTHING) + took.mul_f32(SMOOTHING);
+            let mut queues = self.queues();
+            queues.slice_time = queues.slice_time.mul_f32(1.0 - SMOOTHING) + took.mul_f32(SMOOTHING);
         }
         self.responder.respond(refused);
         if !verified.is_empty() {
@@ -244,8 +287,8 @@ impl Intake {
         Response { answer: Err(failure.into()), served_by: self.node }
     }
 
-    fn queue(&self) -> MutexGuard<'_, Queue> {
-        self.queue.lock().expect("no holder of this lock panics")
+    fn queues(&self) -> MutexGuard<'_, Queues> {
+        self.queues.lock().expect("no holder of this lock panics")
     }
 }
 

@@ -12,14 +12,18 @@
 //! the backend wait. All of it runs on the [`Crew`].
 
 mod access;
+mod account;
 mod backend;
 mod body;
 mod crew;
+mod credential;
+mod fair;
 mod grpc;
 mod http;
 mod intake;
 mod limits;
 mod listener;
+mod meter;
 mod metrics;
 mod pace;
 mod responder;
@@ -29,6 +33,7 @@ mod ticket;
 pub use access::{Credentials, Security, Tls};
 pub use backend::{Backend, Metric, Pieces, Ticket};
 pub use crew::Crew;
+pub use credential::{Credential, Quota};
 pub use limits::ServerLimits;
 pub use listener::{Options, Server, SetupError};
 pub use responder::Responder;

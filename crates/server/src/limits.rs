@@ -24,6 +24,8 @@ pub struct ServerLimits {
     pub body_bytes: u32,
     /// Memory of replies that their clients have yet to read. Past it, the client with most loses them.
     pub reply_bytes: u32,
+    /// Memory of connections' buffers. Past it, the connection with most is closed.
+    pub buffer_bytes: u32,
 }
 
 impl Default for ServerLimits {
@@ -35,6 +37,29 @@ impl Default for ServerLimits {
             waiting: 256 * 1024,
             body_bytes: 128 << 20,
             reply_bytes: 256 << 20,
+            buffer_bytes: 256 << 20,
+        }
+    }
+}
+
+impl ServerLimits {
+    /// These limits, each lowered if need be so that together they hold at most `bytes`.
+    pub fn within(self, bytes: u64) -> Self {
+        /// A connection's task, TLS state and first buffers.
+        const CONNECTION_BYTES: usize = 32 << 10;
+        let part = |limit: u32, sixteenths: u64, unit: usize| {
+            u64::from(limit).min(bytes / 16 * sixteenths / unit as u64) as u32
+        };
+        Self {
+            connections: part(self.connections, 2, CONNECTION_BYTES),
+            streams: self.streams,
+            // Credentials under their fair share can take these two to twice their limits. A wait
+            // holds well under its weight.
+            in_flight: part(self.in_flight, 4, 2 * UNIT_BYTES),
+            waiting: part(self.waiting, 4, UNIT_BYTES),
+            body_bytes: part(self.body_bytes, 2, 1),
+            reply_bytes: part(self.reply_bytes, 2, 1),
+            buffer_bytes: part(self.buffer_bytes, 2, 1),
         }
     }
 }
@@ -105,9 +130,10 @@ impl Class {
     }
 }
 
+pub(crate) const UNIT_BYTES: usize = 2048;
+
 /// Roughly the memory that a request and its reply take, in units of 2 KiB.
 pub(crate) fn weight(request: &Request) -> u32 {
-    const UNIT_BYTES: usize = 2048;
     const MEMBERS_PER_UNIT: usize = 8;
     /// For a reply whose size its request does not tell.
     const LARGE_REPLY: usize = 32;

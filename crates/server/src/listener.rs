@@ -1,26 +1,28 @@
 //! Connections: accepting them, bounding them, and giving each call to gRPC or HTTP.
 
 use crate::access::{Credentials, Denial, MIN_TOKEN_CHARS};
+use crate::account::Pool;
+use crate::credential::Grant;
 use crate::intake::Intake;
+use crate::meter::{Meter, Metered};
 use crate::metrics::Gauges;
-use crate::room::{Job, Room, Share};
+use crate::room::{Room, Share, Yields};
 use crate::{Backend, Crew, Responder, Security, ServerLimits, grpc, http};
 use axum::http::{Request, header::CONTENT_TYPE};
 use axum::{body::Body, response::Response};
-use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use quorate_crypto::{BulkVerifier, Hash};
-use quorate_protocol::NodeId;
+use quorate_protocol::{Failure, Name, NodeId, Unknown};
 use rustix::process::{Resource, getrlimit};
 use rustls::pki_types::pem;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{convert::Infallible, error::Error, io, net::SocketAddr, pin::pin, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
@@ -62,8 +64,16 @@ pub struct Options {
 pub enum SetupError {
     #[error("{0} is not a loopback address, so clients need both TLS and a token")]
     Exposed(SocketAddr),
-    #[error("a token is at least {MIN_TOKEN_CHARS} ASCII characters, with no spaces")]
-    WeakToken,
+    #[error(
+        "credential `{0}` needs a token, and each is at least {MIN_TOKEN_CHARS} ASCII characters, with no spaces"
+    )]
+    WeakToken(Name),
+    #[error("credentials `{0}` and `{1}` have a token in common")]
+    SharedToken(Box<Name>, Box<Name>),
+    #[error("`{0}` is the name of the token file's credential, so no other may have it")]
+    NameOfToken(Name),
+    #[error("the credentials file holds no credential")]
+    NoCredentials,
     #[error("the TLS certificate is not valid PEM: {0}")]
     Certificate(pem::Error),
     #[error("the TLS key is not valid PEM: {0}")]
@@ -102,9 +112,15 @@ impl Server {
         let crew = Crew::new();
         let intake = Arc::new(Intake::new(&options, backend, crew.clone()));
         let gauges = Arc::new(Gauges {
-            connections: Room::new(options.limits.connections.min(files_for_clients())),
-            body_bytes: Room::new(options.limits.body_bytes),
-            streams: Arc::new(Semaphore::new(options.limits.streams as usize)),
+            connections: Room::new(
+                Pool::Connections,
+                Yields::LongestIdle,
+                options.limits.connections.min(files_for_clients()),
+            ),
+            body_bytes: Room::new(Pool::Bodies, Yields::LongestIdle, options.limits.body_bytes),
+            buffers: Room::new(Pool::Buffers, Yields::Largest, options.limits.buffer_bytes),
+            credentials: credentials.clone(),
+            streams: Room::new(Pool::Streams, Yields::LongestIdle, options.limits.streams),
             denied: AtomicU64::default(),
         });
         let front = Front {
@@ -187,12 +203,13 @@ impl Front {
                     continue;
                 }
             };
-            let place = self.place().await;
+            let meter =
+                Meter::new(self.place().await, &self.gauges.buffers, 2 * WINDOW_BYTES as usize);
             let (front, stopping) = (self.clone(), stopping.subscribe());
             self.crew.spawn(async move {
                 let ended = tokio::select! {
-                    ended = front.greet(socket, place.clone(), stopping) => ended,
-                    () = place.evicted() => Err("it was idle, and its place was needed".into()),
+                    ended = front.greet(socket, meter.clone(), stopping) => ended,
+                    why = meter.evicted() => Err(why.into()),
                 };
                 if let Err(error) = ended {
                     tracing::debug!(%error, "a client's connection failed");
@@ -203,7 +220,7 @@ impl Front {
 
     async fn place(&self) -> Arc<Share> {
         loop {
-            let place = self.gauges.connections.enter();
+            let place = self.gauges.connections.enter(None);
             if place.grow(1) {
                 return place;
             }
@@ -214,7 +231,7 @@ impl Front {
     async fn greet(
         self: Arc<Self>,
         socket: TcpStream,
-        place: Arc<Share>,
+        meter: Arc<Meter>,
         mut stopping: watch::Receiver<()>,
     ) -> ConnectionResult {
         socket.set_nodelay(true)?;
@@ -223,40 +240,42 @@ impl Front {
         socket.set_write_timeout(Some(IDLE_TIMEOUT));
         let socket = Box::pin(socket);
         let Some(tls) = self.credentials.access().tls.clone() else {
-            return self.converse(socket, place, stopping).await;
+            return self.converse(socket, meter, stopping).await;
         };
         let socket = tokio::select! {
             secured = timeout(GREETING_TIMEOUT, tls.accept(socket)) => secured??,
             _ = stopping.changed() => return Ok(()),
         };
-        self.converse(socket, place, stopping).await
+        self.converse(socket, meter, stopping).await
     }
 
     async fn converse(
         self: &Arc<Self>,
         socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        place: Arc<Share>,
+        meter: Arc<Meter>,
         mut stopping: watch::Receiver<()>,
     ) -> ConnectionResult {
-        let welcome = Arc::new(AtomicBool::new(false));
-        let (front, flag) = (self.clone(), welcome.clone());
+        let (front, counted, mut reloads) =
+            (self.clone(), meter.clone(), self.credentials.reloads());
         let service = hyper::service::service_fn(move |call: Request<Incoming>| {
             let access = front.credentials.access().check(call.uri(), call.headers());
-            flag.fetch_or(access.is_ok(), Relaxed);
-            // A stranger's calls do not keep its place.
-            let job = access.is_ok().then(|| place.begin_job());
-            front.clone().dispatch(call.map(Body::new), access, job)
+            front.clone().dispatch(call.map(Body::new), access, counted.clone())
         });
         // A stranger must not hold a place for long, however busy it keeps the connection.
         let unwelcome = async {
             sleep(GREETING_TIMEOUT).await;
-            if welcome.load(Relaxed) {
+            if meter.grant().is_some() {
                 std::future::pending().await
             }
         };
-        let mut connection = pin!(self.protocols.serve_connection(TokioIo::new(socket), service));
+        let revoked = async {
+            drop(reloads.wait_for(|_| meter.grant().is_some_and(|it| it.is_revoked())).await);
+        };
+        let socket = TokioIo::new(Metered(socket, meter.clone()));
+        let mut connection = pin!(self.protocols.serve_connection(socket, service));
         tokio::select! {
             ended = &mut connection => return ended,
+            () = revoked => return Err("its credential has changed".into()),
             _ = stopping.changed() => {}
             () = unwelcome => {}
         }
@@ -267,30 +286,45 @@ impl Front {
     async fn dispatch(
         self: Arc<Self>,
         call: Request<Body>,
-        access: Result<(), Denial>,
-        job: Option<Job>,
+        access: Result<Arc<Grant>, Denial>,
+        meter: Arc<Meter>,
     ) -> Result<Response, Infallible> {
         let content_type = call.headers().get(CONTENT_TYPE);
         let is_grpc = content_type.is_some_and(|it| it.as_bytes().starts_with(b"application/grpc"));
-        let response = match access {
-            Err(denial) if !OPEN_PATHS.contains(&call.uri().path()) => {
+        let grant = match access {
+            Ok(grant) => grant,
+            // A stranger's calls do not keep its place.
+            Err(_) if OPEN_PATHS.contains(&call.uri().path()) => {
+                return self.serve(call, is_grpc).await;
+            }
+            Err(denial) => {
                 self.gauges.denied.fetch_add(1, Relaxed);
-                if is_grpc { grpc_denial(denial).into_http() } else { http::denial(denial) }
+                return Ok(if is_grpc {
+                    grpc_denial(denial).into_http()
+                } else {
+                    http::denial(denial)
+                });
             }
-            _ if job.as_ref().is_some_and(|job| job.rank > CALLS_PER_CONNECTION) => {
-                let status = Status::unavailable("this connection has too many calls");
-                if is_grpc { status.into_http() } else { http::busy() }
-            }
-            _ if is_grpc => grpc::serve(self.grpc.clone(), call, &self.gauges.body_bytes).await,
-            _ => self.http.clone().oneshot(call).await?,
         };
-        // The call lasts as long as its response's body, which the closure gives the job to.
-        Ok(response.map(|body| {
-            Body::new(body.map_err(move |error| {
-                let _ = &job;
-                error
-            }))
-        }))
+        let failure: Failure = match meter.begin_call(&grant) {
+            Ok(metered) if metered.rank() > CALLS_PER_CONNECTION => Unknown::Busy.into(),
+            Ok(metered) => {
+                let mut call = call.map(|body| metered.request(body, is_grpc));
+                call.extensions_mut().insert(grant);
+                return Ok(self.serve(call, is_grpc).await?.map(|body| metered.response(body)));
+            }
+            Err(over_quota) => over_quota.into(),
+        };
+        let status = Status::new(quorate_api::grpc_code(&failure), failure.to_string());
+        Ok(if is_grpc { status.into_http() } else { http::failure(failure) })
+    }
+
+    async fn serve(&self, call: Request<Body>, is_grpc: bool) -> Result<Response, Infallible> {
+        if is_grpc {
+            Ok(grpc::serve(self.grpc.clone(), call, &self.gauges.body_bytes).await)
+        } else {
+            self.http.clone().oneshot(call).await
+        }
     }
 }
 

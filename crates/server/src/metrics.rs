@@ -1,24 +1,27 @@
 //! The page at `/metrics`, in Prometheus's text format.
 
-use crate::Metric;
+use crate::account::{Account, Pool};
 use crate::intake::Intake;
 use crate::limits::Class;
 use crate::room::Room;
+use crate::{Credentials, Metric};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use tokio::sync::Semaphore;
 
 /// What the listener's resources have left, and what it has turned away.
 pub(crate) struct Gauges {
     pub connections: Arc<Room>,
     pub body_bytes: Arc<Room>,
-    pub streams: Arc<Semaphore>,
+    pub buffers: Arc<Room>,
+    pub credentials: Credentials,
+    pub streams: Arc<Room>,
     pub denied: AtomicU64,
 }
 
 pub(crate) fn page(intake: &Intake, gauges: &Gauges) -> String {
     let mut metrics = intake.backend.metrics();
     metrics.extend(own_metrics(intake, gauges));
+    metrics.extend(by_credential(&gauges.credentials));
     let mut page = String::new();
     let mut family = "";
     for Metric { name, help, label, value } in metrics {
@@ -37,10 +40,33 @@ fn escape(label: &str) -> String {
     label.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
 }
 
+fn by_credential(credentials: &Credentials) -> Vec<Metric> {
+    type Read = fn(&Account) -> f64;
+    let families: [(_, _, Read); 4] = [
+        ("quorate_credential_requests_total", "Requests received.", |it| {
+            it.requests.load(Relaxed) as f64
+        }),
+        ("quorate_credential_over_quota_total", "Refusals by a quota.", |it| {
+            it.over_quota.load(Relaxed) as f64
+        }),
+        ("quorate_credential_bytes", "Memory of requests, waits, replies and buffers.", |it| {
+            it.bytes() as f64
+        }),
+        ("quorate_credential_connections", "Open connections.", |it| {
+            it.held(Pool::Connections) as f64
+        }),
+    ];
+    let access = credentials.access();
+    let samples = |(name, help, read): (_, _, Read)| {
+        let accounts = access.accounts().into_values();
+        accounts.map(move |it| Metric::new(name, help, read(it)).labelled("credential", it.name))
+    };
+    families.into_iter().flat_map(samples).collect()
+}
+
 fn own_metrics(intake: &Intake, gauges: &Gauges) -> impl Iterator<Item = Metric> {
     let count = |counter: &AtomicU64| counter.load(Relaxed) as f64;
-    let taken = |limit: u32, free: &Semaphore| f64::from(limit) - free.available_permits() as f64;
-    let (counters, limits, owed) = (&intake.counters, intake.limits, intake.responder.owed());
+    let (counters, owed) = (&intake.counters, intake.responder.owed());
     let plain = [
         ("quorate_api_requests_total", "Requests received.", count(&counters.received)),
         (
@@ -63,7 +89,12 @@ fn own_metrics(intake: &Intake, gauges: &Gauges) -> impl Iterator<Item = Metric>
             "Memory of replies that clients have yet to read.",
             intake.responder.unread() as f64,
         ),
-        ("quorate_api_streams", "Open Exchange streams.", taken(limits.streams, &gauges.streams)),
+        (
+            "quorate_api_buffer_bytes",
+            "Memory of connections' buffers.",
+            gauges.buffers.used() as f64,
+        ),
+        ("quorate_api_streams", "Open Exchange streams.", gauges.streams.used() as f64),
     ];
     let shed = Class::ALL.map(|class| {
         let shed = count(&counters.shed[class as usize]);

@@ -4,10 +4,12 @@
 //! answers it, even if its client has gone, so reconnecting wins a client no room.
 //!
 //! Responses are counted too, until they are taken to be sent. When they pass their limit, the
-//! session that has most of them is ended, so a client that does not read harms only itself.
+//! fullest session of the credential that has most of them is ended, so a client that does not read harms only itself.
 
 use crate::Ticket;
-use crate::limits::{Load, footprint};
+use crate::account::{Pool, Tab};
+use crate::credential::Grant;
+use crate::limits::{Load, ServerLimits, footprint};
 use crate::ticket::{SESSION_IDS, TicketFields};
 use foldhash::HashMap;
 use quorate_protocol::Response;
@@ -41,8 +43,8 @@ pub(crate) struct Owed {
     pub waiting: u32,
 }
 
-#[derive(Default)]
 struct Mailbox {
+    tab: Tab,
     responses: VecDeque<Letter>,
     unread: usize,
     owed: Owed,
@@ -69,18 +71,35 @@ enum State {
 }
 
 impl Mailbox {
+    fn new(grant: Arc<Grant>) -> Self {
+        let (responses, unread, owed, waker, state) = Default::default();
+        Self { tab: Tab::new(grant), responses, unread, owed, waker, state }
+    }
+
+    fn update_tab(&mut self) {
+        self.tab.set(self.owed.in_flight, self.owed.waiting, self.unread);
+    }
+
+    fn drop_responses(&mut self, state: State, unread: &mut usize) {
+        *unread -= std::mem::take(&mut self.unread);
+        (self.responses, self.state) = (VecDeque::new(), state);
+        self.update_tab();
+    }
+
     /// `unread` is the count for all mailboxes.
     fn put(&mut self, tag: u32, response: Response, unread: &mut usize) {
         let footprint = footprint(&response.answer);
         self.unread += footprint;
         *unread += footprint;
         self.responses.push_back(Letter { tag, footprint, response });
+        self.update_tab();
     }
 
     fn pop(&mut self, unread: &mut usize) -> Option<Letter> {
         let letter = self.responses.pop_front()?;
         self.unread -= letter.footprint;
         *unread -= letter.footprint;
+        self.update_tab();
         Some(letter)
     }
 
@@ -99,11 +118,13 @@ impl Mailboxes {
     fn shed_unread(&mut self) -> Vec<Waker> {
         let mut wakers = Vec::new();
         while self.unread > self.most_unread {
-            let fullest = self.by_session.values_mut().max_by_key(|mailbox| mailbox.unread);
+            let fullest = self
+                .by_session
+                .values_mut()
+                .filter(|it| it.unread > 0)
+                .max_by_key(|it| (it.tab.grant.account.held(Pool::Unread), it.unread));
             let fullest = fullest.expect("what is unread lies in a mailbox");
-            self.unread -= fullest.unread;
-            (fullest.responses, fullest.unread) = (VecDeque::new(), 0);
-            fullest.state = State::Overflowed;
+            fullest.drop_responses(State::Overflowed, &mut self.unread);
             wakers.extend(fullest.waker.take());
         }
         wakers
@@ -138,6 +159,8 @@ impl Responder {
                 wakers.extend(mailbox.waker.take());
             } else if mailbox.state == State::Left && mailbox.owed == Owed::default() {
                 entry.remove();
+            } else {
+                mailbox.update_tab();
             }
         }
         wakers.extend(all.shed_unread());
@@ -153,6 +176,7 @@ impl Responder {
         for mailbox in all.by_session.values_mut() {
             mailbox.owed = Owed::default();
             mailbox.state = State::Abandoned;
+            mailbox.update_tab();
             mailbox.waker.take().into_iter().for_each(Waker::wake);
         }
     }
@@ -181,7 +205,7 @@ impl Responder {
     }
 
     /// `None` if every session number is taken.
-    pub(crate) fn open_session(&self) -> Option<Session> {
+    pub(crate) fn open_session(&self, grant: Arc<Grant>) -> Option<Session> {
         let mut all = self.lock();
         if all.by_session.len() >= SESSION_IDS as usize / 2 {
             return None;
@@ -190,8 +214,8 @@ impl Responder {
             let id = (all.last_session + 1) % SESSION_IDS;
             all.last_session = id;
             if let Entry::Vacant(free) = all.by_session.entry(id) {
-                free.insert(Mailbox::default());
-                return Some(Session { id, responder: self.clone() });
+                free.insert(Mailbox::new(grant.clone()));
+                return Some(Session { id, grant, responder: self.clone() });
             }
         }
     }
@@ -204,6 +228,7 @@ impl Responder {
 /// A gRPC stream's or an HTTP request's hold on its mailbox.
 pub(crate) struct Session {
     id: u32,
+    pub grant: Arc<Grant>,
     responder: Responder,
 }
 
@@ -282,12 +307,10 @@ impl Drop for Session {
     fn drop(&mut self) {
         let all = &mut *self.responder.lock();
         if let Entry::Occupied(mut entry) = all.by_session.entry(self.id) {
-            all.unread -= entry.get().unread;
-            match entry.get().owed {
-                Owed { in_flight: 0, waiting: 0 } => drop(entry.remove()),
-                owed => {
-                    *entry.get_mut() = Mailbox { owed, state: State::Left, ..Mailbox::default() }
-                }
+            entry.get_mut().drop_responses(State::Left, &mut all.unread);
+            entry.get_mut().waker = None;
+            if entry.get().owed == Owed::default() {
+                entry.remove();
             }
         }
     }
@@ -299,11 +322,17 @@ impl LockedSession<'_> {
         Load { in_flight, waiting, in_session: self.mailbox.owed.in_flight, delay }
     }
 
+    /// The load as far as this session's credential is to blame for it.
+    pub fn own_load(&self, delay: Duration, limits: &ServerLimits) -> Load {
+        self.mailbox.tab.own(self.load(delay), limits)
+    }
+
     /// Counts a request as owed until its ticket comes back.
     pub fn issue(&mut self, tag: u32, weight: u32, waits: bool) -> Ticket {
         let stub = TicketFields { session: self.session, tag, weight, waits };
         *self.mailbox.owed.of(stub) += weight;
         *self.node.of(stub) += weight;
+        self.mailbox.update_tab();
         stub.into()
     }
 

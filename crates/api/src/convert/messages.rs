@@ -230,12 +230,13 @@ oneofs! {
         Frozen { epoch }
         TooLate { now_ms }
         TooFarAhead { field, latest_ms }
-        LimitReached { name, limit }
+        LimitReached { name, limit, whose }
         CursorExpired {}
         PastRetention {}
         OrderRefused { reason }
         Unauthenticated { reason }
         AlreadyApproved {}
+        Forbidden { reason }
     }
     Unknown in unknown {;
         Busy {}

@@ -1,11 +1,11 @@
 //! Many requests in one call. A small batch can have a huge reply, so that is encoded as it is read.
 
-use super::body::{parse_json, read};
+use super::body::{parse, parse_json, read};
 use super::problem::Problem;
-use super::{App, encoded_json};
-use crate::intake::InOrder;
+use super::{App, Caller, encoded_json};
+use crate::intake::{Decoded, InOrder};
 use axum::body::Body;
-use axum::extract::{Request, State};
+use axum::extract::{Extension, Request, State};
 use axum::{http::StatusCode, response::Response};
 use futures_util::stream;
 use quorate_api::MAX_BATCH_REQUESTS;
@@ -17,16 +17,14 @@ use std::{convert::Infallible, iter};
 /// A piece of the reply ends with the answer that takes it past this size.
 const PIECE_BYTES: usize = 256 << 10;
 
-pub(super) async fn answer(State(app): App, call: Request) -> Result<Response, Problem> {
-    let (body, _share) = read(call, &app.gauges.body_bytes).await?;
-    let items: Vec<&RawValue> = parse_json(&body).map_err(Problem::of)?;
-    if items.len() > MAX_BATCH_REQUESTS {
-        let reason = format!("a batch holds at most {MAX_BATCH_REQUESTS} requests");
-        return Err(Problem::of(Refusal::invalid(reason)));
-    }
-    let decode =
-        |item: &RawValue| parse_json::<BatchRequest>(item.get().as_bytes()).map(Into::into);
-    let mut responses = app.intake.call_many(items.into_iter().map(decode).collect()).await;
+pub(super) async fn answer(
+    State(app): App,
+    Extension(grant): Caller,
+    call: Request,
+) -> Result<Response, Problem> {
+    let (body, _share) = read(call, &app.gauges.body_bytes, &grant).await?;
+    let requests = parse(body, &grant, decode).await?.map_err(Problem::of)?;
+    let mut responses = app.intake.call_many(&grant, requests).await;
     let first = piece(b'[', &mut responses);
     if responses.len() == 0 {
         return Ok(encoded_json(StatusCode::OK, first.into()));
@@ -34,6 +32,15 @@ pub(super) async fn answer(State(app): App, call: Request) -> Result<Response, P
     let rest = iter::from_fn(move || (responses.len() > 0).then(|| piece(b',', &mut responses)));
     let pieces = stream::iter(iter::once(first).chain(rest).map(Ok::<_, Infallible>));
     Ok(encoded_json(StatusCode::OK, Body::from_stream(pieces)))
+}
+
+fn decode(body: &[u8]) -> Result<Vec<Decoded>, Refusal> {
+    let items: Vec<&RawValue> = parse_json(body)?;
+    if items.len() > MAX_BATCH_REQUESTS {
+        return Err(Refusal::invalid(format!("a batch holds at most {MAX_BATCH_REQUESTS} requests")));
+    }
+    let decode = |item: &RawValue| parse_json::<BatchRequest>(item.get().as_bytes()).map(Into::into);
+    Ok(items.into_iter().map(decode).collect())
 }
 
 fn piece(opening: u8, responses: &mut InOrder) -> Vec<u8> {

@@ -2,6 +2,7 @@
 
 use super::problem::Problem;
 use crate::body::{self, Unread};
+use crate::credential::Grant;
 use crate::room::{Job, Room};
 use axum::extract::Request;
 use axum::http::{StatusCode, header::CONTENT_TYPE};
@@ -11,11 +12,16 @@ use quorate_protocol::{Refusal, Unknown};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::{fmt::Display, sync::Arc};
 
+const SMALL_BYTES: usize = 32 << 10;
 /// An error may quote its input, which may be huge.
 const MAX_REASON_CHARS: usize = 400;
 
 /// The body, and its share of `budget`.
-pub(super) async fn read(call: Request, budget: &Arc<Room>) -> Result<(Bytes, Job), Problem> {
+pub(super) async fn read(
+    call: Request,
+    budget: &Arc<Room>,
+    grant: &Grant,
+) -> Result<(Bytes, Job), Problem> {
     // A browser sends this type to another origin only if that origin agrees, and none here does.
     let content_type = call.headers().get(CONTENT_TYPE).and_then(|it| it.to_str().ok());
     let essence = content_type.and_then(|it| it.split(';').next()).unwrap_or_default();
@@ -23,13 +29,28 @@ pub(super) async fn read(call: Request, budget: &Arc<Room>) -> Result<(Bytes, Jo
         let advice = "send the header `Content-Type: application/json`";
         return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "not_json", advice));
     }
-    body::read(call.into_body(), MAX_MESSAGE_BYTES, budget).await.map_err(|why| match why {
+    body::read(call.into_body(), MAX_MESSAGE_BYTES, budget, grant).await.map_err(|why| match why {
         Unread::TooLarge => Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", why),
         Unread::TooSlow => Problem::new(StatusCode::REQUEST_TIMEOUT, "too_slow", why),
+        Unread::OverQuota(refusal) => Problem::of(refusal),
         Unread::NoRoom => Problem::of(Unknown::Busy),
         // `invalid` would pass judgement on the request, and so on any earlier copy of it.
         Unread::Broken(why) => Problem::of(Unknown::Disconnected { reason: why.to_string() }),
     })
+}
+
+/// A large body takes milliseconds to parse, so that is done away from other clients' connections.
+pub(super) async fn parse<T: Send + 'static>(
+    body: Bytes,
+    grant: &Grant,
+    parse: impl FnOnce(&[u8]) -> T + Send + 'static,
+) -> Result<T, Problem> {
+    if body.len() <= SMALL_BYTES {
+        return Ok(parse(&body));
+    }
+    let _turn = grant.account.parsers.acquire().await;
+    let parsed = tokio::task::spawn_blocking(move || parse(&body)).await;
+    parsed.map_err(|why| Problem::of(Unknown::Disconnected { reason: why.to_string() }))
 }
 
 pub(super) fn parse_json<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<T, Refusal> {

@@ -8,12 +8,13 @@ mod problem;
 mod routes;
 mod table;
 
+use crate::credential::Grant;
 use crate::intake::Intake;
 use crate::metrics::{self, Gauges};
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use axum::{Router, body::Body, extract::State, routing::get};
+use axum::{Extension, Router, body::Body, extract::State, routing::get};
 use problem::Problem;
 use serde::Serialize;
 use std::sync::{Arc, LazyLock};
@@ -26,6 +27,7 @@ struct Shared {
 }
 
 type App = State<Arc<Shared>>;
+type Caller = Extension<Arc<Grant>>;
 
 pub(crate) fn router(intake: Arc<Intake>, gauges: Arc<Gauges>) -> Router {
     routes::table()
@@ -47,8 +49,8 @@ static DESCRIPTION: LazyLock<serde_json::Value> = LazyLock::new(|| routes::table
 
 const ROUTES_HINT: &str = "no route has this method and path; /openapi.json lists them";
 
-pub(crate) fn busy() -> Response {
-    Problem::of(quorate_protocol::Unknown::Busy).into_response()
+pub(crate) fn failure(failure: impl Into<quorate_protocol::Failure>) -> Response {
+    Problem::of(failure).into_response()
 }
 
 async fn readiness(State(app): App) -> (StatusCode, &'static str) {
@@ -59,9 +61,13 @@ async fn readiness(State(app): App) -> (StatusCode, &'static str) {
     }
 }
 
-async fn metrics_page(State(app): App) -> impl IntoResponse {
+async fn metrics_page(
+    State(app): App,
+    Extension(grant): Caller,
+) -> Result<impl IntoResponse, Problem> {
+    grant.permit_metrics().map_err(Problem::of)?;
     let text_format = [(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")];
-    (text_format, metrics::page(&app.intake, &app.gauges))
+    Ok((text_format, metrics::page(&app.intake, &app.gauges)))
 }
 
 fn json(status: StatusCode, body: &impl Serialize) -> Response {

@@ -1,11 +1,12 @@
 //! A route is declared once, and gives both its handler and its part of the OpenAPI description.
 
-use super::body::{parse_json, parse_parameters, read};
+use super::body::{parse, parse_json, parse_parameters, read};
 use super::problem::Problem;
-use super::{App, Shared, batch, json};
+use super::{App, Caller, Shared, batch, json};
+use crate::credential::Grant;
 use crate::intake::Decoded;
 use axum::extract::rejection::RawPathParamsRejection;
-use axum::extract::{self, RawPathParams, RawQuery, State};
+use axum::extract::{self, Extension, RawPathParams, RawQuery, State};
 use axum::http::{HeaderName, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Router, routing};
@@ -45,12 +46,15 @@ impl Table {
         R: JsonSchema,
     {
         type Path = Result<RawPathParams, RawPathParamsRejection>;
-        let handler = move |State(app): App, path: Path, RawQuery(query): RawQuery| {
+        let handler = move |State(app): App,
+                            Extension(grant): Caller,
+                            path: Path,
+                            RawQuery(query): RawQuery| {
             let parameters = path
                 .map_err(Refusal::invalid)
                 .and_then(|path| parse_parameters(&path, query.as_deref().unwrap_or_default()));
             let decoded = parameters.map(request);
-            async move { answer(&app, decoded).await }
+            async move { answer(&app, &grant, decoded).await }
         };
         self.add::<R>(route, Input::Parameters(P::json_schema), routing::get(handler))
     }
@@ -61,10 +65,10 @@ impl Table {
         B: DeserializeOwned + JsonSchema + 'static,
         R: JsonSchema,
     {
-        let handler = move |State(app): App, call: extract::Request| async move {
-            let (body, _share) = read(call, &app.gauges.body_bytes).await?;
-            let decoded = parse_json(&body).map(request);
-            Ok::<_, Problem>(answer(&app, decoded).await)
+        let handler = move |State(app): App, Extension(grant): Caller, call: extract::Request| async move {
+            let (body, _share) = read(call, &app.gauges.body_bytes, &grant).await?;
+            let decoded = parse(body, &grant, move |text| parse_json(text).map(request)).await?;
+            Ok::<_, Problem>(answer(&app, &grant, decoded).await)
         };
         self.add::<R>(
             route,
@@ -164,8 +168,8 @@ fn parameters(path: &str, structure: &Schema) -> Value {
     fields.map(parameter).collect()
 }
 
-async fn answer(app: &Shared, request: Decoded) -> Response {
-    let quorate_protocol::Response { answer, served_by } = app.intake.call(request).await;
+async fn answer(app: &Shared, grant: &Arc<Grant>, request: Decoded) -> Response {
+    let quorate_protocol::Response { answer, served_by } = app.intake.call(grant, request).await;
     let mut response = match answer {
         Ok(reply) => json(StatusCode::OK, &ReplyBody::from(reply)),
         Err(failure) => Problem::of(failure).into_response(),

@@ -15,7 +15,7 @@ fn certificate() -> Tls {
 }
 
 async fn exposed(tls: Option<Tls>, token: Option<&str>) -> Result<TestNode, SetupError> {
-    let security = Security { tls, token: token.map(String::from) };
+    let security = Security { tls, token: token.map(String::from), named: None };
     TestNode::with(Setup { ip: Ipv4Addr::UNSPECIFIED, security, ..Setup::default() }).await
 }
 
@@ -30,7 +30,7 @@ async fn a_listener_off_loopback_needs_tls_and_a_sound_token() {
     assert!(matches!(exposed(None, None).await, Err(SetupError::Exposed(_))));
     assert!(matches!(exposed(tls(), None).await, Err(SetupError::Exposed(_))));
     assert!(matches!(exposed(None, Some(TOKEN)).await, Err(SetupError::Exposed(_))));
-    assert!(matches!(exposed(tls(), Some("short")).await, Err(SetupError::WeakToken)));
+    assert!(matches!(exposed(tls(), Some("short")).await, Err(SetupError::WeakToken(_))));
     let mismatched = Tls { key_pem: certificate().key_pem, ..certificate() };
     assert!(matches!(exposed(Some(mismatched), Some(TOKEN)).await, Err(SetupError::Tls(_))));
 }
@@ -66,7 +66,7 @@ async fn a_client_off_loopback_needs_the_token_and_checks_the_certificate() {
 
 #[tokio::test]
 async fn without_the_token_http_tells_only_up_and_ready() {
-    let security = Security { tls: None, token: Some(format!("{TOKEN}\r\n")) };
+    let security = Security { tls: None, token: Some(format!("{TOKEN}\r\n")), named: None };
     let node = TestNode::with(Setup { security, ..Setup::default() }).await.unwrap();
     for path in ["/", "/metrics", "/openapi.json", "/v1/fleet", "/healthz/../v1/fleet"] {
         let page = node.get(path).await;
@@ -120,7 +120,7 @@ async fn a_node_of_another_network_gives_no_answer() {
 #[tokio::test]
 async fn a_token_is_changed_under_a_running_client_and_one_node_at_a_time() {
     const NEXT: &str = "fedcba9876543210";
-    let security = |token: &str| Security { tls: None, token: Some(token.into()) };
+    let security = |token: &str| Security { tls: None, token: Some(token.into()), named: None };
     let start = || TestNode::with(Setup { security: security(TOKEN), ..Setup::default() });
     let nodes = [start().await.unwrap(), start().await.unwrap()];
     let token_file = tempfile::NamedTempFile::new().unwrap();
@@ -134,7 +134,7 @@ async fn a_token_is_changed_under_a_running_client_and_one_node_at_a_time() {
     for weak in [format!("{NEXT}\nshort"), "\n".into()] {
         assert!(matches!(
             nodes[1].credentials.replace(&security(&weak)),
-            Err(SetupError::WeakToken)
+            Err(SetupError::WeakToken(_))
         ));
     }
     let status = async |token| {

@@ -3,6 +3,7 @@
 mod access;
 mod client;
 mod cluster;
+mod credentials;
 mod dawdlers;
 mod fixtures;
 mod grpc;

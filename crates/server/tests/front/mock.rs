@@ -47,8 +47,13 @@ impl Mock {
     }
 
     pub fn release(&self) {
+        self.release_with(counted(0).answer);
+    }
+
+    pub fn release_with(&self, answer: Answer) {
+        let response = Response { answer, served_by: 0 };
         let held = std::mem::take(&mut *self.held.lock().unwrap());
-        self.responder.respond(held.into_iter().map(|ticket| (ticket, counted(0))).collect());
+        self.responder.respond(held.into_iter().map(|ticket| (ticket, response.clone())).collect());
     }
 
     /// Every request that reached the backend, but those for the map.
@@ -147,8 +152,13 @@ impl TestNode {
     }
 
     pub async fn exchange(&self) -> Result<Exchange, tonic::Status> {
+        self.exchange_as("nobody").await
+    }
+
+    pub async fn exchange_as(&self, token: &str) -> Result<Exchange, tonic::Status> {
         let (batches, mut outgoing) = mpsc::unbounded_channel();
-        let outgoing = stream::poll_fn(move |cx| outgoing.poll_recv(cx));
+        let mut outgoing = tonic::Request::new(stream::poll_fn(move |cx| outgoing.poll_recv(cx)));
+        outgoing.metadata_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
         let responses =
             QuorateClient::new(self.channel().await).exchange(outgoing).await?.into_inner();
         Ok(Exchange { batches, responses })

@@ -15,7 +15,15 @@ async fn holding_at_most(in_flight: u32) -> TestNode {
 
 /// Sends `count` copies on a stream of their own, and returns how many were not shed.
 async fn admitted(node: &TestNode, request: Request, count: usize) -> usize {
-    let mut stream = node.exchange().await.unwrap();
+    admitted_on(node, node.exchange().await.unwrap(), request, count).await
+}
+
+pub async fn admitted_on(
+    node: &TestNode,
+    mut stream: Exchange,
+    request: Request,
+    count: usize,
+) -> usize {
     let before = node.mock.seen().len();
     // What is shed is answered in order, so the malformed one's answer comes last.
     stream.send(0, repeat_n(encoded(&request), count).chain([Default::default()]));

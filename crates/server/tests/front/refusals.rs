@@ -125,7 +125,7 @@ async fn a_connection_that_never_opened_leaves_no_doubt() {
 
 #[tokio::test]
 async fn a_refused_token_says_nothing_of_an_earlier_copy() {
-    let security = Security { tls: None, token: Some("0123456789abcdef".into()) };
+    let security = Security { tls: None, token: Some("0123456789abcdef".into()), named: None };
     let (first, guarded) =
         (TestNode::start().await, TestNode::with(Setup { security, ..Setup::default() }).await);
     first.mock.hold();

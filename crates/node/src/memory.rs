@@ -1,0 +1,64 @@
+//! The node's one budget of memory, and its parts.
+
+use crate::config::Config;
+use anyhow::{Context, Result, ensure};
+use quorate_server::ServerLimits;
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+
+/// Below this, the largest request would not fit its part.
+const LEAST_MIB: u64 = 128;
+
+/// Half is for clients, a quarter for the shards' states, and a sixteenth for the verifier's tables.
+/// The rest is left for the log, checkpoints, peers and the allocator.
+#[derive(Debug, Clone, Copy)]
+pub struct Budget {
+    pub bytes: u64,
+}
+
+impl Budget {
+    pub fn of(config: &Config) -> Result<Self> {
+        let mib = match config.memory_mib {
+            Some(mib) => mib.into(),
+            None => LEAST_MIB.max(available_bytes().context("set `memory_mib`")? >> 20),
+        };
+        ensure!(mib >= LEAST_MIB, "`memory_mib` is {mib}, and must be at least {LEAST_MIB}");
+        Ok(Self { bytes: mib << 20 })
+    }
+
+    pub fn for_clients(self, config: &Config) -> ServerLimits {
+        config.limits.unwrap_or_default().within(self.bytes / 2)
+    }
+
+    pub fn for_verifier(self, wanted: usize) -> usize {
+        wanted.min((self.bytes / 16) as usize)
+    }
+}
+
+/// The machine's memory, or the limit of this process's cgroup or one above it if that is less.
+fn available_bytes() -> Result<u64> {
+    let pid = sysinfo::get_current_pid().map_err(anyhow::Error::msg)?;
+    let mut system = System::new()?;
+    system.refresh_memory();
+    let (only_this, nothing) = (ProcessesToUpdate::Some(&[pid]), ProcessRefreshKind::nothing());
+    system.refresh_processes_specifics(only_this, false, nothing.without_tasks());
+    let cgroup = system.process(pid).and_then(sysinfo::Process::cgroup_limits);
+    Ok(cgroup.or(system.cgroup_limits()).map_or(system.total_memory(), |it| it.total_memory))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_budget_lowers_the_limits_and_never_raises_them() {
+        let limits = |memory_mib| {
+            let config = Config { memory_mib: Some(memory_mib), ..Config::default() };
+            Budget::of(&config).map(|budget| budget.for_clients(&config))
+        };
+        assert_eq!(limits(4096).unwrap(), ServerLimits::default());
+        assert_eq!(limits(2048).unwrap().reply_bytes, 128 << 20);
+        assert!(limits(128).unwrap().body_bytes >= 8 << 20);
+        assert!(limits(127).is_err());
+        assert!(available_bytes().unwrap() >> 20 >= LEAST_MIB);
+    }
+}

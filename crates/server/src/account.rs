@@ -1,0 +1,184 @@
+//! What each credential holds of a node, so that a shortage falls on whoever caused it.
+
+use crate::credential::{Grant, Quota};
+use crate::limits::{Load, ServerLimits, UNIT_BYTES};
+use quorate_protocol::{Name, Refusal, Request};
+use std::fmt;
+use std::num::NonZeroU32;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+/// The things that are counted. Those before `Connections` are bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pool {
+    InFlight,
+    Waiting,
+    Unread,
+    Bodies,
+    Buffers,
+    Connections,
+    Streams,
+}
+
+const POOLS: usize = Pool::Streams as usize + 1;
+
+/// How many of a node's accounts hold something of each pool.
+#[derive(Default)]
+pub(crate) struct Users([AtomicUsize; POOLS]);
+
+/// It outlives reloads, for as long as its name does.
+pub(crate) struct Account {
+    pub name: Name,
+    pub requests: AtomicU64,
+    pub over_quota: AtomicU64,
+    /// Threads on which its large bodies may be parsed at once.
+    pub parsers: Semaphore,
+    held: [AtomicUsize; POOLS],
+    users: Arc<Users>,
+    rates: Mutex<Rates>,
+}
+
+#[derive(Default)]
+struct Rates {
+    requests: Rate,
+    /// Apart, so that no flood of decisions keeps a committee from removing whoever sends it.
+    governance: Rate,
+    foundings: Rate,
+}
+
+/// A token bucket, kept as the moment at which it will be full again.
+#[derive(Default)]
+struct Rate(Option<Instant>);
+
+impl Rate {
+    fn take(&mut self, most: NonZeroU32, period: Duration) -> bool {
+        let now = Instant::now();
+        let full_at = self.0.map_or(now, |at| at.max(now)) + period / most.get();
+        let fits = full_at <= now + period;
+        if fits {
+            self.0 = Some(full_at);
+        }
+        fits
+    }
+}
+
+impl Account {
+    pub fn new(name: Name, users: Arc<Users>) -> Arc<Self> {
+        let (requests, over_quota, held, rates) = Default::default();
+        Arc::new(Self { name, requests, over_quota, parsers: Semaphore::new(2), held, users, rates })
+    }
+
+    pub fn held(&self, pool: Pool) -> usize {
+        self.held[pool as usize].load(Relaxed)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.held[..Pool::Connections as usize].iter().map(|it| it.load(Relaxed)).sum()
+    }
+
+    /// One holder's part of `pool` goes from `before` to `after`.
+    pub fn change(&self, pool: Pool, before: usize, after: usize) {
+        let step = after.wrapping_sub(before);
+        let was = self.held[pool as usize].fetch_add(step, Relaxed);
+        let joined = usize::from(was == 0).wrapping_sub(usize::from(was.wrapping_add(step) == 0));
+        if joined != 0 {
+            self.users.0[pool as usize].fetch_add(joined, Relaxed);
+        }
+    }
+
+    /// What `pool` would hold if all its users held as much as this one. Absent if it is alone.
+    fn if_all_did(&self, pool: Pool) -> Option<usize> {
+        let (own, users) = (self.held(pool), self.users.0[pool as usize].load(Relaxed));
+        (users > usize::from(own > 0)).then(|| own.saturating_mul(users))
+    }
+
+    /// Counts a request against the quota, or says which part of that is used up.
+    pub fn spend(&self, quota: &Quota, request: &Request) -> Result<(), Refusal> {
+        const SECOND: Duration = Duration::from_secs(1);
+        const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+        let rates = || self.rates.lock().expect("no holder of this lock panics");
+        if request.is_governance() {
+            let fits = |most| rates().governance.take(most, SECOND);
+            return self.within("requests_per_s", quota.requests_per_s, fits);
+        }
+        self.check_memory(quota, 0)?;
+        let fits = |most| rates().requests.take(most, SECOND);
+        self.within("requests_per_s", quota.requests_per_s, fits)?;
+        let foundings = quota.foundings_per_day.filter(|_| matches!(request, Request::Found(_)));
+        self.within("foundings_per_day", foundings, |most| rates().foundings.take(most, DAY))
+    }
+
+    pub fn check_memory(&self, quota: &Quota, more: usize) -> Result<(), Refusal> {
+        let fits = |mib: NonZeroU32| self.bytes() + more <= (mib.get() as usize) << 20;
+        self.within("memory_mib", quota.memory_mib, fits)
+    }
+
+    pub fn check_new_connection(&self, quota: &Quota) -> Result<(), Refusal> {
+        let fits = |most: NonZeroU32| self.held(Pool::Connections) < most.get() as usize;
+        self.within("connections", quota.connections, fits)
+    }
+
+    fn within(
+        &self,
+        name: &str,
+        limit: Option<NonZeroU32>,
+        fits: impl FnOnce(NonZeroU32) -> bool,
+    ) -> Result<(), Refusal> {
+        let Some(limit) = limit.filter(|limit| !fits(*limit)) else { return Ok(()) };
+        self.over_quota.fetch_add(1, Relaxed);
+        Err(Refusal::limit_of(name, limit.get(), self))
+    }
+}
+
+impl fmt::Display for Account {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "credential `{}`", self.name)
+    }
+}
+
+/// A session's part of its credential's account, which is given back when this is dropped.
+pub(crate) struct Tab {
+    pub grant: Arc<Grant>,
+    /// What the account was last told.
+    told: [usize; 3],
+}
+
+impl Tab {
+    const POOLS: [Pool; 3] = [Pool::InFlight, Pool::Waiting, Pool::Unread];
+
+    pub fn new(grant: Arc<Grant>) -> Self {
+        Self { grant, told: [0; 3] }
+    }
+
+    /// Takes the weights of what the session is owed, and the bytes that it has yet to read. The
+    /// account is shared between threads, so it hears only of changes by an eighth or more.
+    #[inline]
+    pub fn set(&mut self, in_flight: u32, waiting: u32, unread: usize) {
+        let now = [in_flight as usize * UNIT_BYTES, waiting as usize * UNIT_BYTES, unread];
+        for ((pool, told), now) in Self::POOLS.into_iter().zip(&mut self.told).zip(now) {
+            if now.abs_diff(*told) > *told / 8 {
+                self.grant.account.change(pool, std::mem::replace(told, now), now);
+            }
+        }
+    }
+
+    /// The node's load as far as this credential is to blame for it. One that is under its fair
+    /// share thus finds room on a node that others have filled, up to twice the limits.
+    pub fn own(&self, load: Load, limits: &ServerLimits) -> Load {
+        let part = |pool, all: u32, limit| match self.grant.account.if_all_did(pool) {
+            Some(bytes) if all / 2 < limit => (bytes / UNIT_BYTES).min(all as usize) as u32,
+            _ => all,
+        };
+        let in_flight = part(Pool::InFlight, load.in_flight, limits.in_flight);
+        Load { in_flight, waiting: part(Pool::Waiting, load.waiting, limits.waiting), ..load }
+    }
+}
+
+impl Drop for Tab {
+    fn drop(&mut self) {
+        self.set(0, 0, 0);
+    }
+}

@@ -1,0 +1,131 @@
+//! What a named credential may do. It only opens the door: changing a committee takes signatures.
+
+use crate::account::Account;
+use quorate_protocol::{Failure, Name, Prefixes, Refusal, Request, Unknown};
+use serde::Deserialize;
+use std::num::NonZeroU32;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// One table of a node's credentials file. What it does not allow is forbidden.
+#[derive(Clone, PartialEq, Eq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Credential {
+    /// Any will do, so that a new one can overlap the old.
+    pub tokens: Vec<String>,
+    pub read: Prefixes,
+    /// Opens, votes, proposals, and for the fleet committee, orders.
+    pub write: Prefixes,
+    pub found: Prefixes,
+    /// Whether it may read `/metrics`, which can name any committee.
+    pub metrics: bool,
+    pub quota: Quota,
+}
+
+/// What a credential may take of one node, however much room the node has.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Quota {
+    pub requests_per_s: Option<NonZeroU32>,
+    pub foundings_per_day: Option<NonZeroU32>,
+    pub connections: Option<NonZeroU32>,
+    /// For its requests, waits, replies and connections' buffers.
+    pub memory_mib: Option<NonZeroU32>,
+}
+
+impl Default for Credential {
+    fn default() -> Self {
+        let [read, write, found] = [(); 3].map(|()| Prefixes::none());
+        Self { tokens: Vec::new(), read, write, found, metrics: false, quota: Quota::default() }
+    }
+}
+
+impl Credential {
+    /// Every scope, and no quota.
+    pub fn full(tokens: Vec<String>) -> Self {
+        let [read, write, found] = [Prefixes::ALL; 3];
+        Self { tokens, read, write, found, metrics: true, quota: Quota::default() }
+    }
+}
+
+/// What one token opens, from when it is loaded until it is withdrawn or its credential changes.
+pub(crate) struct Grant {
+    /// Without its tokens.
+    pub terms: Credential,
+    pub account: Arc<Account>,
+    /// Whether there is nothing to check for a request.
+    is_unbounded: AtomicBool,
+    is_revoked: AtomicBool,
+}
+
+impl Grant {
+    pub fn new(terms: Credential, account: Arc<Account>) -> Arc<Self> {
+        let is_unbounded = (terms == Credential::full(Vec::new())).into();
+        Arc::new(Self { terms, account, is_unbounded, is_revoked: false.into() })
+    }
+
+    pub fn revoke(&self) {
+        self.is_revoked.store(true, Relaxed);
+        self.is_unbounded.store(false, Relaxed);
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.is_revoked.load(Relaxed)
+    }
+
+    /// The verdict depends on the request alone, so it says nothing of what exists.
+    #[inline]
+    pub fn permit(&self, request: &Request) -> Result<(), Failure> {
+        if self.is_unbounded.load(Relaxed) { Ok(()) } else { self.check(request) }
+    }
+
+    fn check(&self, request: &Request) -> Result<(), Failure> {
+        if self.is_revoked() {
+            let reason = "the credential changed after this call began".into();
+            return Err(Unknown::Disconnected { reason }.into());
+        }
+        self.check_scope(request)?;
+        Ok(self.account.spend(&self.terms.quota, request)?)
+    }
+
+    /// What an answer to `request` must be cut down to, if anything.
+    #[inline]
+    pub fn scope_of(&self, request: &Request) -> Option<&Prefixes> {
+        let read = &self.terms.read;
+        (!read.is_all() && request.committee().is_none()).then_some(read)
+    }
+
+    fn check_scope(&self, request: &Request) -> Result<(), Refusal> {
+        let Credential { read, write, found, .. } = &self.terms;
+        let (verb, scope) = match request {
+            Request::Found(_) => ("found", found),
+            _ if request.is_write() => ("write to", write),
+            _ => ("read", read),
+        };
+        let committee = match request {
+            Request::Order(_) | Request::Fleet => Some(Name::fleet()),
+            _ => request.committee(),
+        };
+        match committee {
+            Some(name) if scope.covers(&name) => Ok(()),
+            Some(name) => Err(self.forbid(format_args!("{verb} committee `{name}`"))),
+            // A list is cut down to `read` where it is made. Every client needs the map and the roster.
+            None if [read, write, found].iter().any(|it| !it.is_empty()) => Ok(()),
+            None => Err(self.forbid("read anything of the network")),
+        }
+    }
+
+    pub fn permit_metrics(&self) -> Result<(), Refusal> {
+        if self.terms.metrics { Ok(()) } else { Err(self.forbid("read the metrics")) }
+    }
+
+    /// For a route that shows every committee, whatever its name.
+    #[allow(dead_code, reason = "no route needs it yet")]
+    pub fn permit_everything(&self, what: &str) -> Result<(), Refusal> {
+        if self.terms.read.is_all() { Ok(()) } else { Err(self.forbid(what)) }
+    }
+
+    fn forbid(&self, what: impl std::fmt::Display) -> Refusal {
+        Refusal::Forbidden { reason: format!("{} may not {what}", self.account) }
+    }
+}

@@ -1,0 +1,288 @@
+//! Named credentials: what each may do, and that none pays for another.
+
+use crate::fixtures::*;
+use crate::mock::*;
+use crate::overload::admitted_on;
+use quorate_protocol::reply::Committees;
+use quorate_protocol::*;
+use quorate_server::{Security, ServerLimits, SetupError};
+use serde_json::{Value, json};
+use std::iter::repeat_n;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tonic::Code;
+
+fn token(name: &str) -> String {
+    format!("{name}-0123456789abcdef")
+}
+
+/// Gives each credential the token of its name, unless it has some.
+fn security(mut named: Value) -> Security {
+    for (name, terms) in named.as_object_mut().unwrap() {
+        terms.as_object_mut().unwrap().entry("tokens").or_insert(json!([token(name)]));
+    }
+    Security { named: serde_json::from_value(named).unwrap(), ..Security::default() }
+}
+
+fn all_with(quota: Value) -> Value {
+    json!({"read": ["*"], "write": ["*"], "found": ["*"], "metrics": true, "quota": quota})
+}
+
+async fn start(named: Value, limits: ServerLimits) -> TestNode {
+    TestNode::with(Setup { security: security(named), limits, ..Setup::default() }).await.unwrap()
+}
+
+async fn two_tenants(limits: ServerLimits) -> TestNode {
+    start(json!({"greedy": all_with(json!({})), "modest": all_with(json!({}))}), limits).await
+}
+
+async fn stream(node: &TestNode, name: &str) -> Exchange {
+    node.exchange_as(&token(name)).await.unwrap()
+}
+
+async fn codes(node: &TestNode, name: &str, requests: &[Request]) -> Vec<&'static str> {
+    let mut stream = stream(node, name).await;
+    stream.send(0, requests.iter().map(encoded));
+    stream.codes(requests.len()).await.into_values().collect()
+}
+
+async fn get(node: &TestNode, name: &str, path: &str) -> Page {
+    let authorization = format!("Authorization: Bearer {}", token(name));
+    node.http(&format!("GET {path}"), &["Host: localhost", &authorization], "").await
+}
+
+async fn gauge(node: &TestNode, family: &str, name: &str) -> usize {
+    let sample = format!("quorate_credential_{family}{{credential=\"{name}\"}} ");
+    let page = get(node, "modest", "/metrics").await.body;
+    page.lines().find_map(|line| line.strip_prefix(&sample)?.parse().ok()).unwrap()
+}
+
+fn found() -> Request {
+    Request::Found(Link::found(genesis(), [&key(1)]).into())
+}
+
+#[tokio::test]
+async fn each_scope_opens_its_own_requests_and_no_others() {
+    let named = json!({
+        "reader": {"read": ["trea"]},
+        "writer": {"write": ["other-", "treasury*"]},
+        "founder": {"found": ["t"]},
+        "neighbour": {"read": ["treasury-"], "write": ["u"], "found": ["s"]},
+        "operator": {"read": ["fleet"]},
+        "scraper": {"metrics": true},
+    });
+    let node = start(named, ServerLimits::default()).await;
+    let (committee, topic, id) = (treasury(), Topic::Committee(treasury()), Id::ZERO);
+    let reads = [
+        read(),
+        wait(),
+        Request::Chain { committee, from: 1, limit: 1, times: false },
+        Request::Certificate { committee, id },
+        Request::Pending { topic, after: None, limit: 1 },
+        Request::History { committee, after: None, limit: 1 },
+        Request::Events { topic, after: None, wait_ms: 0 },
+    ];
+    let writes = [
+        Request::Vote(vote()),
+        Request::Open(open(0).into()),
+        Request::Propose(proposal(&genesis()).into()),
+    ];
+    let groups: [(&[Request], &str); 5] = [
+        (&reads, "reader"),
+        (&writes, "writer"),
+        (&[found()], "founder"),
+        (&[Request::Fleet], "operator"),
+        (&[Request::Network, Request::Roster], "reader writer founder neighbour operator"),
+    ];
+    for name in ["reader", "writer", "founder", "neighbour", "operator", "scraper"] {
+        for (requests, allowed) in groups {
+            let (before, is_allowed) = (node.mock.seen().len(), allowed.contains(name));
+            let code = if is_allowed { "done" } else { "forbidden" };
+            assert_eq!(codes(&node, name, requests).await, vec![code; requests.len()], "{name}");
+            assert_eq!(node.mock.seen().len() > before, is_allowed, "only what is allowed goes on");
+        }
+        let status = get(&node, name, "/metrics").await.status;
+        assert_eq!(status, if name == "scraper" { 200 } else { 403 });
+    }
+    let page = get(&node, "neighbour", "/v1/committees/treasury").await;
+    assert_eq!(page.failure(), (403, "forbidden".into()));
+    assert_eq!(page.json()["message"], "credential `neighbour` may not read committee `treasury`");
+}
+
+#[tokio::test]
+async fn a_quota_is_named_and_spares_governance_and_other_credentials() {
+    let quota = json!({"requests_per_s": 3, "foundings_per_day": 1});
+    let named = json!({"greedy": all_with(quota), "modest": all_with(json!({}))});
+    let node = start(named.clone(), ServerLimits::default()).await;
+    let propose = Request::Propose(proposal(&genesis()).into());
+    let got = codes(&node, "greedy", &[found(), found(), read(), read(), propose]).await;
+    assert_eq!(got, ["done", "limit_reached", "done", "limit_reached", "done"]);
+    assert_eq!(codes(&node, "modest", &vec![found(); 5]).await, ["done"; 5]);
+
+    let mut raised = named;
+    raised["greedy"]["quota"]["requests_per_s"] = 1_000_000.into();
+    node.credentials.replace(&security(raised)).unwrap();
+    let headers =
+        [&*format!("Authorization: Bearer {}", token("greedy")), "Content-Type: application/json"];
+    let Request::Found(link) = found() else { unreachable!() };
+    let refusal = loop {
+        let page =
+            node.http("POST /v1/committees", &headers, &json!(link).to_string()).await.json();
+        if page["details"]["name"] != "requests_per_s" {
+            break page;
+        }
+    };
+    let details = json!({"name": "foundings_per_day", "limit": 1, "whose": "credential `greedy`"});
+    assert_eq!(refusal["details"], details, "a reload forgives nothing");
+}
+
+#[tokio::test]
+async fn quotas_bound_memory_and_connections() {
+    let quota = json!({"memory_mib": 1, "connections": 1});
+    let named = json!({"greedy": all_with(quota), "modest": all_with(json!({}))});
+    let node = start(named, ServerLimits::default()).await;
+    node.mock.hold();
+    let mut greedy = stream(&node, "greedy").await;
+    greedy.send(0, repeat_n(encoded(&wait()), 1000));
+    let refused = greedy.codes(1).await;
+    assert!(refused.values().all(|code| *code == "limit_reached"));
+    assert!((400..600).contains(&refused.len()), "a wait counts 2 KiB: {}", refused.len());
+    assert_eq!(get(&node, "greedy", "/v1/network").await.json()["details"]["name"], "connections");
+
+    drop(greedy);
+    node.mock.until_seen(1000 - refused.len()).await;
+    node.mock.release();
+    while gauge(&node, "bytes", "greedy").await + gauge(&node, "connections", "greedy").await > 0 {}
+}
+
+#[tokio::test]
+async fn a_credential_under_its_fair_share_finds_room_on_a_full_node() {
+    let node = two_tenants(ServerLimits { in_flight: 40, waiting: 8, ..Default::default() }).await;
+    node.mock.hold();
+    let admitted =
+        async |name, request| admitted_on(&node, stream(&node, name).await, request, 50).await;
+    let (open, propose) =
+        (Request::Open(open(0).into()), Request::Propose(proposal(&genesis()).into()));
+    assert_eq!(admitted("greedy", propose.clone()).await, 40);
+    assert_eq!(admitted("greedy", wait()).await, 8);
+    assert_eq!(admitted("modest", open.clone()).await, 5);
+    assert_eq!(admitted("modest", wait()).await, 4);
+    assert!(admitted("modest", propose.clone()).await >= 15);
+    assert_eq!(admitted("greedy", open).await + admitted("greedy", propose).await, 0);
+}
+
+#[tokio::test]
+async fn busy_connections_and_streams_give_way_to_another_credential() {
+    crowd_out(ServerLimits { connections: 16, ..Default::default() }).await;
+    crowd_out(ServerLimits { streams: 16, ..Default::default() }).await;
+}
+
+async fn crowd_out(limits: ServerLimits) {
+    let node = two_tenants(limits).await;
+    let mut modest = vec![stream(&node, "modest").await];
+    let mut greedy = Vec::new();
+    for _ in 0..40 {
+        greedy.push(node.exchange_as(&token("greedy")).await);
+    }
+    for _ in 0..4 {
+        modest.push(stream(&node, "modest").await);
+    }
+    for mut stream in modest {
+        stream.send(0, [encoded(&read())]);
+        assert_eq!(stream.codes(1).await, [(0, "done")].into());
+    }
+}
+
+#[tokio::test]
+async fn many_small_hoards_of_replies_do_not_cost_another_credential_its_larger_one() {
+    let node = two_tenants(ServerLimits { reply_bytes: 4 << 20, ..Default::default() }).await;
+    let page =
+        Committees { epochs: vec![genesis().into(); 1000], next: None, unreachable: Vec::new() };
+    node.mock.hold();
+    let mut streams = Vec::new();
+    for (name, count) in [("modest", 8)].into_iter().chain([("greedy", 4); 12]) {
+        streams.push(stream(&node, name).await);
+        streams.last().unwrap().send(0, repeat_n(encoded(&read()), count));
+    }
+    node.mock.until_seen(8 + 4 * 12).await;
+    node.mock.release_with(Ok(Reply::Committees(page.into())));
+    assert!(streams[0].codes(8).await.values().all(|code| *code == "done"));
+    let mut ended = 0;
+    for stream in &mut streams[1..] {
+        ended += usize::from(stream.responses.message().await.is_err());
+    }
+    assert!(ended >= 6, "{ended}");
+}
+
+/// Starts a message of 4 MiB on an `Exchange`, in raw HTTP/2, and sends 1 MiB of it.
+async fn half_a_message(node: &TestNode, name: &str) -> TcpStream {
+    let frame = |kind: u8, flags: u8, stream: u32, body: &[u8]| {
+        [&(body.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), body]
+            .concat()
+    };
+    let header = |(name, value): (&str, &str)| {
+        [&[0, name.len() as u8], name.as_bytes(), &[value.len() as u8], value.as_bytes()].concat()
+    };
+    let headers = [
+        (":method", "POST"),
+        (":scheme", "http"),
+        (":path", "/quorate.v1.Quorate/Exchange"),
+        ("content-type", "application/grpc"),
+        ("authorization", &format!("Bearer {}", token(name))),
+    ];
+    let bytes = [
+        frame(4, 1, 0, &[]),
+        frame(1, 4, 1, &headers.map(header).concat()),
+        frame(0, 0, 1, &[0, 0, 0x40, 0, 0]),
+        frame(0, 0, 1, &[0; 16 << 10]).repeat(64),
+    ];
+    let mut socket = TcpStream::connect(node.address).await.unwrap();
+    socket.write_all(&[b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &frame(4, 0, 0, &[])[..]].concat()).await.unwrap();
+    const WINDOW_UPDATE: u8 = 8;
+    let mut head = [0; 9];
+    while head[3] != WINDOW_UPDATE {
+        socket.read_exact(&mut head).await.unwrap();
+        socket.read_exact(&mut vec![0; head[2].into()]).await.unwrap();
+    }
+    drop(socket.write_all(&bytes.concat()).await);
+    socket
+}
+
+#[tokio::test]
+async fn unfinished_messages_are_counted_and_their_connections_closed() {
+    let node = two_tenants(ServerLimits { buffer_bytes: 3 << 19, ..Default::default() }).await;
+    let mut modest = stream(&node, "modest").await;
+    let mut first = half_a_message(&node, "greedy").await;
+    while gauge(&node, "bytes", "greedy").await < 1 << 20 {}
+    let _second = half_a_message(&node, "greedy").await;
+    drop(first.read_to_end(&mut Vec::new()).await);
+    modest.send(0, [encoded(&read())]);
+    assert_eq!(modest.codes(1).await, [(0, "done")].into());
+}
+
+#[tokio::test]
+async fn a_reload_ends_the_streams_of_a_changed_credential_and_no_others() {
+    let node = two_tenants(ServerLimits::default()).await;
+    let (mut greedy, mut modest) = (stream(&node, "greedy").await, stream(&node, "modest").await);
+    let mut overlapping = all_with(json!({}));
+    overlapping["tokens"] = json!([token("modest"), token("newer")]);
+    node.credentials
+        .replace(&security(json!({"greedy": {"read": ["x"]}, "modest": overlapping})))
+        .unwrap();
+    assert!(greedy.responses.message().await.is_err());
+    modest.send(0, [encoded(&read())]);
+    assert_eq!(modest.codes(1).await, [(0, "done")].into());
+    assert_eq!(codes(&node, "greedy", &[read()]).await, ["forbidden"]);
+    assert_eq!(codes(&node, "newer", &[read()]).await, ["done"]);
+
+    let shared = json!({"a": {}, "b": {"tokens": [token("a")]}});
+    let replace = |security| node.credentials.replace(&security);
+    assert!(matches!(replace(security(shared)), Err(SetupError::SharedToken(..))));
+    assert!(matches!(replace(security(json!({}))), Err(SetupError::NoCredentials)));
+    assert_eq!(codes(&node, "newer", &[read()]).await, ["done"], "an error changes nothing");
+
+    replace(Security { token: Some(token("old")), ..security(json!({"a": {}})) }).unwrap();
+    assert_eq!(codes(&node, "old", &[read(), found()]).await, ["done"; 2]);
+    let denied = node.exchange_as(&token("newer")).await.err().unwrap();
+    assert_eq!(denied.code(), Code::Unauthenticated);
+}
