@@ -111,10 +111,26 @@ impl Config {
 
     pub(crate) fn paths(&mut self) -> Vec<&mut PathBuf> {
         let Self {
-            key, charter, contacts, stand_ins, data_dir, peers_file, token_file, credentials_file, tls, ..
+            key,
+            charter,
+            contacts,
+            stand_ins,
+            data_dir,
+            peers_file,
+            token_file,
+            credentials_file,
+            tls,
+            ..
         } = self;
         let mut paths = vec![key, charter, data_dir];
-        paths.extend(contacts.iter_mut().chain(stand_ins).chain(peers_file).chain(token_file).chain(credentials_file));
+        paths.extend(
+            contacts
+                .iter_mut()
+                .chain(stand_ins)
+                .chain(peers_file)
+                .chain(token_file)
+                .chain(credentials_file),
+        );
         paths.extend(tls.iter_mut().flat_map(|tls| [&mut tls.certificate, &mut tls.key]));
         paths
     }

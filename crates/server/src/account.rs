@@ -68,7 +68,15 @@ impl Rate {
 impl Account {
     pub fn new(name: Name, users: Arc<Users>) -> Arc<Self> {
         let (requests, over_quota, held, rates) = Default::default();
-        Arc::new(Self { name, requests, over_quota, parsers: Semaphore::new(2), held, users, rates })
+        Arc::new(Self {
+            name,
+            requests,
+            over_quota,
+            parsers: Semaphore::new(2),
+            held,
+            users,
+            rates,
+        })
     }
 
     pub fn held(&self, pool: Pool) -> usize {
@@ -107,7 +115,7 @@ impl Account {
         self.check_memory(quota, 0)?;
         let fits = |most| rates().requests.take(most, SECOND);
         self.within("requests_per_s", quota.requests_per_s, fits)?;
-        let foundings = quota.foundings_per_day.filter(|_| matches!(request, Request::Found(_)));
+        let foundings = quota.foundings_per_day.filter(|_| matches!(request, Request::Found(_) | Request::Prove(_)));
         self.within("foundings_per_day", foundings, |most| rates().foundings.take(most, DAY))
     }
 

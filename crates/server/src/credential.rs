@@ -98,7 +98,7 @@ impl Grant {
     fn check_scope(&self, request: &Request) -> Result<(), Refusal> {
         let Credential { read, write, found, .. } = &self.terms;
         let (verb, scope) = match request {
-            Request::Found(_) => ("found", found),
+            Request::Found(_) | Request::Prove(_) => ("found", found),
             _ if request.is_write() => ("write to", write),
             _ => ("read", read),
         };
@@ -120,7 +120,6 @@ impl Grant {
     }
 
     /// For a route that shows every committee, whatever its name.
-    #[allow(dead_code, reason = "no route needs it yet")]
     pub fn permit_everything(&self, what: &str) -> Result<(), Refusal> {
         if self.terms.read.is_all() { Ok(()) } else { Err(self.forbid(what)) }
     }

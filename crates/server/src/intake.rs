@@ -6,8 +6,8 @@
 //! threads, and then a single stream can use them all.
 
 use crate::credential::Grant;
-use crate::fair::Turns;
 use crate::crew::{Crew, let_others_run};
+use crate::fair::Turns;
 use crate::limits::{Class, effort, weight};
 use crate::pace::Pace;
 use crate::responder::Session;
@@ -101,7 +101,8 @@ impl Queue {
             _ => &mut self.others,
         };
         if lane.back().is_none_or(|last| last.effort >= SLICE_EFFORT) {
-            let room = if is_heavy || class == Class::Governance { 1 } else { SLICE_EFFORT.min(more + 1) };
+            let room =
+                if is_heavy || class == Class::Governance { 1 } else { SLICE_EFFORT.min(more + 1) };
             let (tickets, requests) = (Vec::with_capacity(room), Vec::with_capacity(room));
             lane.push_back(Slice { tickets, requests, scopes: Vec::new(), effort: 0, since: now });
         }
@@ -123,7 +124,8 @@ impl Queue {
     /// The backlog is both the work that waits and how long it has waited.
     fn helpers_wanted(&self, slice_time: Duration, now: Instant) -> usize {
         let work = slice_time * self.len().saturating_sub(1) as u32;
-        (work.max(self.delay(now) / 2).div_duration_f32(SPILL_AFTER) as usize).min(self.len()) + usize::from(!self.heavy.is_empty())
+        (work.max(self.delay(now) / 2).div_duration_f32(SPILL_AFTER) as usize).min(self.len())
+            + usize::from(!self.heavy.is_empty())
     }
 
     /// The lanes take turns, so that a flood of proposals cannot stop every vote.
@@ -199,7 +201,9 @@ impl Intake {
                 }
             }
         });
-        let wanted = queue.helpers_wanted(slice_time, now).min(self.crew.most_helpers().max(queue.heavy.len().min(1)));
+        let wanted = queue
+            .helpers_wanted(slice_time, now)
+            .min(self.crew.most_helpers().max(queue.heavy.len().min(1)));
         let missing = wanted.saturating_sub(queues.helpers);
         queues.helpers += missing;
         let lacks_checker = !std::mem::replace(&mut queues.has_checker, true);
@@ -270,7 +274,8 @@ impl Intake {
         if effort >= SLICE_EFFORT {
             let took = began.elapsed().mul_f32(SLICE_EFFORT as f32 / effort as f32);
             let mut queues = self.queues();
-            queues.slice_time = queues.slice_time.mul_f32(1.0 - SMOOTHING) + took.mul_f32(SMOOTHING);
+            queues.slice_time =
+                queues.slice_time.mul_f32(1.0 - SMOOTHING) + took.mul_f32(SMOOTHING);
         }
         self.responder.respond(refused);
         if !verified.is_empty() {

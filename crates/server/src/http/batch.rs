@@ -37,9 +37,12 @@ pub(super) async fn answer(
 fn decode(body: &[u8]) -> Result<Vec<Decoded>, Refusal> {
     let items: Vec<&RawValue> = parse_json(body)?;
     if items.len() > MAX_BATCH_REQUESTS {
-        return Err(Refusal::invalid(format!("a batch holds at most {MAX_BATCH_REQUESTS} requests")));
+        return Err(Refusal::invalid(format!(
+            "a batch holds at most {MAX_BATCH_REQUESTS} requests"
+        )));
     }
-    let decode = |item: &RawValue| parse_json::<BatchRequest>(item.get().as_bytes()).map(Into::into);
+    let decode =
+        |item: &RawValue| parse_json::<BatchRequest>(item.get().as_bytes()).map(Into::into);
     Ok(items.into_iter().map(decode).collect())
 }
 

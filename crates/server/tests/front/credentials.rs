@@ -237,7 +237,10 @@ async fn half_a_message(node: &TestNode, name: &str) -> TcpStream {
         frame(0, 0, 1, &[0; 16 << 10]).repeat(64),
     ];
     let mut socket = TcpStream::connect(node.address).await.unwrap();
-    socket.write_all(&[b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &frame(4, 0, 0, &[])[..]].concat()).await.unwrap();
+    socket
+        .write_all(&[b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &frame(4, 0, 0, &[])[..]].concat())
+        .await
+        .unwrap();
     const WINDOW_UPDATE: u8 = 8;
     let mut head = [0; 9];
     while head[3] != WINDOW_UPDATE {

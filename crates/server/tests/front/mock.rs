@@ -141,6 +141,8 @@ impl TestNode {
         let options =
             Options { node: 0, network, security, limits, verifier: Arc::default(), responder };
         let server = Server::new(listener, options, mock.clone())?;
+        // With one thread, requests reach the mock in the order in which they were sent.
+        server.crew().set_threads(std::num::NonZeroUsize::MIN);
         let credentials = server.credentials();
         let (stop, told) = oneshot::channel();
         let stopped = tokio::spawn(server.run(async { drop(told.await) }));
