@@ -115,7 +115,9 @@ impl Account {
         self.check_memory(quota, 0)?;
         let fits = |most| rates().requests.take(most, SECOND);
         self.within("requests_per_s", quota.requests_per_s, fits)?;
-        let foundings = quota.foundings_per_day.filter(|_| matches!(request, Request::Found(_) | Request::Prove(_)));
+        let foundings = quota
+            .foundings_per_day
+            .filter(|_| matches!(request, Request::Found(_) | Request::Prove(_)));
         self.within("foundings_per_day", foundings, |most| rates().foundings.take(most, DAY))
     }
 

@@ -6,7 +6,11 @@ use axum::extract::{Extension, Request, State};
 use futures_util::stream::poll_fn;
 use quorate_protocol::Refusal;
 
-pub(super) async fn backup(State(app): App, Extension(grant): Caller, call: Request) -> Result<Body, Problem> {
+pub(super) async fn backup(
+    State(app): App,
+    Extension(grant): Caller,
+    call: Request,
+) -> Result<Body, Problem> {
     grant.permit_everything("back the node up").map_err(Problem::of)?;
     let (request, _share) = read(call, &app.gauges.body_bytes, &grant).await?;
     let started = app.intake.backend.backup(&request);
