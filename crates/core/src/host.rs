@@ -34,6 +34,7 @@ pub(crate) struct Host {
     /// Whether leaders may start new entries in this step.
     pub may_seal: bool,
     pub elections_won: u64,
+    pub outcomes: quorate_shard::state::OutcomeCounts,
     /// Set before a planned stop.
     pub handing_over: bool,
     /// Set while a base is damaged that no peer has. Only another leader can refill a follower then.

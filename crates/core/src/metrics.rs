@@ -27,6 +27,8 @@ pub struct Metrics {
     pub at_risk: usize,
     /// Since it started. This one is a counter.
     pub elections_won: u64,
+    /// Items that have ended in shards led here, since it started.
+    pub outcomes: quorate_shard::state::OutcomeCounts,
     /// Decisions and proposals that are open.
     pub open_items: usize,
     /// Decisions and proposals in memory, open or not.
@@ -63,6 +65,7 @@ impl Metrics {
             leaderless,
             at_risk: shards.values().filter(|it| readiness::is_at_risk(host, it)).count(),
             elections_won: host.elections_won,
+            outcomes: host.outcomes,
             open_items: sum(|shard| shard.state().open_items()),
             resident_items: sum(|shard| shard.state().resident_items()),
             resident_epochs: sum(|shard| shard.state().resident_epochs()),

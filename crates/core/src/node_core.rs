@@ -114,6 +114,7 @@ impl Core {
                 returned: Vec::new(),
                 may_seal: true,
                 elections_won: 0,
+                outcomes: Default::default(),
                 handing_over: false,
                 lacks_a_base: false,
                 has_lost_data: false,

@@ -36,6 +36,7 @@ pub struct Report {
     pub replica: Option<Sample>,
     pub stopping: bool,
     pub reload_failed: bool,
+    pub certificate_expiry: Option<i64>,
     pub steps: u64,
     pub busy_seconds: f64,
 }

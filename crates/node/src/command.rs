@@ -134,10 +134,12 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
     tokio::spawn(known_peers::keep_saved(peers_file, known.subscribe()));
     tokio::spawn(tell_of_removal(known.subscribe()));
 
+    let security = read_security(config)?;
+    node.report().certificate_expiry = crate::certificate::expiry(&security);
     let options = quorate_server::Options {
         node: id,
         network,
-        security: read_security(config)?,
+        security,
         limits: budget.for_clients(config),
         verifier: node.verifier.clone(),
         responder: node.responder.clone(),

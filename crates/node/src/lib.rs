@@ -11,6 +11,7 @@
 mod alarm;
 mod backend;
 pub mod backup;
+mod certificate;
 mod command;
 pub mod config;
 mod core_loop;

@@ -29,6 +29,17 @@ pub fn collect(
     };
     let why = Metric::new("quorate_unready", "1, with the reason, while /readyz fails.", 1.0);
     samples.extend(unready.map(|reason| why.labelled("reason", reason)));
+    let release = Metric::new("quorate_build_info", "1, with the release that the node runs.", 1.0);
+    samples.push(release.labelled("version", env!("CARGO_PKG_VERSION")));
+    samples.extend(report.certificate_expiry.into_iter().flat_map(|at| samples! {
+        certificate_expiry_timestamp_seconds = at, "When the TLS certificate for clients expires.";
+    }));
+    samples.extend(report.replica.iter().flat_map(|it| it.metrics.outcomes.iter()).map(
+        |(outcome, count)| {
+            let help = "Decisions and proposals that have ended in shards led here.";
+            Metric::new("quorate_outcomes_total", help, count as f64).labelled("outcome", outcome)
+        },
+    ));
     samples.extend(of_traffic(traffic));
     samples.extend(report.replica.iter().flat_map(|sample| of_replica(&sample.metrics)));
     samples

@@ -43,7 +43,9 @@ impl Reloader {
     fn reload(&self) -> Result<()> {
         let mut config = Config::load(&self.path)?;
         guard_secrets(&config);
-        self.credentials.replace(&read_security(&config)?)?;
+        let security = read_security(&config)?;
+        self.credentials.replace(&security)?;
+        self.node.report().certificate_expiry = crate::certificate::expiry(&security);
         let changed = needing_restart(&self.running, &config)?;
         if !changed.is_empty() {
             warn!(settings = ?changed, "these changes take effect only at a restart");

@@ -21,6 +21,10 @@ pub(crate) struct Gauges {
 pub(crate) fn page(intake: &Intake, gauges: &Gauges) -> String {
     let mut metrics = intake.backend.metrics();
     metrics.extend(own_metrics(intake, gauges));
+    metrics.extend(intake.responder.failures().0.into_iter().map(|(code, count)| {
+        let help = "Requests that were refused or left unknown, by code.";
+        Metric::new("quorate_api_failures_total", help, count as f64).labelled("code", code)
+    }));
     metrics.extend(by_credential(&gauges.credentials));
     let mut page = String::new();
     let mut family = "";

@@ -13,7 +13,7 @@ use crate::limits::{Load, ServerLimits, footprint};
 use crate::ticket::{SESSION_IDS, TicketFields};
 use foldhash::HashMap;
 use quorate_protocol::Response;
-use std::collections::{VecDeque, hash_map::Entry};
+use std::collections::{BTreeMap, VecDeque, hash_map::Entry};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -33,7 +33,20 @@ struct Mailboxes {
     /// The footprint of all responses in mailboxes, and its limit.
     unread: usize,
     most_unread: usize,
+    failures: Failures,
     stopping: bool,
+}
+
+/// How many answers have been refusals or unknowns, by code.
+#[derive(Default, Clone)]
+pub(crate) struct Failures(pub BTreeMap<&'static str, u64>);
+
+impl Failures {
+    fn count(&mut self, response: &Response) {
+        if let Err(failure) = &response.answer {
+            *self.0.entry(quorate_api::code(failure)).or_default() += 1;
+        }
+    }
 }
 
 /// The weight of unanswered requests.
@@ -147,6 +160,7 @@ impl Responder {
         let mut guard = self.lock();
         let all = &mut *guard;
         for (ticket, response) in responses {
+            all.failures.count(&response);
             let stub = TicketFields::from(ticket);
             let Entry::Occupied(mut entry) = all.by_session.entry(stub.session) else { continue };
             let mailbox = entry.get_mut();
@@ -190,6 +204,10 @@ impl Responder {
 
     pub(crate) fn limit_unread(&self, bytes: usize) {
         self.lock().most_unread = bytes;
+    }
+
+    pub(crate) fn failures(&self) -> Failures {
+        self.lock().failures.clone()
     }
 
     pub(crate) fn unread(&self) -> usize {
@@ -247,6 +265,7 @@ pub(crate) struct LockedSession<'a> {
     mailbox: &'a mut Mailbox,
     node: &'a mut Owed,
     unread: &'a mut usize,
+    failures: &'a mut Failures,
 }
 
 impl Session {
@@ -256,7 +275,13 @@ impl Session {
         let mailbox = all.by_session.get_mut(&self.id).expect("a session keeps its mailbox");
         if mailbox.state == State::Open && !all.stopping {
             let (node, unread) = (&mut all.owed, &mut all.unread);
-            enter(&mut LockedSession { session: self.id, mailbox, node, unread });
+            enter(&mut LockedSession {
+                session: self.id,
+                mailbox,
+                node,
+                unread,
+                failures: &mut all.failures,
+            });
         }
     }
 
@@ -337,6 +362,7 @@ impl LockedSession<'_> {
     }
 
     pub fn answer(&mut self, tag: u32, response: Response) {
+        self.failures.count(&response);
         self.mailbox.put(tag, response, self.unread);
     }
 }

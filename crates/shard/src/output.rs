@@ -14,6 +14,8 @@ pub struct Output {
     pub returned: Vec<Pending>,
     /// In order.
     pub effects: Vec<Effect>,
+    /// What has ended while it led, so that a sum over the nodes counts each item once.
+    pub outcomes: crate::state::OutcomeCounts,
 }
 
 impl Output {

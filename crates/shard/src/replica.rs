@@ -255,7 +255,9 @@ impl Replica {
         if let Some(taken) = checkpoint::apply(state, *group, entry, answers.as_mut(), summary)? {
             checkpoints.begin(cx.clock(), taken, &mut self.output);
         }
+        let mut ended = std::mem::take(&mut state.outcome_counts);
         if let (Some(leader), Some(answers)) = (&mut self.leader, answers) {
+            self.output.outcomes.absorb(&mut ended);
             leader.handle_applied(entry.index, answers, &mut self.output);
         }
         Ok(())

@@ -143,6 +143,7 @@ impl Shard {
         let output = self.replica.output();
         output.replies.drain(..).for_each(|(caller, answer)| host.reply(caller, answer));
         host.returned.append(&mut output.returned);
+        host.outcomes.absorb(&mut output.outcomes);
         for effect in output.effects.drain(..) {
             match effect {
                 Effect::Send(to, message) => {

@@ -240,6 +240,7 @@ impl ShardState {
         decision.outcome = outcome;
         let (tally, reveals) = (decision.tally(), decision.ledger_position.max(gate));
         self.deadlines.count_ending();
+        self.outcome_counts.count(outcome);
         self.committee_mut(slot).pinned_mut(epoch).open[usize::from(opener)] -= 1;
         self.announce_decision(slot, epoch, id, outcome);
         if reveals <= self.saved.ledger.witnessed().length && !self.is_v1() {

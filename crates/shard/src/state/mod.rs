@@ -22,6 +22,7 @@ mod certificate;
 mod checkpoint;
 mod command;
 mod committee;
+mod counts;
 mod deadlines;
 mod decision;
 mod ended;
@@ -45,6 +46,7 @@ pub use answer::{Answering, Gated};
 pub use batch::Draft;
 pub use checkpoint::{Encoded, Snapshot};
 pub use command::{Adoption, Clocks, Command, Salvage, Salvaged};
+pub use counts::OutcomeCounts;
 pub use ended::OutcomeNumber;
 pub use events::EventView;
 pub use ledger::Ledger;
@@ -116,6 +118,8 @@ pub struct ShardState {
     held: BTreeSet<Serial>,
     deadlines: Deadlines,
     events: EventRing,
+    /// What has ended since the replica last took these.
+    pub(crate) outcome_counts: OutcomeCounts,
 }
 
 /// The state, but for its decisions.
@@ -193,6 +197,7 @@ impl ShardState {
             held: BTreeSet::new(),
             deadlines: Deadlines::default(),
             events: EventRing::default(),
+            outcome_counts: OutcomeCounts::default(),
         }
     }
 

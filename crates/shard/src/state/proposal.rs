@@ -226,6 +226,7 @@ impl ShardState {
         assert_eq!(rotation.outcome, Outcome::Open, "outcomes are final");
         rotation.outcome = outcome;
         self.deadlines.count_ending();
+        self.outcome_counts.count(outcome);
         self.announce_proposal(serial);
     }
 
