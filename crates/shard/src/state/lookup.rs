@@ -154,12 +154,16 @@ impl Lookup {
         otherwise: &Failure,
         archive: &impl ArchiveReader,
     ) -> Failure {
-        // A proposal that may have run and been dropped is still stale, say, but is not too late.
+        // A proposal that may have run and been dropped is still stale, say. But one that was lost with
+        // its parent, or is too late now, may have run.
         let is_sure = subject == Subject::Proposal
             && !matches!(
                 otherwise,
                 Failure::Refused(
-                    Refusal::NoSuchItem | Refusal::TooLate { .. } | Refusal::Interrupted
+                    Refusal::NoSuchItem
+                        | Refusal::WrongParent { .. }
+                        | Refusal::TooLate { .. }
+                        | Refusal::Interrupted
                 )
             );
         let ignorance = self.recall.ignorance(id, archive.is_whole()).filter(|_| !is_sure);

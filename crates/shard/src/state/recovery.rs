@@ -25,6 +25,10 @@ use std::{collections::BTreeSet, sync::Arc};
 pub const MAX_TIME_AHEAD_MS: Millis = 10_000;
 /// Past this many gaps, the oldest two become one.
 const MAX_GAPS: usize = 256;
+/// The end of a gap that no clock can date: the start of the year 9999.
+const END_UNKNOWN_MS: Millis = 253_370_764_800_000;
+/// Clocks that are further behind the log's time than this are plainly wrong, or were.
+const CLOCKS_AGREE_MS: Millis = 1000;
 
 #[derive(Default, Clone)]
 pub(super) struct Recovery {
@@ -106,11 +110,11 @@ impl ShardState {
             }
             self.salvage(salvage);
             self.saved.recovery.add_gap(from_ms, until_ms, GapCause::Loss);
-            self.begin_generation(times);
+            self.recover(times);
         } else if ledger.needs_sweep && has_served && !is_intact {
             self.doubt(reported);
             self.saved.recovery.add_gap(times.before_ms, until_ms, GapCause::Restart);
-            self.begin_generation(times);
+            self.recover(times);
         } else if !has_served && had_wiped_replica {
             // It looks like a founding, but the whole fleet may have been wiped.
             self.saved.recovery.add_gap(0, self.saved.time_ms, GapCause::Loss);
@@ -122,6 +126,14 @@ impl ShardState {
             let epoch = self.fleet_genesis.clone();
             self.extend_chain(slot, Arc::new(Link::genesis(epoch, Vec::new())));
         }
+    }
+
+    /// What may have been lost opened before now. Clocks that are behind cannot say when that is.
+    fn recover(&mut self, times: Times) {
+        if times.clocks.likely_ms + CLOCKS_AGREE_MS < times.before_ms {
+            self.saved.recovery.add_gap(times.before_ms, END_UNKNOWN_MS, GapCause::Restart);
+        }
+        self.begin_generation(times);
     }
 
     /// Keeps the state of a log that holds the first `reported` records, which are all that

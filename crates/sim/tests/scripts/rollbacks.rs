@@ -153,6 +153,29 @@ fn a_copy_of_a_stopped_fleet_can_be_put_back_twice() {
 }
 
 #[test]
+fn a_history_owns_up_to_a_rollback_though_the_clocks_come_back_slow() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    script.approved(0);
+    let backups = script.back_up(&FIVE);
+    script.world.sleep(5000);
+    let opened_ms = script.approved(0).id.submit_by_ms() - 2000;
+    script.skew(&FIVE, -60_000);
+    script.restore(&backups);
+    let gaps = script.gaps(0);
+    assert!(gaps.iter().any(|gap| (gap.from_ms..=gap.until_ms).contains(&opened_ms)), "{gaps:?}");
+}
+
+#[test]
+fn a_proposal_that_was_lost_with_its_parent_is_interrupted() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let backups = script.back_up(&FIVE);
+    script.rotate(0);
+    let proposal = script.propose(0, |_| ());
+    script.restore(&backups);
+    assert_eq!(script.send(0, proposal.request.clone()), Err(Refusal::Interrupted));
+}
+
+#[test]
 fn a_withdrawal_that_was_overwritten_does_not_come_back() {
     let (mut script, shard) = shard_of_fifteen(1);
     let item = script.open(shard[0], 30_000);
