@@ -128,7 +128,13 @@ pub struct ProposalView {
 impl ProposalView {
     /// Whether it is approved, and only its delay is left.
     pub fn is_waiting(&self) -> bool {
-        self.outcome == Outcome::Open && self.lock.is_some_and(|lock| lock.approved_ms.is_some())
+        self.executes_ms().is_some()
+    }
+
+    /// The earliest time at which it executes, while it waits.
+    pub fn executes_ms(&self) -> Option<Millis> {
+        let lock = self.lock.filter(|_| self.outcome == Outcome::Open)?;
+        Some(lock.approved_ms?.saturating_add(lock.delay_ms))
     }
 }
 

@@ -91,14 +91,14 @@ impl<'a> Succession<'a> {
         tally
     }
 
-    /// The count if everyone approves.
-    pub fn best_tally(&self) -> JointTally {
+    /// What `tally` would be if everyone approved.
+    pub fn at_best(&self, tally: JointTally) -> JointTally {
         let guardians = self.recovery.map(|it| it.guardians.len() as Weight);
         JointTally {
             old_weight: guardians.unwrap_or(self.old.quorum().total_weight),
             new_weight: self.new.quorum().total_weight,
             consents_missing: 0,
-            ..self.tally([])
+            ..tally
         }
     }
 }

@@ -341,8 +341,7 @@ pub fn standing(view: &ProposalView) -> String {
     let vetoes = |lock: LockView| format!("{} of {} vetoes", lock.veto_weight, lock.veto_needed);
     match view.outcome {
         Outcome::Open => match view.lock {
-            Some(lock @ LockView { approved_ms: Some(at), .. }) => {
-                let due = at.saturating_add(lock.delay_ms);
+            Some(lock) if let Some(due) = view.executes_ms() => {
                 format!("approved, and waits until {}: {}", moment(due), vetoes(lock))
             }
             Some(lock) if lock.veto_weight > 0 => {

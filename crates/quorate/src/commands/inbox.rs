@@ -23,7 +23,7 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     let client = session.client()?;
     let mut inbox = client.inbox(session.public_key()?).await?;
     inbox.decisions.sort_by_key(|view| view.deadline_ms);
-    inbox.proposals.sort_by_key(|view| view.proposal.body.terms.deadline_ms);
+    inbox.proposals.sort_by_key(|view| view.executes_ms().unwrap_or(view.proposal.body.terms.deadline_ms));
     if session.options.json {
         let decisions = stream::iter(&inbox.decisions).map(|view| decision_json(client, view));
         let decisions: Vec<_> = decisions.buffered(IN_FLIGHT).collect().await;
@@ -94,12 +94,17 @@ async fn proposal(client: &Client, view: &ProposalView) -> [String; 6] {
         Err(why) => format!("({why})"),
     };
     let approvals = format!("{} of {}", view.tally.old_weight, view.tally.old_needed);
+    let kind = if view.lock.is_some_and(|lock| lock.recovery) { "RECOVERY" } else { "rotation" };
+    let (ends, about) = match view.executes_ms() {
+        Some(at) => (at, format!("APPROVED, and executes then unless vetoed: {about}")),
+        None => (terms.deadline_ms, about),
+    };
     [
-        "rotation".into(),
+        kind.into(),
         next.committee().to_string(),
         short(view.id),
         approvals,
-        from_now(terms.deadline_ms),
+        from_now(ends),
         about,
     ]
 }

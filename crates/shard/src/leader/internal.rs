@@ -24,6 +24,9 @@ pub(super) struct InternalCommands {
     /// By the monotonic clock.
     next_mark_at: u64,
     behind_since: Option<u64>,
+    /// Since when this leader has served without a step of the time locks, while any waits.
+    step_began_at: Option<u64>,
+    is_step_due: bool,
 }
 
 /// An entry that the shard needs even if no request does. It may be for its time alone.
@@ -63,6 +66,7 @@ impl InternalCommands {
         {
             commands.push(Command::Age { lived_ms, retention_ms });
         }
+        commands.extend(self.step_of_locks(cx, shard));
         if self.has_time_been_ahead(cx, shard) {
             commands.push(Command::SetTimeBack);
         }
@@ -75,6 +79,7 @@ impl InternalCommands {
     /// Notes that what was [due](Self::due) is in the log.
     pub fn logged(&mut self, cx: &Context<'_>, index: Index, has_mark: bool) {
         self.logged_at = index;
+        self.step_began_at.take_if(|_| self.is_step_due);
         if has_mark {
             let gap_ms = MARK_GAP_MS_PER_SHARD * u64::from(cx.settings.charter.shards);
             self.next_mark_at = cx.clock() + gap_ms;
@@ -85,8 +90,9 @@ impl InternalCommands {
     pub fn next_deadline(&self, cx: &Context<'_>, shard: &Replicated, gate: &Gate) -> u64 {
         let expiry =
             shard.state.next_deadline().and_then(|it| it.checked_sub(shard.time_reached(cx)));
-        let due =
-            expiry.map(|span| cx.clock() + span).into_iter().chain([self.mark_at(shard, gate)]);
+        let step = self.step_began_at.zip(shard.state.next_step_ms()).map(|(at, span)| at + span);
+        let due = expiry.map(|span| cx.clock() + span).into_iter().chain(step);
+        let due = due.chain([self.mark_at(shard, gate)]);
         due.filter(|at| *at > cx.clock()).min().unwrap_or(u64::MAX)
     }
 
@@ -95,6 +101,15 @@ impl InternalCommands {
         let (ledger, length) = (shard.state.ledger(), shard.state.ledger().head().length);
         let is_wanted = ledger.owes_mark() || gate.waits_for() > length;
         if is_wanted && gate.witnessed().length >= length { self.next_mark_at } else { u64::MAX }
+    }
+
+    /// A step begins once the one before has been applied, so no time is counted twice.
+    fn step_of_locks(&mut self, cx: &Context<'_>, shard: &Replicated) -> Option<Command> {
+        let step_ms = shard.state.next_step_ms();
+        self.step_began_at = step_ms.map(|_| self.step_began_at.unwrap_or(cx.clock()));
+        let span_ms = self.step_began_at.map(|at| cx.clock() - at);
+        self.is_step_due = step_ms.is_some() && span_ms >= step_ms;
+        span_ms.filter(|_| self.is_step_due).map(|span_ms| Command::Served { span_ms })
     }
 
     fn has_time_been_ahead(&mut self, cx: &Context<'_>, shard: &Replicated) -> bool {

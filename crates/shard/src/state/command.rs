@@ -54,6 +54,10 @@ pub enum Command {
         lived_ms: Millis,
         retention_ms: Millis,
     },
+    /// The leader has served for this long since it last applied one of these, or began to serve.
+    Served {
+        span_ms: Millis,
+    },
     /// Most clocks are far behind the log's time. The entry has theirs.
     SetTimeBack,
     /// Does nothing but bring the entry's time into the log.

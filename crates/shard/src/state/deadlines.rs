@@ -51,7 +51,7 @@ impl ShardState {
             match self.decisions.find(serial) {
                 _ if !self.is_open(serial) => {}
                 Some(place) => drop(self.end_decision(place, Outcome::Expired)),
-                None => self.end_proposal(serial, Outcome::Expired),
+                None => self.expire_proposal(serial),
             }
         }
     }

@@ -60,14 +60,14 @@ impl EventView<'_> {
     /// The keys whose inbox it belongs to. Some may appear twice.
     pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
         let epochs = std::iter::once(self.epoch).chain(self.other);
-        epochs.flat_map(|epoch| epoch.members()).map(|member| &member.key)
+        epochs.flat_map(|epoch| epoch.keys())
     }
 
     fn concerns(&self, topic: &Topic) -> bool {
         match topic {
             Topic::Committee(name) => self.epoch.committee() == *name,
             Topic::Inbox { key, .. } => {
-                std::iter::once(self.epoch).chain(self.other).any(|it| it.member(key).is_some())
+                std::iter::once(self.epoch).chain(self.other).any(|it| it.holds(key))
             }
         }
     }

@@ -88,7 +88,7 @@ impl Window {
                     page.decisions.push(view);
                 }
                 Listed::Proposal(proposal) => {
-                    seats += proposal.next().members().len() + proposal.votes.len();
+                    seats += proposal.next().members().len() + proposal.ballots.casts().len();
                     page.proposals.push(proposal.view());
                 }
             }
@@ -132,7 +132,7 @@ impl ShardState {
                 };
                 let decisions = seated.flat_map(|(slot, _)| open_in(slot)).filter(awaits);
                 let proposals =
-                    proposals.filter(|it| it.check_key(key, Choice::Approve) == Ok(Novelty::New));
+                    proposals.filter(|it| it.awaits(key));
                 decisions.map(Listed::Decision).chain(proposals.map(Listed::Proposal)).collect()
             }
         };

@@ -10,10 +10,9 @@ use super::retention::Recall;
 use super::{Gated, LogIndex, ProposalState, Slot};
 use bytes::Bytes;
 use quorate_protocol::proof::{Chain, Receipt};
-use quorate_protocol::reply::Outcome;
 use quorate_protocol::stored::Unreadable;
 use quorate_protocol::{
-    Answer, Choice, Epoch, EpochNumber, Failure, Id, Link, Name, Refusal, Reply, Request, Subject,
+    Answer, Epoch, EpochNumber, Failure, Id, Link, Name, Refusal, Reply, Request, Subject,
     Unknown,
 };
 use std::sync::Arc;
@@ -203,20 +202,12 @@ impl Lookup {
         archive: &impl ArchiveReader,
     ) -> Result<Option<ProposalState>, Failure> {
         let link = archive.links(self.committee, number, number)?.pop();
-        let Some(Link::Rotation { proposal, approvals, .. }) = link.as_deref() else {
-            return Ok(None);
+        let has_id = |link: &Arc<Link>| {
+            matches!(&**link, Link::Rotation { proposal, .. } if proposal.body.id() == *id)
         };
-        if proposal.body.id() != *id {
-            return Ok(None);
-        }
-        Ok(Some(ProposalState {
-            id: *id,
-            slot: self.slot,
-            outcome: Outcome::Executed,
-            parent: ReadAhead::new(archive, self.committee).link(number - 1)?.epoch().clone(),
-            proposal: proposal.clone(),
-            votes: approvals.iter().map(|by| (Choice::Approve, *by)).collect(),
-        }))
+        let Some(link) = link.filter(has_id) else { return Ok(None) };
+        let parent = ReadAhead::new(archive, self.committee).link(number - 1)?.epoch().clone();
+        Ok(ProposalState::winner(self.slot, parent, &link))
     }
 }
 

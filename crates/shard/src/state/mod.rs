@@ -17,6 +17,7 @@
 
 mod answer;
 mod arena;
+mod ballots;
 mod batch;
 mod certificate;
 mod checkpoint;
@@ -39,6 +40,7 @@ mod recovery;
 mod restore;
 mod retention;
 mod stored;
+mod time_lock;
 mod v1;
 mod votes;
 
@@ -117,6 +119,7 @@ pub struct ShardState {
     /// The decisions in the arena that have ended.
     held: BTreeSet<Serial>,
     deadlines: Deadlines,
+    next_step_ms: Option<Millis>,
     events: EventRing,
     /// What has ended since the replica last took these.
     pub(crate) outcome_counts: OutcomeCounts,
@@ -196,6 +199,7 @@ impl ShardState {
             proposal_serials: HashMap::default(),
             held: BTreeSet::new(),
             deadlines: Deadlines::default(),
+            next_step_ms: None,
             events: EventRing::default(),
             outcome_counts: OutcomeCounts::default(),
         }
@@ -339,6 +343,8 @@ impl ShardState {
             Command::Age { lived_ms, retention_ms } => {
                 self.apply_age(lived_ms, retention_ms, times.clocks.likely_ms)
             }
+            Command::Age { lived_ms, retention_ms } => self.apply_age(lived_ms, retention_ms),
+            Command::Served { span_ms } => self.apply_served(span_ms),
             Command::Tick => {}
             Command::SetTimeBack => self.apply_time_set_back(times),
         }
@@ -403,6 +409,7 @@ impl ShardState {
         let founded = (0..).map(Slot).zip(committees).filter(|(_, it)| it.is_founded());
         self.slots = founded.map(|(slot, it)| (it.live().epoch.committee(), slot)).collect();
         self.proposal_serials = proposals.iter().map(|(serial, it)| (it.id, *serial)).collect();
+        self.next_step_ms = proposals.values().any(ProposalState::is_waiting).then_some(0);
         self.held =
             BTreeSet::from_iter(self.decisions.serials_where(|it| it.outcome != Outcome::Open));
         self.collect_deadlines();

@@ -1,16 +1,17 @@
 //! Proposals, from submission to activation.
 
+use super::ballots::Ballots;
+use super::time_lock::Timer;
 use super::{Clocks, Novelty, Serial, ShardState, Slot};
 use quorate_crypto::PublicKey;
 use quorate_protocol::ledger::Record;
-use quorate_protocol::reply::{Cast, Change, Outcome, ProposalView};
+use quorate_protocol::reply::{Change, LockView, Outcome, ProposalView};
 use quorate_protocol::{
-    Choice, Endorsement, Epoch, Id, JointTally, Link, Millis, Name, Proposal, Refusal, Signed,
-    Subject, Succession, Vote,
+    Choice, Endorsement, Epoch, Id, Link, Millis, Name, Proposal, Refusal, Signed, Subject,
+    Succession, Vote, Wait,
 };
 use std::sync::Arc;
 
-/// A proposal and its votes. Unlike a decision it keeps their signatures, which go into its link.
 #[derive(Clone)]
 pub(super) struct ProposalState {
     pub id: Id,
@@ -18,10 +19,40 @@ pub(super) struct ProposalState {
     pub outcome: Outcome,
     pub parent: Arc<Epoch>,
     pub proposal: Signed<Proposal>,
-    pub votes: Vec<(Choice, Endorsement)>,
+    pub ballots: Ballots,
+    /// How long it has to wait once it is approved.
+    pub delay_ms: Option<Millis>,
+    /// Present once that wait has begun.
+    pub timer: Option<Timer>,
 }
 
 impl ProposalState {
+    /// An open proposal with these votes, which have been checked.
+    pub fn new(
+        slot: Slot,
+        parent: Arc<Epoch>,
+        proposal: Signed<Proposal>,
+        votes: impl IntoIterator<Item = (Choice, Endorsement)>,
+    ) -> Self {
+        let succession = Succession::of(&parent, &proposal.body);
+        let (mut ballots, delay_ms) = (Ballots::new(succession), succession.delay_ms());
+        votes.into_iter().for_each(|(choice, by)| ballots.count(succession, choice, by));
+        let (id, outcome) = (proposal.body.id(), Outcome::Open);
+        Self { id, slot, outcome, parent, proposal, ballots, delay_ms, timer: None }
+    }
+
+    /// The proposal that made `link`, with as much of its votes as that shows.
+    pub fn winner(slot: Slot, parent: Arc<Epoch>, link: &Link) -> Option<Self> {
+        let Link::Rotation { proposal, approvals, wait, .. } = link else { return None };
+        let approvals = approvals.iter().map(|by| (Choice::Approve, *by));
+        let vetoes = wait.iter().flat_map(|it| &it.vetoes).map(|by| (Choice::Veto, *by));
+        Some(Self {
+            outcome: Outcome::Executed,
+            timer: wait.as_ref().map(|it| Timer { approved_ms: it.approved_ms, served_ms: None }),
+            ..Self::new(slot, parent, proposal.clone(), approvals.chain(vetoes))
+        })
+    }
+
     pub fn next(&self) -> &Arc<Epoch> {
         &self.proposal.body.next
     }
@@ -30,38 +61,40 @@ impl ProposalState {
         self.proposal.body.terms.deadline_ms
     }
 
-    fn chose(&self, key: &PublicKey, choice: Choice) -> bool {
-        self.votes.iter().any(|(cast, by)| *cast == choice && by.key == *key)
-    }
-
-    fn tally(&self) -> JointTally {
-        let approvals = self.votes.iter().filter(|(choice, _)| *choice == Choice::Approve);
-        self.succession().tally(approvals.map(|(_, by)| &by.key))
+    pub fn is_waiting(&self) -> bool {
+        self.outcome == Outcome::Open && self.timer.is_some()
     }
 
     fn succession(&self) -> Succession<'_> {
         Succession::of(&self.parent, &self.proposal.body)
     }
 
-    /// Whether it would pass if everyone who has not rejected it approved.
-    fn is_within_reach(&self) -> bool {
-        let keys = self.parent.keys().chain(self.next().keys());
-        self.succession().tally(keys.filter(|key| !self.chose(key, Choice::Reject))).passes()
-    }
-
     pub fn view(&self) -> ProposalView {
-        let cast = |(choice, by): &(Choice, Endorsement)| {
-            let member = self.parent.member(&by.key).or_else(|| self.next().member(&by.key))?;
-            Some(Cast { voter: member.name, key: by.key, choice: *choice })
-        };
-        let votes = self.votes.iter().filter_map(cast).collect();
+        let succession = self.succession();
+        let lock = self.delay_ms.map(|delay_ms| LockView {
+            recovery: succession.is_recovery(),
+            delay_ms,
+            approved_ms: self.timer.map(|timer| timer.approved_ms),
+            veto_weight: self.ballots.veto_weight,
+            veto_needed: succession.veto_threshold(),
+        });
         ProposalView {
             id: self.id,
             proposal: self.proposal.clone(),
             outcome: self.outcome,
-            tally: self.tally(),
-            votes,
-            lock: None,
+            tally: self.ballots.tally,
+            votes: self.ballots.casts().to_vec(),
+            lock,
+        }
+    }
+
+    /// Whether it belongs in the inbox of `key`. Members must hear of a recovery before it waits,
+    /// since they are not asked to approve it.
+    pub fn awaits(&self, key: &PublicKey) -> bool {
+        let can = |choice| self.check_key(key, choice) == Ok(Novelty::New);
+        match self.is_waiting() {
+            true => can(Choice::Veto),
+            false => can(Choice::Approve) || self.succession().is_recovery() && can(Choice::Veto),
         }
     }
 
@@ -72,25 +105,46 @@ impl ProposalState {
         self.check_key(&vote.voter, vote.choice)
     }
 
-    pub fn check_key(&self, key: &PublicKey, choice: Choice) -> Result<Novelty, Refusal> {
-        if self.chose(key, choice) {
-            return Ok(Novelty::Counted);
-        }
-        if choice == Choice::Withdraw {
-            if *key != self.proposal.body.proposer {
+    fn check_key(&self, key: &PublicKey, choice: Choice) -> Result<Novelty, Refusal> {
+        let may_cast = match choice {
+            Choice::Withdraw if *key != self.proposal.body.proposer => {
                 return Err(Refusal::NotTheAuthor);
             }
-        } else if !self.succession().has_a_say(key) {
+            Choice::Veto if self.delay_ms.is_none() => {
+                return Err(Refusal::invalid("only a proposal that has to wait takes a veto"));
+            }
+            Choice::Withdraw => true,
+            Choice::Veto => self.parent.weight_of(key) > 0,
+            Choice::Approve | Choice::Reject => self.succession().has_a_say(key),
+        };
+        if !may_cast {
             return Err(Refusal::NotAVoter { epoch: self.parent.number() });
-        } else if let Some(choice) =
-            [Choice::Approve, Choice::Reject].into_iter().find(|it| self.chose(key, *it))
-        {
+        }
+        let earlier = self.ballots.choices_of(key);
+        if earlier.contains(&choice) {
+            return Ok(Novelty::Counted);
+        }
+        let is_verdict = |choice: &Choice| matches!(choice, Choice::Approve | Choice::Reject);
+        if let Some(choice) = earlier.into_iter().find(is_verdict).filter(|_| is_verdict(&choice)) {
             return Err(Refusal::AlreadyVoted { choice });
         }
         match self.outcome {
+            // Or a stolen key could propose its own removal, and take it back at the last moment.
+            Outcome::Open if choice == Choice::Withdraw && self.is_waiting() => {
+                Err(Refusal::AlreadyApproved)
+            }
             Outcome::Open => Ok(Novelty::New),
             outcome => Err(Refusal::ProposalEnded { outcome }),
         }
+    }
+
+    fn link(&self) -> Link {
+        let wait = self.timer.map(|Timer { approved_ms, .. }| Wait {
+            approved_ms,
+            vetoes: self.ballots.endorsements(Choice::Veto),
+        });
+        let approvals = self.ballots.endorsements(Choice::Approve);
+        Link::Rotation { proposal: self.proposal.clone(), approvals, wait, activated_ms: None }
     }
 }
 
@@ -100,6 +154,10 @@ impl ShardState {
             .proposals
             .get(self.proposal_serials.get(id)?)
             .filter(|rotation| rotation.parent.committee() == committee)
+    }
+
+    pub(super) fn proposal_mut(&mut self, serial: Serial) -> &mut ProposalState {
+        self.saved.proposals.get_mut(&serial).expect("open proposals are in memory")
     }
 
     pub(super) fn check_proposal(&self, proposal: &Proposal, now: Clocks) -> Result<Slot, Refusal> {
@@ -119,7 +177,7 @@ impl ShardState {
             return Err(Refusal::invalid("it has been proposed before"));
         }
         self.check_terms(&proposal.terms, live, now)?;
-        if live.weight_of(&proposal.proposer) == 0 {
+        if !live.may_propose(&proposal.proposer) {
             return Err(Refusal::NotAVoter { epoch: live.number() });
         }
         // Counted per member, so that nobody can crowd out the proposal that removes them.
@@ -137,7 +195,7 @@ impl ShardState {
     }
 
     /// The node where a signature entered has checked it. But if that node was wrong, through bad
-    /// memory say, the link would fail its check at activation, on every replica and at every replay.
+    /// memory say, the chain would never verify again. So every replica checks it once more.
     pub(super) fn check_signature(&self, by: Endorsement, message: &[u8]) -> Result<(), Refusal> {
         Endorsement::first_forged(&[by], message, &self.verifier)
             .map_or(Ok(()), |_| Err(Refusal::BadSignature))
@@ -148,13 +206,12 @@ impl ShardState {
         if self.check_signature(proposal.endorsement(), &proposal.body.message()).is_err() {
             return;
         }
-        let (id, serial) = (proposal.body.id(), self.saved.next_proposal);
+        let serial = self.saved.next_proposal;
         self.saved.next_proposal.0 += 1;
         let parent = self.committee(slot).live().epoch.clone();
-        let rotation =
-            ProposalState { id, slot, outcome: Outcome::Open, parent, proposal, votes: Vec::new() };
+        let rotation = ProposalState::new(slot, parent, proposal, []);
         self.committee_mut(slot).rivals.push(serial);
-        self.proposal_serials.insert(id, serial);
+        self.proposal_serials.insert(rotation.id, serial);
         self.deadlines.insert(rotation.deadline_ms(), serial);
         self.saved.proposals.insert(serial, rotation);
         self.announce_proposal(serial);
@@ -168,12 +225,17 @@ impl ShardState {
         {
             return;
         }
-        let rotation = self.saved.proposals.get_mut(&serial).expect("it was just found");
-        rotation.votes.push((vote.choice, vote.endorsement()));
+        let ProposalState { parent, proposal, ballots, delay_ms, timer, .. } = self.proposal_mut(serial);
+        let succession = Succession::of(parent, &proposal.body);
+        ballots.count(succession, vote.choice, vote.endorsement());
         match vote.choice {
-            Choice::Approve if rotation.tally().passes() => self.execute(serial),
-            Choice::Reject if !rotation.is_within_reach() => {
+            Choice::Approve if ballots.tally.passes() && delay_ms.is_none() => self.execute(serial),
+            Choice::Approve if ballots.tally.passes() && timer.is_none() => self.begin_wait(serial),
+            Choice::Reject if !ballots.best_tally.passes() => {
                 self.end_proposal(serial, Outcome::Rejected)
+            }
+            Choice::Veto if ballots.veto_weight >= succession.veto_threshold() => {
+                self.end_proposal(serial, Outcome::Vetoed)
             }
             Choice::Withdraw => self.end_proposal(serial, Outcome::Withdrawn),
             Choice::Approve | Choice::Reject | Choice::Veto => {}
@@ -182,16 +244,10 @@ impl ShardState {
 
     /// One step: the epoch changes and every rival goes stale. Open decisions are left alone, since
     /// each is judged by the epoch that it captured.
-    fn execute(&mut self, serial: Serial) {
+    pub(super) fn execute(&mut self, serial: Serial) {
         let rotation = &self.saved.proposals[&serial];
-        let approvals = rotation
-            .votes
-            .iter()
-            .filter(|(choice, _)| *choice == Choice::Approve)
-            .map(|(_, by)| *by);
-        let link = Link::rotation(rotation.proposal.clone(), approvals.collect());
         let (slot, now) = (rotation.slot, self.saved.time_ms);
-        self.extend_chain(slot, Arc::new(link));
+        self.extend_chain(slot, Arc::new(rotation.link()));
         self.committee_mut(slot).rotations.record(now);
         self.end_proposal(serial, Outcome::Executed);
         for rival in std::mem::take(&mut self.committee_mut(slot).rivals) {
@@ -201,12 +257,18 @@ impl ShardState {
         }
     }
 
-    /// Every replica checks a rotation's parent and signatures for itself, as an auditor would.
+    /// Activates an epoch now. Release 0.1.0 recorded no time, and a new shard may know none yet.
     pub(super) fn extend_chain(&mut self, slot: Slot, link: Arc<Link>) {
+        let now = Some(self.saved.time_ms).filter(|now| *now > 0 && !self.is_v1());
+        self.append_link(slot, link.dated(now));
+    }
+
+    /// Every replica recounts a rotation as an auditor would. It verified each signature as it came.
+    pub(super) fn append_link(&mut self, slot: Slot, link: Arc<Link>) {
         let (committee, epoch) = (self.committee(slot), link.epoch().clone());
         let parent = committee.is_founded().then(|| committee.live().epoch.clone());
         if let Some(parent) = &parent
-            && let Err(why) = link.check(Some(parent), &self.verifier)
+            && let Err(why) = link.check_rules(Some(parent))
         {
             panic!(
                 "epoch {} of {} reached activation, but {why}",
@@ -219,10 +281,17 @@ impl ShardState {
         self.announce(epoch, parent, Change::EpochActivated);
     }
 
+    /// The deadline is for collecting approvals. A delay may be longer than any deadline can be.
+    pub(super) fn expire_proposal(&mut self, serial: Serial) {
+        if !self.saved.proposals[&serial].is_waiting() {
+            self.end_proposal(serial, Outcome::Expired);
+        }
+    }
+
     pub(super) fn end_proposal(&mut self, serial: Serial, outcome: Outcome) {
         self.gate_proposal(serial, outcome);
         let outcome = self.saved.recovery.verdict(serial, outcome);
-        let rotation = self.saved.proposals.get_mut(&serial).expect("open proposals are in memory");
+        let rotation = self.proposal_mut(serial);
         assert_eq!(rotation.outcome, Outcome::Open, "outcomes are final");
         rotation.outcome = outcome;
         self.deadlines.count_ending();

@@ -77,7 +77,7 @@ impl Recovery {
 
 /// Whether an item could end like this here, and be approved in a lost part of the log.
 fn excludes_nothing(outcome: Outcome) -> bool {
-    matches!(outcome, Outcome::Expired | Outcome::Withdrawn)
+    matches!(outcome, Outcome::Expired | Outcome::Withdrawn | Outcome::Vetoed)
 }
 
 impl ShardState {
@@ -154,6 +154,8 @@ impl ShardState {
                 *outcome = Outcome::Interrupted;
             }
         }
+
+        self.interrupt_vetoable();
 
         // A lost term may have opened the same request before the rotation that this log puts first.
         let leased_until_ms = self.saved.endings.leased_until_ms;
@@ -246,6 +248,7 @@ impl ShardState {
             self.saved.recovery.add_gap(time_ms, self.saved.time_ms, GapCause::Restart);
             self.saved.time_ms = time_ms;
             self.saved.endings.leased_until_ms = 0;
+            self.set_waits_back();
             self.begin_generation(times);
         }
     }

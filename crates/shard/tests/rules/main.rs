@@ -7,3 +7,4 @@ mod proofs;
 mod public_bugs;
 mod roster;
 mod shard;
+mod time_locks;

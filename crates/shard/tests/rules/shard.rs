@@ -8,7 +8,7 @@ use quorate_protocol::proof::{Certificate, Chain, Receipt, Trust};
 use quorate_protocol::reply::{Outcome, Tally};
 use quorate_protocol::*;
 use quorate_shard::state::{
-    Answering, ArchiveReader, Clocks, Command, Draft, FORMAT, LogIndex, ShardState, Slot, Snapshot,
+    Adoption, Answering, ArchiveReader, Clocks, Command, Draft, FORMAT, LogIndex, ShardState, Slot, Snapshot,
 };
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -137,7 +137,7 @@ impl Shard {
 
     pub fn founding(&self, first: Config) -> Request {
         let epoch = Epoch::first(self.charter.network(), self.name, first).unwrap();
-        let founders = ('A'..='z').map(key).filter(|key| epoch.member(&key.public_key()).is_some());
+        let founders = ('A'..='z').map(key).filter(|key| epoch.holds(&key.public_key()));
         Request::Found(Arc::new(Link::found(epoch.clone(), founders)))
     }
 
@@ -216,6 +216,34 @@ impl Shard {
     pub fn wait(&mut self, span_ms: Millis) {
         self.now += span_ms;
         self.log(self.draft([].into_iter()));
+    }
+
+    /// Lets time pass while a leader serves, and logs the steps that it would.
+    pub fn serve(&mut self, mut left_ms: Millis) {
+        while let Some(span_ms) = self.state.next_step_ms().filter(|step| *step <= left_ms) {
+            (self.now, left_ms) = (self.now + span_ms, left_ms - span_ms);
+            self.command(Command::Served { span_ms });
+        }
+        self.wait(left_ms);
+    }
+
+    pub fn command(&mut self, command: Command) {
+        self.log(Draft::new(Clocks::at(self.now), vec![command]));
+    }
+
+    /// An election by every replica, as after a power cut.
+    pub fn lose_power(&mut self) {
+        self.wait(0);
+        self.state.apply_election(EntryId { term: 1, index: self.disk.log.len() as u64 }, true);
+        let ledger = self.state.ledger();
+        self.command(Command::Adopt(Box::new(Adoption {
+            ballot: Ballot::default(),
+            placement: ledger.placement().clone(),
+            found: ledger.head().length,
+            had_intact_quorum: false,
+            had_wiped_replica: false,
+            salvage: None,
+        })));
     }
 
     /// Takes a checkpoint, and carries on with a new state that knows only that.
@@ -311,7 +339,7 @@ impl Shard {
         );
     }
 
-    fn read(&mut self, item: &Item) -> Reply {
+    pub fn read(&mut self, item: &Item) -> Reply {
         self.run(Request::Item {
             committee: self.name,
             subject: item.subject,

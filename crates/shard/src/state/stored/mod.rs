@@ -15,7 +15,7 @@ use super::lookup::Item;
 use super::v1::{BatchV1, CommandV1};
 use super::{Batch, Command, OutcomeNumber, Saved, Serial, Slot};
 use quorate_protocol::Id;
-use quorate_protocol::stored::{Unreadable, V1};
+use quorate_protocol::stored::{Unreadable, V1, V2};
 
 /// The version that this release writes.
 pub const FORMAT: u8 = 2;
@@ -69,14 +69,14 @@ pub(super) struct Image {
 
 impl Image {
     pub fn encode(&self, to: &mut Vec<u8>) {
-        quorate_protocol::stored::V2::encode(self, to);
+        V2::encode(self, to);
     }
 
     pub fn decode(format: u8, bytes: &[u8]) -> Result<Self, Unreadable> {
         match format {
             0 => Err(Unreadable::NoVersion),
             1 => v1::decode_image(bytes),
-            2 => quorate_protocol::stored::V2::decode(bytes),
+            2 => V2::decode(bytes),
             newer => Err(Unreadable::Newer(newer)),
         }
     }
@@ -86,11 +86,16 @@ impl Image {
 const DECISION_V1: u8 = 0;
 const PROPOSAL: u8 = 1;
 const DECISION: u8 = 2;
+const PROPOSAL_THAT_WAITED: u8 = 3;
 
 impl Item {
     pub fn encode(&self, to: &mut Vec<u8>) {
         match self {
             Self::Decision(decision) => row::encode_record(decision, 0, to),
+            Self::Proposal(proposal) if proposal.timer.is_some() => {
+                to.push(PROPOSAL_THAT_WAITED);
+                V2::encode(proposal, to)
+            }
             Self::Proposal(proposal) => {
                 to.push(PROPOSAL);
                 V1::encode(proposal, to)
@@ -103,6 +108,7 @@ impl Item {
         match record {
             [DECISION_V1, body @ ..] => Ok(Self::Decision(Box::new(v1::decode_decision(body)?))),
             [PROPOSAL, body @ ..] => Ok(Self::Proposal(V1::decode(body)?)),
+            [PROPOSAL_THAT_WAITED, body @ ..] => Ok(Self::Proposal(V2::decode(body)?)),
             [DECISION, body @ ..] => {
                 Ok(Self::Decision(Box::new(row::decode_body(slot, id, body)?)))
             }

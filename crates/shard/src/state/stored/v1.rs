@@ -22,7 +22,6 @@ layouts! {
     every version:
     rate::Rate => Rate,
     committee::Committee => Committee,
-    proposal::ProposalState => ProposalState,
 }
 
 layouts! {
@@ -213,7 +212,6 @@ struct Committee {
 }
 
 #[derive(Serialize, Deserialize)]
-#[serde(remote = "proposal::ProposalState")]
 struct ProposalState {
     id: Id,
     slot: Slot,
@@ -225,6 +223,23 @@ struct ProposalState {
     proposal: Signed<Proposal>,
     #[serde(with = "V1")]
     votes: Vec<(Choice, Endorsement)>,
+}
+
+impl Write<1> for proposal::ProposalState {
+    fn write<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Self { id, slot, outcome, .. } = *self;
+        let votes = self.ballots.signed().collect();
+        let (parent, proposal) = (self.parent.clone(), self.proposal.clone());
+        ProposalState { id, slot, outcome, parent, proposal, votes }.serialize(to)
+    }
+}
+
+impl Read<1> for proposal::ProposalState {
+    fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let ProposalState { slot, outcome, parent, proposal, votes, .. } =
+            ProposalState::deserialize(from)?;
+        Ok(Self { outcome, ..Self::new(slot, parent, proposal, votes) })
+    }
 }
 
 #[derive(Serialize, Deserialize)]

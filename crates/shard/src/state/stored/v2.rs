@@ -4,9 +4,9 @@ use super::Image;
 use crate::state::batch::{OpenEffect, VoteEffect};
 use crate::state::ids::Spent;
 use crate::state::votes::{MARK_BITS, Mark};
-use crate::state::{self, Serial, Slot, committee, proposal, rate, retention};
+use crate::state::{self, Serial, Slot, committee, proposal, rate, retention, time_lock};
 use quorate_protocol::ledger::{Ballot, EntryId, Head, Placement, Record};
-use quorate_protocol::stored::{Unreadable, V2, layouts};
+use quorate_protocol::stored::{Read, Unreadable, V1, V2, Write, layouts};
 use quorate_protocol::{Epoch, Id, Link, Proposal, Signed, Vote, fleet, reply};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::ByteBuf;
@@ -29,6 +29,32 @@ layouts! {
     state::Retention => Retention,
     retention::Cohort => Cohort,
     retention::Horizon => Horizon,
+    time_lock::Timer => Timer,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "time_lock::Timer")]
+struct Timer {
+    approved_ms: u64,
+    served_ms: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ProposalState(
+    #[serde(with = "V1")] proposal::ProposalState,
+    #[serde(with = "V2")] Option<time_lock::Timer>,
+);
+
+impl Write<2> for proposal::ProposalState {
+    fn write<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        ProposalState(self.clone(), self.timer).serialize(to)
+    }
+}
+
+impl Read<2> for proposal::ProposalState {
+    fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        ProposalState::deserialize(from).map(|ProposalState(rest, timer)| Self { timer, ..rest })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -168,6 +194,7 @@ enum Command {
         until_ms: u64,
     },
     Prove(#[serde(with = "V2")] Arc<Link>),
+    Served { span_ms: u64 },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,0 +1,60 @@
+//! The votes on one proposal. Each is counted as it comes, so no vote costs a recount.
+
+use quorate_crypto::{PublicKey, Signature};
+use quorate_protocol::reply::Cast;
+use quorate_protocol::{Choice, Endorsement, JointTally, Succession, Weight};
+
+#[derive(Clone)]
+pub(super) struct Ballots {
+    casts: Vec<Cast>,
+    /// One for each of `casts`. Unlike a decision's they are kept, since they go into the link.
+    signatures: Vec<Signature>,
+    pub tally: JointTally,
+    /// The tally if everyone who has not rejected it approved.
+    pub best_tally: JointTally,
+    pub veto_weight: Weight,
+}
+
+impl Ballots {
+    pub fn new(succession: Succession<'_>) -> Self {
+        let tally = succession.tally([]);
+        Self {
+            casts: Vec::new(),
+            signatures: Vec::new(),
+            tally,
+            best_tally: succession.at_best(tally),
+            veto_weight: 0,
+        }
+    }
+
+    /// The vote is new, and its key may cast it.
+    pub fn count(&mut self, succession: Succession<'_>, choice: Choice, by: Endorsement) {
+        let Endorsement { key, signature } = by;
+        match choice {
+            Choice::Approve => self.tally.add(succession.say(&key)),
+            Choice::Reject => self.best_tally.remove(succession.say(&key)),
+            Choice::Veto => self.veto_weight += succession.old.weight_of(&key),
+            Choice::Withdraw => {}
+        }
+        let name = succession.old.name_of(&key).or_else(|| succession.new.name_of(&key));
+        self.casts.push(Cast { voter: name.expect("strangers do not vote"), key, choice });
+        self.signatures.push(signature);
+    }
+
+    pub fn casts(&self) -> &[Cast] {
+        &self.casts
+    }
+
+    pub fn choices_of(&self, key: &PublicKey) -> Vec<Choice> {
+        self.casts.iter().filter(|cast| cast.key == *key).map(|cast| cast.choice).collect()
+    }
+
+    pub fn signed(&self) -> impl Iterator<Item = (Choice, Endorsement)> {
+        let signed = self.casts.iter().zip(&self.signatures);
+        signed.map(|(cast, &signature)| (cast.choice, Endorsement { key: cast.key, signature }))
+    }
+
+    pub fn endorsements(&self, choice: Choice) -> Vec<Endorsement> {
+        self.signed().filter(|(cast, _)| *cast == choice).map(|(_, by)| by).collect()
+    }
+}

@@ -1,0 +1,93 @@
+//! The wait of an approved rotation or recovery.
+//!
+//! The time of day is not enough to end it. Three clocks of five that jump a week ahead would open
+//! every lock at once, and a shard that comes back from a week's outage would open them before anyone
+//! could send a veto. So a wait also needs its length in time that leaders have served, which they
+//! log in steps.
+
+use super::{Serial, ShardState};
+use quorate_protocol::Millis;
+use quorate_protocol::reply::Outcome;
+
+/// A delay is logged in about this many steps, so a change of leader loses little of it.
+const STEPS: u64 = 16;
+const SHORTEST_STEP_MS: Millis = 20;
+const LONGEST_STEP_MS: Millis = 60_000;
+/// A leader that reports this much more than a step was paused or cut off, and took no vetoes.
+const LATE_BY_MS: Millis = 250;
+
+#[derive(Clone, Copy)]
+pub(super) struct Timer {
+    pub approved_ms: Millis,
+    /// Nothing until the first step after the approval, since part of that step came before it.
+    pub served_ms: Option<Millis>,
+}
+
+impl Timer {
+    /// Counts a step, and returns how much of the delay is left.
+    fn advance(&mut self, delay_ms: Millis, span_ms: Millis, now: Millis) -> Millis {
+        let span_ms = span_ms.min(step_ms(delay_ms) + LATE_BY_MS);
+        let served_ms = *self.served_ms.insert(self.served_ms.map_or(0, |it| it + span_ms));
+        delay_ms.saturating_sub(served_ms.min(now.saturating_sub(self.approved_ms)))
+    }
+}
+
+fn step_ms(delay_ms: Millis) -> Millis {
+    (delay_ms / STEPS).clamp(SHORTEST_STEP_MS, LONGEST_STEP_MS)
+}
+
+impl ShardState {
+    /// How long after the last [`Command::Served`](super::Command::Served) the next is due, if any is.
+    pub fn next_step_ms(&self) -> Option<Millis> {
+        self.next_step_ms
+    }
+
+    pub(super) fn begin_wait(&mut self, serial: Serial) {
+        let timer = Timer { approved_ms: self.saved.time_ms, served_ms: None };
+        self.proposal_mut(serial).timer = Some(timer);
+        self.next_step_ms = Some(0);
+    }
+
+    /// Of rivals that are due together, the one that was proposed first executes.
+    pub(super) fn apply_served(&mut self, span_ms: Millis) {
+        let now = self.saved.time_ms;
+        let (mut due, mut next_step_ms) = (Vec::new(), None::<Millis>);
+        for (serial, proposal) in self.saved.proposals.iter_mut().filter(|(_, it)| it.is_waiting()) {
+            let (Some(delay_ms), Some(timer)) = (proposal.delay_ms, &mut proposal.timer) else {
+                unreachable!("what waits has a delay")
+            };
+            match timer.advance(delay_ms, span_ms, now) {
+                0 => due.push(*serial),
+                left_ms => {
+                    let own = left_ms.clamp(SHORTEST_STEP_MS, step_ms(delay_ms));
+                    next_step_ms = Some(next_step_ms.map_or(own, |least| least.min(own)));
+                }
+            }
+        }
+        self.next_step_ms = next_step_ms;
+        for serial in due {
+            if self.saved.proposals[&serial].is_waiting() {
+                self.execute(serial);
+            }
+        }
+    }
+
+    /// A wait that began while the time was a year ahead must not last that year.
+    pub(super) fn set_waits_back(&mut self) {
+        let waiting = self.saved.proposals.values_mut().filter(|it| it.is_waiting());
+        for timer in waiting.filter_map(|it| it.timer.as_mut()) {
+            timer.approved_ms = timer.approved_ms.min(self.saved.time_ms);
+        }
+    }
+
+    /// A restart of most of the shard may have been a rollback. Back up a waiting takeover, veto it,
+    /// and restore: it would execute with no further signature. Nor is one that lacks approvals safe,
+    /// since they may have come in the lost part and can be sent again.
+    pub(super) fn interrupt_vetoable(&mut self) {
+        let open = self.saved.proposals.iter().filter(|(_, it)| it.outcome == Outcome::Open);
+        let vetoable = open.filter(|(_, it)| it.delay_ms.is_some()).map(|(serial, _)| *serial);
+        for serial in Vec::from_iter(vetoable) {
+            self.end_proposal(serial, Outcome::Interrupted);
+        }
+    }
+}
