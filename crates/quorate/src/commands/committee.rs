@@ -121,7 +121,7 @@ async fn show_at(session: &Session, committee: Name, at: Millis) -> Result<()> {
     })?;
     let (epoch, next) = (links[place].epoch(), links.get(place + 1));
     let from = links[place].activated_ms().ok_or_else(|| {
-        usage(format!("version 0.1.0 recorded no times, so all that is known is that epoch {} or an earlier one was live then", epoch.number()))
+        usage(format!("epoch {} has no recorded time, so all that is known is that it or an earlier one was live then", epoch.number()))
     })?;
     let until = next.and_then(|link| link.activated_ms());
     let mut json = json!(LiveEpoch::from(&CommitteeView { epoch: epoch.clone(), generation }));

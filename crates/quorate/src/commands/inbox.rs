@@ -23,7 +23,9 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     let client = session.client()?;
     let mut inbox = client.inbox(session.public_key()?).await?;
     inbox.decisions.sort_by_key(|view| view.deadline_ms);
-    inbox.proposals.sort_by_key(|view| view.executes_ms().unwrap_or(view.proposal.body.terms.deadline_ms));
+    inbox
+        .proposals
+        .sort_by_key(|view| view.executes_ms().unwrap_or(view.proposal.body.terms.deadline_ms));
     if session.options.json {
         let decisions = stream::iter(&inbox.decisions).map(|view| decision_json(client, view));
         let decisions: Vec<_> = decisions.buffered(IN_FLIGHT).collect().await;
@@ -99,12 +101,5 @@ async fn proposal(client: &Client, view: &ProposalView) -> [String; 6] {
         Some(at) => (at, format!("APPROVED, and executes then unless vetoed: {about}")),
         None => (terms.deadline_ms, about),
     };
-    [
-        kind.into(),
-        next.committee().to_string(),
-        short(view.id),
-        approvals,
-        from_now(ends),
-        about,
-    ]
+    [kind.into(), next.committee().to_string(), short(view.id), approvals, from_now(ends), about]
 }

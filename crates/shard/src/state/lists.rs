@@ -131,8 +131,7 @@ impl ShardState {
                     })
                 };
                 let decisions = seated.flat_map(|(slot, _)| open_in(slot)).filter(awaits);
-                let proposals =
-                    proposals.filter(|it| it.awaits(key));
+                let proposals = proposals.filter(|it| it.awaits(key));
                 decisions.map(Listed::Decision).chain(proposals.map(Listed::Proposal)).collect()
             }
         };

@@ -12,8 +12,7 @@ use bytes::Bytes;
 use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::stored::Unreadable;
 use quorate_protocol::{
-    Answer, Epoch, EpochNumber, Failure, Id, Link, Name, Refusal, Reply, Request, Subject,
-    Unknown,
+    Answer, Epoch, EpochNumber, Failure, Id, Link, Name, Refusal, Reply, Request, Subject, Unknown,
 };
 use std::sync::Arc;
 
@@ -202,9 +201,7 @@ impl Lookup {
         archive: &impl ArchiveReader,
     ) -> Result<Option<ProposalState>, Failure> {
         let link = archive.links(self.committee, number, number)?.pop();
-        let has_id = |link: &Arc<Link>| {
-            matches!(&**link, Link::Rotation { proposal, .. } if proposal.body.id() == *id)
-        };
+        let has_id = |link: &Arc<Link>| matches!(&**link, Link::Rotation { proposal, .. } if proposal.body.id() == *id);
         let Some(link) = link.filter(has_id) else { return Ok(None) };
         let parent = ReadAhead::new(archive, self.committee).link(number - 1)?.epoch().clone();
         Ok(ProposalState::winner(self.slot, parent, &link))

@@ -343,7 +343,6 @@ impl ShardState {
             Command::Age { lived_ms, retention_ms } => {
                 self.apply_age(lived_ms, retention_ms, times.clocks.likely_ms)
             }
-            Command::Age { lived_ms, retention_ms } => self.apply_age(lived_ms, retention_ms),
             Command::Served { span_ms } => self.apply_served(span_ms),
             Command::Tick => {}
             Command::SetTimeBack => self.apply_time_set_back(times),

@@ -225,7 +225,8 @@ impl ShardState {
         {
             return;
         }
-        let ProposalState { parent, proposal, ballots, delay_ms, timer, .. } = self.proposal_mut(serial);
+        let ProposalState { parent, proposal, ballots, delay_ms, timer, .. } =
+            self.proposal_mut(serial);
         let succession = Succession::of(parent, &proposal.body);
         ballots.count(succession, vote.choice, vote.endorsement());
         match vote.choice {

@@ -60,7 +60,7 @@ impl ShardState {
             let slot = self.slot_for(link.epoch().committee());
             self.interrupt(|of| of == slot);
             self.committee_mut(slot).rivals.clear();
-            self.extend_chain(slot, link);
+            self.append_link(slot, link);
         }
     }
 

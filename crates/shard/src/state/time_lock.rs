@@ -52,7 +52,8 @@ impl ShardState {
     pub(super) fn apply_served(&mut self, span_ms: Millis) {
         let now = self.saved.time_ms;
         let (mut due, mut next_step_ms) = (Vec::new(), None::<Millis>);
-        for (serial, proposal) in self.saved.proposals.iter_mut().filter(|(_, it)| it.is_waiting()) {
+        for (serial, proposal) in self.saved.proposals.iter_mut().filter(|(_, it)| it.is_waiting())
+        {
             let (Some(delay_ms), Some(timer)) = (proposal.delay_ms, &mut proposal.timer) else {
                 unreachable!("what waits has a delay")
             };

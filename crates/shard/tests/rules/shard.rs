@@ -8,7 +8,8 @@ use quorate_protocol::proof::{Certificate, Chain, Receipt, Trust};
 use quorate_protocol::reply::{Outcome, Tally};
 use quorate_protocol::*;
 use quorate_shard::state::{
-    Adoption, Answering, ArchiveReader, Clocks, Command, Draft, FORMAT, LogIndex, ShardState, Slot, Snapshot,
+    Adoption, Answering, ArchiveReader, Clocks, Command, Draft, FORMAT, LogIndex, ShardState, Slot,
+    Snapshot,
 };
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};

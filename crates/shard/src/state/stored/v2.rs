@@ -194,7 +194,9 @@ enum Command {
         until_ms: u64,
     },
     Prove(#[serde(with = "V2")] Arc<Link>),
-    Served { span_ms: u64 },
+    Served {
+        span_ms: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
