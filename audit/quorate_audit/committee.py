@@ -43,6 +43,7 @@ class Committee:
         self._rng = rng
         self._keys = Keyring(rng)
         self.live = configs.genesis(network, name, self._keys, rng)
+        self._genesis = self.live
         self._generation = 0
         self._epochs = {wire.epoch_hash(self.live): self.live}
         self._removed: list[str] = []
@@ -64,7 +65,7 @@ class Committee:
         """When the latest decision to end by votes was signed."""
 
     async def found(self) -> None:
-        await self._client.settle(Request("found", self.name, "", self._keys.found(self.live)))
+        await self._client.settle(Request("found", self.name, "", self._keys.found(self._genesis)))
 
     async def keep_rotating(self) -> None:
         while True:

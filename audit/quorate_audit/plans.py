@@ -55,6 +55,7 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         rollbacks.restore_stopped_fleet,
         rollbacks.restore_fleet_past_rotations,
     ],
+    Shape("wipe", nodes=5): [rollbacks.wipe_fleet],
     Shape("tls", nodes=7, replicas=3, heal_after_s=3, tls=True): [
         faults.replace_token,
         faults.outstay_healing,

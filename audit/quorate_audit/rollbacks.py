@@ -163,6 +163,21 @@ async def restore_fleet_past_rotations(stage: Stage) -> None:
         await _end_and_restore(stage, baits, kept_until, rotating)
 
 
+async def wipe_fleet(stage: Stage) -> None:
+    """Wipe every disk of the fleet, and found the same committees again."""
+    committees = stage.load.committees
+    bait = await Bait.lay(stage, committees[0])
+    await bait.end(await_expiry=False)
+    forked = [committee.name for committee in committees]
+    with stage.upsetting(Upset("restore", list(stage.placement), now(), 0, forked=forked)):
+        await stage.cluster.kill(stage.nodes)
+        await stage.cluster.wipe(stage.nodes)
+        await stage.cluster.start(stage.nodes)
+        await stage.expect("the foundings", asyncio.gather(*(each.found() for each in committees)))
+        await bait.end_otherwise()
+        await stage.recovery()
+
+
 async def _end_and_restore(
     stage: Stage, baits: list[Bait], kept_until: float, rotating: list[Committee]
 ) -> None:

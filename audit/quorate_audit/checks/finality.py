@@ -35,6 +35,8 @@ def _check_across_losses(history: History, findings: Findings, item: Item) -> No
     ]
     judged = [claim for claim in item.claims if claim.judge_hash and item.is_decision]
     for claim in item.claims:
+        if claim.call.refusal == "no_such_committee":
+            continue  # That is for P1 to judge.
         if claim.current and precedes(born, claim.call) and history.may_be_lost(item, claim.call):
             denied = claim.outcome == "absent" and not history.is_stale_by_chain(item, claim.call)
             findings.expect(Rule.NO_DENIAL, not denied, claim.call, born.call)
