@@ -33,7 +33,7 @@ enum Work {
 }
 
 /// The result of a [`Job`], for [`Core::handle_done`](crate::Core::handle_done).
-pub struct Done(pub(crate) Outcome);
+pub struct Done(pub(crate) Outcome, pub(crate) Lane);
 
 pub(crate) enum Outcome {
     Log(quorate_store::Done),
@@ -62,12 +62,13 @@ impl Job {
 
     /// Blocks until the work is durable.
     pub fn run(self) -> Done {
-        Done(match self.work {
+        let outcome = match self.work {
             Work::Store(job) if self.lane == Lane::Witness => Outcome::Witness(job.run()),
             Work::Store(job) => Outcome::Log(job.run()),
             Work::Loan(to, reply, loan) => Outcome::Loan(to, reply, loan.run()),
             Work::Encoding(encoding) => Outcome::Encoded(encoding.run()),
-        })
+        };
+        Done(outcome, self.lane)
     }
 }
 

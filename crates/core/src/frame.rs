@@ -1,8 +1,10 @@
 //! What nodes say to each other. The transport states the wire version when it connects.
 
+use crate::beat::Pulse;
 use crate::repair::RepairMessage;
 use crate::rewind::Numbering;
 use bytes::Bytes;
+use quorate_consensus::message::{Body, Content};
 use quorate_protocol::{Answer, NodeId, Unknown, Verified};
 pub(crate) use quorate_shard::Vitals;
 use quorate_shard::{Group, StateHash};
@@ -15,6 +17,7 @@ pub const MAX_FRAME_BYTES: usize = 32 << 20;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Frame {
     pub(crate) vitals: Vitals,
+    pub(crate) pulse: Pulse,
     pub(crate) numbering: Numbering,
     pub(crate) messages: Vec<Message>,
 }
@@ -33,6 +36,14 @@ impl Frame {
     /// request could take effect after it was refused.
     pub fn holds_request(&self) -> bool {
         self.messages.iter().any(|it| matches!(it, Message::Call { call: Call::Request(_), .. }))
+    }
+
+    pub(crate) fn brings_entries(&self) -> bool {
+        self.messages.iter().any(|it| {
+            let Message::Consensus { message, .. } = it else { return false };
+            let Body::Append(append) = &message.body else { return false };
+            matches!(&append.content, Content::Entries { entries, .. } if !entries.is_empty())
+        })
     }
 
     pub fn decode(bytes: Bytes) -> Result<Self, FrameError> {

@@ -17,6 +17,7 @@
 //! its answer back. `fleet` answers what concerns no single shard, and reads epochs from the
 //! witnesses when a shard cannot. `repair` fetches damaged records from other nodes.
 
+mod beat;
 mod disk;
 mod fleet;
 mod format;
@@ -34,6 +35,7 @@ mod settings;
 mod shard;
 mod stand_ins;
 mod stop;
+mod waits;
 
 pub use disk::{Done, Job, LOG_DIR, Lane};
 pub use frame::{Frame, FrameError, MAX_FRAME_BYTES};
@@ -45,3 +47,4 @@ pub use settings::{Settings, Tuning};
 pub use shard::backup::{BackedUp, Cut, Pinned};
 pub use stand_ins::{StandIn, StandIns};
 pub use stop::Stop;
+pub use waits::Wait;

@@ -1,11 +1,12 @@
 //! The loop of a node: inputs in, one step, outputs out.
 
+use crate::beat::Beat;
 use crate::disk::{LOG_DIR, LogDisk, Outcome};
 use crate::fleet::{self, Fleet};
 use crate::frame::{Call, Message};
 use crate::host::{Host, Origin, Pending};
 use crate::map::AllowedPeers;
-use crate::pace::Pace;
+use crate::pace::RelayPace;
 use crate::repair::Repairs;
 use crate::rewind::{GREET_EVERY_MS, Rewinds};
 use crate::router::{Router, Shards};
@@ -36,7 +37,8 @@ pub struct Core {
     fleet: Fleet,
     allowed_peers: AllowedPeers,
     repairs: Repairs,
-    pace: Pace,
+    beat: Beat,
+    relay_pace: RelayPace,
     has_input: bool,
     map_changed: bool,
     housekeeping_at: u64,
@@ -99,7 +101,8 @@ impl Core {
         let mut replica = Self {
             router: Router::new(rng.random()),
             rewinds: Rewinds::new(start),
-            pace: Pace::new(tuning.pace_ms),
+            beat: Beat::new(tuning, now),
+            relay_pace: RelayPace::new(tuning.pace_ms),
             host: Host {
                 witness: Witness::open(setup, disk, now.monotonic_ms)?,
                 network: charter.network(),
@@ -150,7 +153,6 @@ impl Core {
 
     pub fn handle_request(&mut self, now: Now, ticket: Ticket, request: Verified) {
         self.handle(now, |this| {
-            this.pace.count_input(1);
             this.dispatch(Pending::new(this.host.clock(), Origin::Client(ticket), request));
             Ok(())
         });
@@ -165,6 +167,7 @@ impl Core {
             }
             this.host.peers.hear(this.host.clock(), from, frame.vitals);
             this.host.witness.heard_from(from);
+            this.beat.hear(now.monotonic_us(), from, frame.pulse, frame.brings_entries());
             frame.messages.into_iter().try_for_each(|message| this.handle_message(from, message))
         });
     }
@@ -180,9 +183,11 @@ impl Core {
         });
     }
 
-    pub fn handle_done(&mut self, now: Now, Done(outcome): Done) {
+    pub fn handle_done(&mut self, now: Now, Done(outcome, lane): Done) {
         self.jobs_out -= 1;
-        self.pace.count_input(1);
+        if lane == Lane::Log {
+            self.beat.finish_sync(now.monotonic_us());
+        }
         self.handle(now, |Self { host, shards, repairs, .. }| {
             match outcome {
                 Outcome::Witness(done) => host.witness.handle_disk(host.clock(), done)?,
@@ -227,7 +232,11 @@ impl Core {
         }
         match pending.request.route(host.settings.charter.shards) {
             Route::Shard(shard) if shard < host.settings.charter.shards => {
-                router.dispatch(host, shards, shard, pending)
+                let routed = router.len();
+                router.dispatch(host, shards, shard, pending);
+                if router.len() == routed {
+                    self.beat.count_arrival();
+                }
             }
             Route::Shard(shard) => host.reply(
                 pending.caller,
@@ -239,8 +248,6 @@ impl Core {
 
     fn handle_message(&mut self, from: NodeId, message: Message) -> Result<(), Stop> {
         let now = self.host.clock();
-        // The relay depends on the pace to merge its waves.
-        self.pace.count_input(if matches!(message, Message::Witness(_)) { u32::MAX } else { 1 });
         match message {
             Message::Call { from, to, hops, id, call } if to != self.host.id() => {
                 self.host.relay(from, to, hops, id, call)
@@ -269,7 +276,7 @@ impl Core {
                     }
                 }
             }
-            Message::Witness(message) => self.host.witness.handle_message(now, from, *message)?,
+            Message::Witness(message) => self.relay_pace.push(from, *message),
             Message::StateHash { group, hash } => {
                 if let Some(shard) =
                     self.shards.get_mut(&group.shard).filter(|shard| shard.group() == group)
@@ -333,23 +340,34 @@ impl Core {
             .try_for_each(|shard| self.follow_placement(shard, &self.host.witness.placement(shard)))
     }
 
-    /// Does all the work that is due, unless it is too soon after the last step.
+    /// Does all the work that is due.
     pub fn step(&mut self, now: Now) -> Result<Output, Stop> {
-        if now.monotonic_ms < self.rests_until() {
-            return Ok(Output::default());
-        }
+        let micros = now.monotonic_us();
+        self.host.may_seal = self.beat.strike(micros);
         self.handle(now, |this| {
             this.has_input = false;
             unless_damaged(this.work())?;
             // Even if damage has cut the work short, since these are what repair it.
             this.has_input |= this.repairs.advance(&mut this.host, &mut this.shards)?;
             this.has_input |= this.drain_witness()?;
-            this.host.disk.hand_out(this.host.clock(), &mut this.host.outbox.output);
+            if this.beat.may_write(micros) {
+                this.host.disk.hand_out(this.host.clock(), &mut this.host.outbox.output);
+            }
             Ok(())
         });
-        self.pace.record_step(now.monotonic_ms, !self.host.outbox.output.jobs.is_empty());
+        let output = &self.host.outbox.output;
+        if output.jobs.iter().any(|job| job.lane() == Lane::Log) {
+            self.beat.begin_sync(micros);
+        }
+        if !output.responses.is_empty() {
+            self.beat.finish_batch(micros);
+        }
         if self.stop.is_none() {
-            let output = self.host.outbox.take(self.host.vitals(), &mut self.rewinds);
+            let output = self.host.outbox.take(
+                self.host.vitals(),
+                self.beat.pulse(micros),
+                &mut self.rewinds,
+            );
             self.jobs_out += output.jobs.len();
             return Ok(output);
         }
@@ -357,6 +375,10 @@ impl Core {
     }
 
     fn work(&mut self) -> Result<(), Stop> {
+        for (from, message) in self.relay_pace.take(self.host.clock()) {
+            let handled = self.host.witness.handle_message(self.host.clock(), from, message);
+            unless_damaged(handled.map_err(Stop::from))?;
+        }
         self.drain_witness()?;
         if self.host.clock() >= self.housekeeping_at {
             self.tick()?;
@@ -366,11 +388,12 @@ impl Core {
         // Shards take turns to go first, so that none can use up the step's allowances every time.
         self.steps += 1;
         let first = self.steps % self.shards.len().max(1);
-        for shard in self.shards.values_mut().skip(first) {
-            shard.advance(&mut self.host, &mut budget)?;
-        }
-        for shard in self.shards.values_mut().take(first) {
-            shard.advance(&mut self.host, &mut budget)?;
+        for turn in [first..self.shards.len(), 0..first] {
+            for shard in self.shards.values_mut().take(turn.end).skip(turn.start) {
+                if shard.is_due(&self.host) {
+                    shard.advance(&mut self.host, &mut budget)?;
+                }
+            }
         }
         self.has_input = !self.host.returned.is_empty();
         std::mem::take(&mut self.host.returned)
@@ -462,21 +485,32 @@ impl Core {
         unless_damaged(fleet::publish_status(host, shards)).map(drop)
     }
 
-    /// Before this time a step does nothing, so the caller may sleep through any input until then.
-    pub fn rests_until(&self) -> u64 {
-        self.pace.rests_until()
+    /// While the node beats, requests that come before this time are not sealed until then.
+    pub fn next_seal_us(&self) -> Option<u64> {
+        self.beat.next_seal()
+    }
+
+    /// The time between batches, while it beats.
+    pub fn period_us(&self) -> Option<u64> {
+        self.beat.period()
+    }
+
+    /// [`Self::next_deadline_us`], for a caller whose clock has only milliseconds.
+    pub fn next_deadline(&self) -> u64 {
+        self.next_deadline_us().div_ceil(1000)
     }
 
     /// When to step if no input comes first.
-    pub fn next_deadline(&self) -> u64 {
+    pub fn next_deadline_us(&self) -> u64 {
         let now = self.host.clock();
         let timers = [
             self.housekeeping_at,
+            self.relay_pace.next_deadline(),
             self.host.witness.next_deadline(),
             self.router.next_deadline(now),
         ];
         let due = self.shards.values().map(Shard::next_deadline).chain(timers).min();
-        due.filter(|_| !self.has_input).unwrap_or(now).max(self.rests_until())
+        (due.filter(|_| !self.has_input).unwrap_or(now) * 1000).min(self.beat.next_deadline())
     }
 
     pub fn pin_files(&self) -> crate::Pinned {

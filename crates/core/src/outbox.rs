@@ -1,8 +1,9 @@
 //! What a step gives back.
 
+use crate::beat::Pulse;
 use crate::frame::{Frame, Message, Vitals};
 use crate::rewind::Rewinds;
-use crate::{Job, Ticket};
+use crate::{Job, Ticket, Wait};
 use quorate_protocol::fleet::Node;
 use quorate_protocol::{NodeId, Response};
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ pub struct Output {
     pub responses: Vec<(Ticket, Response)>,
     pub frames: Vec<(NodeId, Frame)>,
     pub jobs: Vec<Job>,
+    pub waits: Vec<Wait>,
     /// The nodes that may connect, and where they are. Given by the first step, and on each change.
     pub peers: Option<Vec<Node>>,
 }
@@ -39,13 +41,15 @@ impl Outbox {
         }
     }
 
-    pub fn take(&mut self, vitals: Vitals, rewinds: &mut Rewinds) -> Output {
+    pub fn take(&mut self, vitals: Vitals, pulse: Pulse, rewinds: &mut Rewinds) -> Output {
         let filling =
             std::mem::take(&mut self.filling).into_iter().map(|(to, (_, messages))| (to, messages));
         let frames =
             self.full.drain(..).chain(filling).filter(|(_, messages)| !messages.is_empty());
         self.output.frames = frames
-            .map(|(to, messages)| (to, Frame { vitals, numbering: rewinds.number(to), messages }))
+            .map(|(to, messages)| {
+                (to, Frame { vitals, pulse, numbering: rewinds.number(to), messages })
+            })
             .collect();
         std::mem::take(&mut self.output)
     }

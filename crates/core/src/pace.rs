@@ -1,41 +1,44 @@
-//! How often a replica steps.
+//! How often the witness takes its messages.
 //!
-//! A sync or a packet costs about the same whatever it carries, so under load the cheapest node is
-//! the one that steps least often. A lone request should not wait for that, so steps that were not
-//! used are saved up, as in a token bucket.
+//! The relay merges the waves that it finds waiting, so in a busy fleet it must not see each as it
+//! comes. A lone rotation should not wait for that, so turns that were not used are saved up, as in
+//! a token bucket. To the witness, a message that waits here is one that the network delayed.
 
-/// Enough for a request's whole way through a quiet node.
-const SAVED_STEPS: u64 = 16;
-/// The replies of all of a shard's followers.
-const LIGHT_INPUTS: u32 = 4;
+use quorate_protocol::NodeId;
+use quorate_witness::Message;
 
-pub(crate) struct Pace {
+/// Enough for a rotation's whole way through a quiet node.
+const SAVED_TURNS: u64 = 16;
+
+pub(crate) struct RelayPace {
     interval_ms: u64,
-    /// When the steps so far will have been paid for.
+    /// When the turns so far will have been paid for.
     paid_at: u64,
-    /// Since the last step.
-    inputs: u32,
+    waiting: Vec<(NodeId, Message)>,
 }
 
-impl Pace {
+impl RelayPace {
     pub fn new(interval_ms: u64) -> Self {
-        Self { interval_ms, paid_at: 0, inputs: 0 }
+        Self { interval_ms, paid_at: 0, waiting: Vec::new() }
     }
 
-    /// The earliest time of the next step.
-    pub fn rests_until(&self) -> u64 {
-        self.paid_at.saturating_sub(SAVED_STEPS * self.interval_ms)
+    pub fn push(&mut self, from: NodeId, message: Message) {
+        self.waiting.push((from, message));
     }
 
-    pub fn count_input(&mut self, weight: u32) {
-        self.inputs = self.inputs.saturating_add(weight);
-    }
-
-    /// A step that wrote nothing and had next to no input is free: waiting would have merged it with
-    /// nothing, and a client that asks one thing after another would pay the pace at every hop.
-    pub fn record_step(&mut self, now: u64, wrote: bool) {
-        if !(1..=LIGHT_INPUTS).contains(&std::mem::take(&mut self.inputs)) || wrote {
-            self.paid_at = self.paid_at.max(now) + self.interval_ms;
+    pub fn next_deadline(&self) -> u64 {
+        match self.waiting[..] {
+            [] => u64::MAX,
+            _ => self.paid_at.saturating_sub(SAVED_TURNS * self.interval_ms),
         }
+    }
+
+    /// The messages that have waited, if it is their turn.
+    pub fn take(&mut self, now: u64) -> Vec<(NodeId, Message)> {
+        if now < self.next_deadline() {
+            return Vec::new();
+        }
+        self.paid_at = self.paid_at.max(now) + self.interval_ms;
+        std::mem::take(&mut self.waiting)
     }
 }

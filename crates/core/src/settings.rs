@@ -21,8 +21,11 @@ pub struct Settings {
 /// Settings that change cost and delay, but never an answer.
 #[derive(Debug, Clone)]
 pub struct Tuning {
-    /// Under load, the time between steps. Each step costs a sync and a packet to every peer.
+    /// Under load, the time between batches, each of which costs a sync and two packets to every peer.
+    /// Slow syncs lengthen it. Zero seals every request as it comes.
     pub pace_ms: u64,
+    /// Takes its place, if it is shorter, where peers are a third of a millisecond away or more.
+    pub far_pace_ms: u64,
     /// The least that a shard logs between two checkpoints.
     pub checkpoint_bytes: u64,
     /// The longest that ended items wait for a checkpoint to move them out of memory.
@@ -38,7 +41,8 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            pace_ms: 3,
+            pace_ms: 4,
+            far_pace_ms: 2,
             checkpoint_bytes: 2 << 20,
             checkpoint_ms: 30_000,
             disk_reserve_bytes: 256 << 20,

@@ -12,6 +12,7 @@ use quorate_protocol::{NodeId, Request, Response, Unknown, Verified};
 use quorate_server::{Backend, Metric, Responder, Ticket};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 use tokio::sync::{Semaphore, watch};
 
 /// Bytes of frames that may wait for the core thread before peers are no longer read.
@@ -37,6 +38,9 @@ pub struct Report {
     pub stopping: bool,
     pub reload_failed: bool,
     pub certificate_expiry: Option<i64>,
+    pub clients_away: bool,
+    /// Zero unless it beats.
+    pub period: Duration,
     pub steps: u64,
     pub busy_seconds: f64,
 }

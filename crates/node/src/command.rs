@@ -209,11 +209,13 @@ fn addresses(
 
 fn tuning(config: &Config, args: &Args) -> Result<Tuning> {
     let default = Tuning::default();
-    let pace_ms = args.pace_ms.or(config.pace.map(millis)).unwrap_or(default.pace_ms);
+    let chosen_pace = args.pace_ms.or(config.pace.map(millis));
+    let pace_ms = chosen_pace.unwrap_or(default.pace_ms);
     ensure!(pace_ms <= MAX_PACE_MS, "a pace above {MAX_PACE_MS} ms would delay heartbeats");
     let reserve = config.disk_reserve_mib.map(|mib| u64::from(mib) << 20);
     Ok(Tuning {
         pace_ms,
+        far_pace_ms: chosen_pace.unwrap_or(default.far_pace_ms),
         heal_after_ms: config.heal_after.map_or(default.heal_after_ms, millis),
         disk_reserve_bytes: reserve.unwrap_or(default.disk_reserve_bytes),
         ..default

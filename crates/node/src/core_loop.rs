@@ -8,11 +8,12 @@ use crate::lanes::Lanes;
 use crate::readiness::{Moment, Sample};
 use crate::transport::Transport;
 use anyhow::Result;
-use quorate_core::{Core, Metrics, Now, Output, Settings, Stop};
+use quorate_core::{Core, Metrics, Now, Output, Settings, Stop, Wait};
 use quorate_server::Crew;
 use quorate_store::Disk;
 use rand::{RngCore, TryRngCore, rngs::OsRng};
 use std::future::poll_fn;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use tokio::task::{spawn_blocking, yield_now};
@@ -34,25 +35,35 @@ pub struct EventLoop {
 pub struct Clock(Instant);
 
 impl Clock {
+    /// Its milliseconds begin when those of the time of day do, so that both have one fraction.
     pub fn start() -> Self {
-        Self(Instant::now())
+        let fraction = Duration::from_micros((time_of_day().subsec_micros() % 1000).into());
+        Self(Instant::now() - fraction)
     }
 
     fn now(&self) -> Now {
-        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Now { monotonic_ms: self.0.elapsed().as_millis() as u64, wall_ms: wall.as_millis() as u64 }
+        let (wall, monotonic) = (time_of_day(), self.0.elapsed());
+        Now {
+            monotonic_ms: monotonic.as_millis() as u64,
+            wall_ms: wall.as_millis() as u64,
+            micros: (monotonic.subsec_micros() % 1000) as u16,
+        }
     }
 
-    fn instant(&self, monotonic_ms: u64) -> Instant {
-        self.0 + Duration::from_millis(monotonic_ms)
+    fn instant(&self, monotonic_us: u64) -> Instant {
+        self.0 + Duration::from_micros(monotonic_us)
     }
+}
+
+fn time_of_day() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 impl EventLoop {
     /// Returns after [`Input::Exit`], or with the reason why the node cannot go on.
     pub async fn run(mut self) -> Result<()> {
         loop {
-            let lanes = Lanes::start(&self.node.inbox)?;
+            let lanes = Lanes::start(&self.node.inbox, self.crew.waits())?;
             let ended = self.serve(&lanes).await;
             self.crew.hold(false);
             self.node.report().replica = None;
@@ -85,54 +96,61 @@ impl EventLoop {
         }
         let (mut inputs, mut next_report_ms) = (Vec::new(), 0);
         loop {
-            let (now, woke) = (self.clock.now(), Instant::now());
-            for input in inputs.drain(..) {
-                match input {
-                    Input::Requests(batch) => {
-                        for (ticket, request) in batch {
-                            core.handle_request(now, ticket, request);
-                        }
-                    }
-                    Input::Frames { from, frames, .. } => {
-                        frames.into_iter().for_each(|frame| core.handle_frame(now, from, frame));
-                    }
-                    Input::PeerDown(peer) => core.handle_peer_down(now, peer),
-                    Input::Done(done) => core.handle_done(now, done),
-                    Input::Pin(to) => drop(to.send(core.pin_files())),
-                    Input::HandOver => core.hand_over(),
-                    Input::Exit => return Ok(()),
-                }
-            }
-            self.hand_out(core.step(now)?, &core, lanes);
-            self.report(&core, now, woke, &mut next_report_ms);
-            self.wait(core.rests_until(), core.next_deadline()).await;
+            let now = self.read_clients_before_seal(core.next_seal_us()).await;
+            let woke = Instant::now();
             self.node.inbox.take(&mut inputs);
+            if inputs.drain(..).try_for_each(|input| feed(&mut core, now, input)).is_break() {
+                return Ok(());
+            }
+            let output = core.step(now)?;
+            let (has_frames, has_answers) =
+                (!output.frames.is_empty(), !output.responses.is_empty());
+            self.hand_out(output, &core, lanes);
+            self.report(&core, now, woke.elapsed(), &mut next_report_ms);
+            self.crew.hold(core.next_seal_us().is_some());
+            if has_answers {
+                // Peers wait for these frames, and a turn may be long.
+                if has_frames {
+                    yield_now().await;
+                }
+                self.crew.give_turn();
+            }
+            self.wait(core.next_deadline_us()).await;
         }
     }
 
-    async fn wait(&mut self, rests_until: u64, deadline: u64) {
-        let Self { node, crew, alarm, clock, .. } = self;
-        let rests_until = clock.instant(rests_until);
-        let rests = Instant::now() < rests_until;
-        crew.hold(rests);
-        crew.give_turn();
-        yield_now().await;
-        if rests {
-            alarm.wait_until(rests_until).await;
-            crew.hold(false);
+    /// Returns the time for the step. If that will seal a batch, clients have had their turn first.
+    async fn read_clients_before_seal(&self, next_seal_us: Option<u64>) -> Now {
+        let now = self.clock.now();
+        let Some(lag) = next_seal_us.and_then(|at| now.monotonic_us().checked_sub(at)) else {
+            return now;
+        };
+        self.crew.waits().record("lag", Duration::from_micros(lag));
+        if self.crew.give_turn() {
             yield_now().await;
+        }
+        self.clock.now()
+    }
+
+    /// Always lets the sockets run, even if more is due at once.
+    async fn wait(&mut self, deadline_us: u64) {
+        let deadline = self.clock.instant(deadline_us);
+        if deadline <= Instant::now() || self.node.inbox.is_filled() {
+            return yield_now().await;
         }
         tokio::select! {
             biased;
-            () = poll_fn(|cx| node.inbox.poll_filled(cx)) => {}
-            () = alarm.wait_until(clock.instant(deadline)) => {}
+            () = poll_fn(|cx| self.node.inbox.poll_filled(cx)) => {}
+            () = self.alarm.wait_until(deadline) => {}
         }
     }
 
-    fn report(&self, core: &Core, now: Now, woke: Instant, next_report_ms: &mut u64) {
+    fn report(&self, core: &Core, now: Now, took: Duration, next_report_ms: &mut u64) {
+        self.crew.waits().record("step", took);
         let mut report = self.node.report();
         report.steps += 1;
-        report.busy_seconds += woke.elapsed().as_secs_f64();
+        report.busy_seconds += took.as_secs_f64();
+        report.period = Duration::from_micros(core.period_us().unwrap_or(0));
         if now.monotonic_ms >= *next_report_ms || report.stopping {
             let (metrics, last) = (core.metrics(), report.replica.as_ref());
             if last.is_none_or(|last| last.metrics.ready != metrics.ready) {
@@ -141,11 +159,12 @@ impl EventLoop {
             report.replica = Some(Sample::new(metrics, Moment::now(), last));
             *next_report_ms = (now.monotonic_ms + 1).next_multiple_of(REPORT_EVERY_MS);
             self.crew.review();
+            report.clients_away = self.crew.is_away();
         }
     }
 
     fn hand_out(&self, output: Output, replica: &Core, lanes: &Lanes) {
-        let Output { responses, frames, jobs, peers } = output;
+        let Output { responses, frames, jobs, waits, peers } = output;
         jobs.into_iter().for_each(|job| lanes.run(job));
         if let Some(peers) = peers {
             let (Metrics { roster_version, next_node, .. }, peers) =
@@ -153,8 +172,28 @@ impl EventLoop {
             self.transport.set_peers(Admitted { roster_version, next_node, peers });
         }
         self.transport.send(frames);
+        for Wait { shard, stage, micros } in waits {
+            self.crew.waits().record_for_shard(shard, stage, Duration::from_micros(micros));
+        }
         if !responses.is_empty() {
             self.node.responder.respond(responses);
         }
     }
+}
+
+fn feed(core: &mut Core, now: Now, input: Input) -> ControlFlow<()> {
+    match input {
+        Input::Requests(batch) => batch
+            .into_iter()
+            .for_each(|(ticket, request)| core.handle_request(now, ticket, request)),
+        Input::Frames { from, frames, .. } => {
+            frames.into_iter().for_each(|frame| core.handle_frame(now, from, frame))
+        }
+        Input::PeerDown(peer) => core.handle_peer_down(now, peer),
+        Input::Done(done) => core.handle_done(now, done),
+        Input::Pin(to) => drop(to.send(core.pin_files())),
+        Input::HandOver => core.hand_over(),
+        Input::Exit => return ControlFlow::Break(()),
+    }
+    ControlFlow::Continue(())
 }

@@ -52,6 +52,10 @@ impl Inbox {
         inputs.append(&mut state.inputs);
     }
 
+    pub fn is_filled(&self) -> bool {
+        !self.lock().inputs.is_empty()
+    }
+
     pub fn poll_filled(&self, cx: &Context<'_>) -> Poll<()> {
         let mut state = self.lock();
         if !state.inputs.is_empty() {

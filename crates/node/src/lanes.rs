@@ -2,9 +2,11 @@
 
 use crate::inbox::{Inbox, Input};
 use quorate_core::{Job, Lane};
+use quorate_server::Waits;
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::thread::{Builder, JoinHandle};
+use std::time::Instant;
 
 const LANES: [(Lane, &str); 4] = [
     (Lane::Log, "disk-log"),
@@ -20,12 +22,18 @@ pub struct Lanes {
 }
 
 impl Lanes {
-    pub fn start(inbox: &Arc<Inbox>) -> io::Result<Self> {
+    pub fn start(inbox: &Arc<Inbox>, waits: &Waits) -> io::Result<Self> {
         let mut lanes = Self { queues: Vec::new(), threads: Vec::new() };
         for (lane, name) in LANES {
             let (queue, jobs) = mpsc::channel::<Job>();
-            let inbox = inbox.clone();
-            let work = move || jobs.iter().for_each(|job| inbox.push(Input::Done(job.run())));
+            let (inbox, waits) = (inbox.clone(), waits.clone());
+            let work = move || {
+                for job in jobs {
+                    let began = Instant::now();
+                    inbox.push(Input::Done(job.run()));
+                    waits.record(name, began.elapsed());
+                }
+            };
             lanes.threads.push(Builder::new().name(name.into()).spawn(work)?);
             lanes.queues.push((lane, queue));
         }

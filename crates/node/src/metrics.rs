@@ -25,6 +25,8 @@ pub fn collect(
         reload_failed = u8::from(report.reload_failed), "1 if the last SIGHUP found unusable files.";
         core_steps_total = report.steps, "Turns of the core thread.";
         core_busy_seconds_total = report.busy_seconds, "Time that the core thread spent working.";
+        batch_period_seconds = report.period.as_secs_f64(), "The time between batches, or 0 if requests are sealed as they come.";
+        clients_off_loop = u8::from(report.clients_away), "1 while the loop is so busy that other threads serve the clients.";
         verifier_cached_keys = verifier.cached_keys(), "Keys with tables in the verifier's cache.";
     };
     let why = Metric::new("quorate_unready", "1, with the reason, while /readyz fails.", 1.0);

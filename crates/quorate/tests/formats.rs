@@ -71,7 +71,7 @@ impl Node {
             seed: 1,
             tuning: Tuning::default(),
         };
-        let now = Now { monotonic_ms: 0, wall_ms: STARTED_MS };
+        let now = Now { monotonic_ms: 0, wall_ms: STARTED_MS, micros: 0 };
         let replica =
             Core::open(settings, disk.clone(), Arc::new(BulkVerifier::default()), now).unwrap();
         let mut node = Self { replica, disk, elapsed_ms: 0 };
@@ -85,7 +85,7 @@ impl Node {
     }
 
     fn now(&self) -> Now {
-        Now { monotonic_ms: self.elapsed_ms, wall_ms: STARTED_MS + self.elapsed_ms }
+        Now { monotonic_ms: self.elapsed_ms, wall_ms: STARTED_MS + self.elapsed_ms, micros: 0 }
     }
 
     fn step(&mut self) -> Option<Reply> {

@@ -5,6 +5,7 @@
 //! holds them, and gives them a turn when it can use what they read. Only when it is too busy do they
 //! go *away*, to the runtime's pool of threads, which exist only while they have work.
 
+use crate::Waits;
 use async_task::Runnable;
 use rustix::time::{ClockId, clock_gettime};
 use std::collections::VecDeque;
@@ -31,6 +32,7 @@ pub struct Crew(Arc<Shared>);
 
 struct Shared {
     runtime: Handle,
+    waits: Waits,
     state: Mutex<State>,
 }
 
@@ -39,6 +41,8 @@ struct State {
     ready: VecDeque<Runnable>,
     home: Option<Waker>,
     is_held: bool,
+    /// When the first of the tasks that wait for a turn became ready.
+    held_since: Option<Instant>,
     /// A turn lasts until no task is ready.
     has_turn: bool,
     is_away: bool,
@@ -53,7 +57,11 @@ struct State {
 
 impl Crew {
     pub(crate) fn new() -> Self {
-        let crew = Self(Arc::new(Shared { runtime: Handle::current(), state: Mutex::default() }));
+        let crew = Self(Arc::new(Shared {
+            runtime: Handle::current(),
+            waits: Waits::default(),
+            state: Mutex::default(),
+        }));
         crew.set_threads(std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN));
         crew
     }
@@ -67,6 +75,7 @@ impl Crew {
     pub fn hold(&self, is_held: bool) {
         let mut state = self.lock();
         state.is_held = is_held;
+        state.held_since.take_if(|_| !is_held);
         state.call_home();
     }
 
@@ -75,6 +84,9 @@ impl Crew {
         let mut state = self.lock();
         state.has_turn = !state.is_away && !state.ready.is_empty();
         state.call_home();
+        if let Some(since) = state.held_since.take() {
+            self.0.waits.record("held", since.elapsed());
+        }
         state.has_turn
     }
 
@@ -100,6 +112,11 @@ impl Crew {
         self.lock().is_away
     }
 
+    /// What `/metrics` shows of waits. The backend adds its own.
+    pub fn waits(&self) -> &Waits {
+        &self.0.waits
+    }
+
     pub(crate) fn most_helpers(&self) -> usize {
         self.lock().most_helpers
     }
@@ -108,6 +125,9 @@ impl Crew {
         let crew = self.clone();
         let (runnable, task) = async_task::spawn(task, move |runnable| {
             let mut state = crew.lock();
+            if state.is_held && !state.has_turn && !state.is_away {
+                state.held_since.get_or_insert_with(Instant::now);
+            }
             state.ready.push_back(runnable);
             crew.call(state);
         });

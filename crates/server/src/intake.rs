@@ -37,7 +37,7 @@ pub(crate) struct Intake {
     pub responder: Responder,
     pub limits: ServerLimits,
     pub counters: Counters,
-    crew: Crew,
+    pub crew: Crew,
     node: NodeId,
     verifier: Arc<BulkVerifier>,
     queues: Mutex<Queues>,
@@ -259,7 +259,7 @@ impl Intake {
         })
     }
 
-    fn check(&self, Slice { tickets, requests, scopes, effort, .. }: Slice) {
+    fn check(&self, Slice { tickets, requests, scopes, effort, since, .. }: Slice) {
         let began = Instant::now();
         let (mut verified, mut refused) = (Vec::with_capacity(tickets.len()), Vec::new());
         let mut scopes = scopes.into_iter().peekable();
@@ -277,6 +277,7 @@ impl Intake {
             queues.slice_time =
                 queues.slice_time.mul_f32(1.0 - SMOOTHING) + took.mul_f32(SMOOTHING);
         }
+        self.crew.waits().record("verify", since.elapsed());
         self.responder.respond(refused);
         if !verified.is_empty() {
             self.backend.submit(verified);

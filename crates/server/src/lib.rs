@@ -29,6 +29,7 @@ mod pace;
 mod responder;
 mod room;
 mod ticket;
+mod waits;
 
 pub use access::{Credentials, Security, Tls};
 pub use backend::{Backend, Metric, Pieces, Ticket};
@@ -37,3 +38,4 @@ pub use crew::Crew;
 pub use limits::ServerLimits;
 pub use listener::{Options, Server, SetupError};
 pub use responder::Responder;
+pub use waits::Waits;

@@ -43,6 +43,15 @@ pub struct Now {
     pub monotonic_ms: u64,
     /// This is one vote on what time it is.
     pub wall_ms: Millis,
+    /// Past `monotonic_ms`. Only the host's batching, and its record of waits, are this fine.
+    pub micros: u16,
+}
+
+impl Now {
+    /// The monotonic clock in microseconds.
+    pub fn monotonic_us(self) -> u64 {
+        self.monotonic_ms * 1000 + u64::from(self.micros)
+    }
 }
 
 /// What the node knows during one call. A replica changes none of it.

@@ -138,6 +138,7 @@ impl World {
         Now {
             monotonic_ms: self.now.saturating_add_signed(machine.monotonic_error_ms),
             wall_ms: self.time_of_day().saturating_add_signed(machine.clock_error_ms),
+            micros: 0,
         }
     }
 
@@ -326,7 +327,7 @@ impl World {
                 }
             }
         }
-        machine.step_at = process.replica.rests_until().min(machine.step_at);
+        machine.step_at = 0;
     }
 
     fn step(&mut self, id: NodeId) {

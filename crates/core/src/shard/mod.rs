@@ -11,6 +11,7 @@ use crate::disk::Job;
 use crate::frame::Message;
 use crate::host::Host;
 use crate::stop::unless_damaged;
+use crate::waits::Stopwatch;
 pub(crate) use archive::{Encoded, Encoding};
 use log::Log;
 pub(crate) use log::{holds, position_reaching};
@@ -38,6 +39,9 @@ pub(crate) struct Shard {
     writing: VecDeque<(u64, u64)>,
     reads: VecDeque<Box<Read>>,
     scratch: Vec<u8>,
+    /// When it must next advance. Zero once anything has touched it.
+    deadline: u64,
+    stopwatch: Stopwatch,
 }
 
 impl Deref for Shard {
@@ -49,6 +53,7 @@ impl Deref for Shard {
 
 impl DerefMut for Shard {
     fn deref_mut(&mut self) -> &mut Replica {
+        self.deadline = 0;
         &mut self.replica
     }
 }
@@ -72,7 +77,16 @@ impl Shard {
             writing: VecDeque::new(),
             reads: VecDeque::new(),
             scratch: Vec::new(),
+            deadline: 0,
+            stopwatch: Stopwatch::default(),
         })
+    }
+
+    /// Whether an advance could do anything. Most steps concern only a few of a node's shards.
+    pub fn is_due(&self, host: &Host) -> bool {
+        self.deadline <= host.clock()
+            || self.writing.front().is_some_and(|it| it.0 <= host.disk.store.durable())
+            || host.may_seal && self.leads()
     }
 
     /// See [`Replica::advance`].
@@ -84,12 +98,17 @@ impl Shard {
         for read in self.reads.drain(..self.reads.len().min(READS_PER_STEP)) {
             self.replica.handle_read(archive::read(host, self.replica.group(), *read)?);
         }
+        let now = host.now.monotonic_us();
+        self.stopwatch.before_step(now, &self.replica);
         self.replica.advance(&host.context(), &Log { store, group: self.group() }, budget)?;
-        self.perform(host)
+        self.stopwatch.after_step(now, &self.replica, &mut host.outbox.output.waits);
+        self.perform(host)?;
+        self.deadline = if self.reads.is_empty() { self.replica.next_deadline() } else { 0 };
+        Ok(())
     }
 
     pub fn next_deadline(&self) -> u64 {
-        if self.reads.is_empty() { self.replica.next_deadline() } else { 0 }
+        self.deadline
     }
 
     /// See [`Replica::tick`].
@@ -139,6 +158,7 @@ impl Shard {
 
     /// Drains the replica's output.
     fn perform(&mut self, host: &mut Host) -> Result<(), Stop> {
+        self.deadline = 0;
         let (group, shard) = (self.group(), self.group().shard);
         let output = self.replica.output();
         output.replies.drain(..).for_each(|(caller, answer)| host.reply(caller, answer));

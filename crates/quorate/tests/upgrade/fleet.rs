@@ -79,7 +79,7 @@ impl Fleet {
 
     pub fn now(&self) -> Now {
         let wall_ms = self.recorded.stopped_ms + DOWNTIME_MS + self.elapsed_ms;
-        Now { monotonic_ms: self.elapsed_ms, wall_ms }
+        Now { monotonic_ms: self.elapsed_ms, wall_ms, micros: 0 }
     }
 
     pub fn start(&mut self, id: NodeId) {

@@ -1,0 +1,207 @@
+//! When a busy node seals its batches, and when it syncs.
+//!
+//! A sync or a packet costs about the same whatever it carries. So under load all nodes seal at the
+//! same instants, and each syncs once, when its peers' entries have come. Acknowledgements and
+//! answers leave at once, so a request waits for one batch. A node that has nothing to merge does
+//! not beat, and seals each request as it comes.
+//!
+//! The instants are read from a *beat clock*, which starts at the time of day and jumps forward to
+//! any peer's that is ahead. Nodes therefore agree to within a frame's journey, however wrong their
+//! clocks are. Only waits and costs depend on that, never an answer. All times are in microseconds.
+
+use crate::{Now, Tuning};
+use quorate_protocol::NodeId;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Each crowded batch adds two periods of credit, which time uses up. A node beats while it has over
+/// half of this many: from the eighth crowded batch of a burst, and for as long as half are crowded.
+const MOST_CREDIT: u64 = 32;
+/// Slow syncs lengthen the period up to this.
+const LONGEST_PERIOD: u64 = 16_000;
+/// No frame from another machine's zone comes sooner than this.
+const FAR: u64 = 300;
+/// How often the period is chosen.
+const REVIEW_EVERY: u64 = 500_000;
+
+/// What every frame tells of its sender's beat.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Pulse {
+    clock: u64,
+    /// By that clock, if it beats.
+    next_seal: Option<u64>,
+}
+
+pub(crate) struct Beat {
+    near_period: u64,
+    far_period: u64,
+    period: u64,
+    /// The beat clock, less the monotonic one.
+    shift: u64,
+    /// `None` while it does not beat.
+    next_seal: Option<u64>,
+    credit_until: u64,
+    /// Requests and peers' batches that have come since one was finished.
+    arrivals: u32,
+    /// The leaders that have sent entries on a beat, and when each seals next, by the beat clock.
+    leaders: BTreeMap<NodeId, u64>,
+    /// While entries wait for more to share their sync, the time at which they stop waiting.
+    gathers_until: Option<u64>,
+    syncing_since: Option<u64>,
+    /// A running mean. It includes waiting for a core, so it also grows on a crowded machine.
+    sync_time: u64,
+    /// Since the last review, the least time that each leader's frames took.
+    journeys: BTreeMap<NodeId, u64>,
+    review_at: u64,
+    x_grace: u64,
+    x_free: bool,
+    x_lock: bool,
+}
+
+impl Beat {
+    pub fn new(tuning: &Tuning, now: Now) -> Self {
+        let near_period = tuning.pace_ms * 1000;
+        let x = |name| std::env::var(name).ok().map(|it| it.parse::<u64>().unwrap());
+        Self {
+            near_period,
+            far_period: near_period.min(tuning.far_pace_ms * 1000),
+            period: near_period,
+            shift: now.wall_ms.saturating_sub(now.monotonic_ms).saturating_mul(1000),
+            next_seal: None,
+            credit_until: 0,
+            arrivals: 0,
+            leaders: BTreeMap::new(),
+            gathers_until: None,
+            syncing_since: None,
+            sync_time: 0,
+            journeys: BTreeMap::new(),
+            review_at: 0,
+            x_grace: x("QUORATE_X_GRACE").unwrap_or(50),
+            x_free: x("QUORATE_X_FREE").is_some(),
+            x_lock: x("QUORATE_X_LOCK").is_some(),
+        }
+    }
+
+    fn clock(&self, now: u64) -> u64 {
+        now.saturating_add(self.shift)
+    }
+
+    /// The length of a batch, if it beats.
+    pub fn period(&self) -> Option<u64> {
+        self.next_seal.map(|_| self.period)
+    }
+
+    pub fn next_seal(&self) -> Option<u64> {
+        self.next_seal
+    }
+
+    pub fn next_deadline(&self) -> u64 {
+        self.next_seal.into_iter().chain(self.gathers_until).min().unwrap_or(u64::MAX)
+    }
+
+    pub fn pulse(&self, now: u64) -> Pulse {
+        Pulse { clock: self.clock(now), next_seal: self.next_seal.map(|at| self.clock(at)) }
+    }
+
+    pub fn hear(&mut self, now: u64, from: NodeId, pulse: Pulse, brings_entries: bool) {
+        self.shift = self.shift.max(pulse.clock.saturating_sub(now));
+        if brings_entries {
+            self.count_arrival();
+            self.gather(now + self.period * self.x_grace / 100);
+            if self.x_lock
+                && let Some(at) = &mut self.next_seal
+                && *at < now + self.period / 2
+            {
+                *at = now.min(*at);
+            }
+        }
+        if brings_entries || self.leaders.contains_key(&from) {
+            let journey = self.clock(now) - pulse.clock;
+            let least = self.journeys.entry(from).or_insert(journey);
+            *least = journey.min(*least);
+            match pulse.next_seal {
+                Some(at) => self.leaders.insert(from, at),
+                None => self.leaders.remove(&from),
+            };
+        }
+    }
+
+    /// Counts a request for a shard that is led here.
+    pub fn count_arrival(&mut self) {
+        self.arrivals = self.arrivals.saturating_add(1);
+    }
+
+    /// A batch was synced or answered. It was crowded if it did not come alone, which is never so
+    /// for a client that asks one thing after another.
+    pub fn finish_batch(&mut self, now: u64) {
+        if std::mem::take(&mut self.arrivals) > 1 {
+            let most = now + MOST_CREDIT * self.period;
+            self.credit_until = most.min(self.credit_until.max(now) + 2 * self.period);
+        }
+    }
+
+    /// Whether the step at `now` may seal.
+    pub fn strike(&mut self, now: u64) -> bool {
+        if self.next_seal.is_some_and(|at| now < at) {
+            return false;
+        }
+        if self.next_seal.is_some() {
+            // Its own entries can wait longer than a peer's, whose journey is still ahead of them.
+            self.gather(now + self.period * 3 / 4);
+        }
+        self.review(now);
+        let beats = self.period > 0 && self.credit_until > now + MOST_CREDIT / 2 * self.period;
+        let last = self.next_seal;
+        self.next_seal = beats.then(|| now + self.period - self.clock(now) % self.period);
+        if (self.x_free || self.x_lock) && beats {
+            self.next_seal = Some((last.unwrap_or(now) + self.period).max(now + 1));
+        }
+        true
+    }
+
+    fn gather(&mut self, until: u64) {
+        self.gathers_until = Some(self.gathers_until.map_or(until, |sooner| sooner.min(until)));
+    }
+
+    /// Whether to write what is staged, and not to wait for entries that are due.
+    pub fn may_write(&mut self, now: u64) -> bool {
+        let Some(until) = self.gathers_until else { return true };
+        let soon = self.clock(now).saturating_add(self.period / 4);
+        if now >= until {
+            // A leader that had nothing to send, or has died, is not waited for again.
+            self.leaders.retain(|_, seals_at| *seals_at > soon);
+        }
+        let seals_soon = self.next_seal.is_some_and(|at| self.clock(at) <= soon) && now < until;
+        let is_whole = !seals_soon && self.leaders.values().all(|seals_at| *seals_at > soon);
+        self.gathers_until.take_if(|_| is_whole).is_some()
+    }
+
+    pub fn begin_sync(&mut self, now: u64) {
+        self.syncing_since = Some(now);
+    }
+
+    pub fn finish_sync(&mut self, now: u64) {
+        if let Some(since) = self.syncing_since.take() {
+            // One stall says little about the next sync.
+            let took = now.saturating_sub(since).min(3 * self.period);
+            self.sync_time = (self.sync_time * 63 + took) / 64;
+        }
+        self.finish_batch(now);
+    }
+
+    /// Where peers are far, their round trip takes the time that batching could have had. And a
+    /// period that is shorter than a sync gains nothing. Doubling keeps all nodes' instants nested.
+    fn review(&mut self, now: u64) {
+        if now < self.review_at {
+            return;
+        }
+        self.review_at = now + REVIEW_EVERY;
+        let journeys = std::mem::take(&mut self.journeys);
+        let far = journeys.values().filter(|least| **least >= FAR).count();
+        let is_far = far > 0 && 2 * far >= journeys.len();
+        self.period = if is_far { self.far_period } else { self.near_period };
+        while self.period < self.sync_time && (1..=LONGEST_PERIOD / 2).contains(&self.period) {
+            self.period *= 2;
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Where a leader's batches wait, so that a tail can be explained.
+//!
+//! It watches a replica from outside, once in each step that advances it, and so costs nothing for
+//! each request.
+
+use quorate_consensus::Index;
+use quorate_protocol::ShardId;
+use quorate_shard::Replica;
+use std::collections::VecDeque;
+
+/// One stage of one batch.
+#[derive(Debug, Clone, Copy)]
+pub struct Wait {
+    pub shard: ShardId,
+    /// `queued` until it is sealed, by its oldest request; `commit` from then until a quorum has it on
+    /// disk; `gate` for as long as any answer waits for the witnesses.
+    pub stage: &'static str,
+    pub micros: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Stopwatch {
+    queued_since: Option<u64>,
+    /// The last entry of each batch that is not yet committed, and when it was sealed.
+    sealed: VecDeque<(Index, u64)>,
+    last_index: Index,
+    gated_since: Option<u64>,
+}
+
+impl Stopwatch {
+    pub fn before_step(&mut self, now: u64, replica: &Replica) {
+        self.last_index = replica.raft().last_index();
+        if replica.wants_to_seal() {
+            self.queued_since.get_or_insert(now);
+        }
+    }
+
+    pub fn after_step(&mut self, now: u64, replica: &Replica, waits: &mut Vec<Wait>) {
+        if !replica.leads() {
+            return *self = Self::default();
+        }
+        let (shard, raft) = (replica.group().shard, replica.raft());
+        let mut record = |stage, since: Option<u64>| {
+            waits.extend(since.map(|since| Wait {
+                shard,
+                stage,
+                micros: now.saturating_sub(since),
+            }))
+        };
+        record("queued", self.queued_since.take_if(|_| !replica.wants_to_seal()));
+        if raft.last_index() > self.last_index {
+            self.sealed.push_back((raft.last_index(), now));
+        }
+        while let Some((_, since)) = self.sealed.pop_front_if(|it| it.0 <= raft.commit_index()) {
+            record("commit", Some(since));
+        }
+        record("gate", self.gated_since.take_if(|_| replica.held() == 0));
+        if replica.held() > 0 {
+            self.gated_since.get_or_insert(now);
+        }
+    }
+}
