@@ -323,10 +323,17 @@ impl Epoch {
     }
 
     pub fn seat_of(&self, key: &PublicKey) -> Option<Seat> {
+        self.likely_seats(key).find(|seat| self.members()[usize::from(*seat)].key == *key)
+    }
+
+    fn likely_seats(&self, key: &PublicKey) -> impl Iterator<Item = Seat> {
         let wanted = tag(key);
-        let mut likely =
-            (0..).zip(&self.seat_tags).filter(|(_, tag)| **tag == wanted).map(|(seat, _)| seat);
-        likely.find(|seat: &Seat| self.members()[usize::from(*seat)].key == *key)
+        (0..).zip(&self.seat_tags).filter(move |(_, tag)| **tag == wanted).map(|(seat, _)| seat)
+    }
+
+    /// The member who probably has this key, found without reading any.
+    pub fn likely_member(&self, key: &PublicKey) -> Option<&Member> {
+        self.likely_seats(key).next().map(|seat| &self.members()[usize::from(seat)])
     }
 
     pub fn seat_tags(&self) -> &[u16] {

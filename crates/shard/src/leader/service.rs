@@ -184,10 +184,7 @@ impl Service {
         }
         let requests = self.queue.next_batch();
         draft.reserve(requests.len());
-        shard.state.warm(requests.clone().filter_map(|request| match request {
-            Request::Vote(vote) => Some(vote),
-            _ => None,
-        }));
+        shard.state.warm(requests.clone());
         let sign = |message: &[u8]| Receipt::new(&cx.settings.key, message);
         let prepared = Vec::from_iter(requests.map(|it| shard.state.prepare(it, &mut draft, sign)));
         let barrier = match self.has_internal_due || !draft.is_empty() {

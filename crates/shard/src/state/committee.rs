@@ -60,7 +60,9 @@ impl Committee {
     }
 
     fn place_of(&self, number: EpochNumber) -> Option<usize> {
-        self.epochs.binary_search_by_key(&number, |pinned| pinned.number).ok()
+        let live =
+            self.epochs.len().checked_sub(1).filter(|live| self.epochs[*live].number == number);
+        live.or_else(|| self.epochs.binary_search_by_key(&number, |pinned| pinned.number).ok())
     }
 
     pub fn epochs(&self) -> impl Iterator<Item = &Arc<Epoch>> {

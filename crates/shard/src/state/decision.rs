@@ -10,7 +10,6 @@ use quorate_protocol::{
     Choice, Epoch, EpochNumber, Id, Millis, Name, Open, Quorum, Refusal, Reply, Seat, Signed, Vote,
     Weight,
 };
-use std::hint::black_box;
 
 /// Three cache lines, of which a vote touches the first two.
 #[derive(Clone)]
@@ -276,28 +275,5 @@ impl ShardState {
         let decision = self.decisions.remove(place);
         self.committee_mut(decision.slot).pinned_mut(decision.epoch).holders -= 1;
         decision
-    }
-
-    /// Loads what [`ShardState::prepare`] will need for these votes into the processor's cache.
-    ///
-    /// A vote is mostly a chain of waits for memory. Each loop takes one link of that chain for all
-    /// the votes, so that the waits overlap. This changes no result.
-    pub fn warm<'a>(&self, votes: impl Iterator<Item = &'a Vote>) {
-        let places = Vec::from_iter(votes.filter_map(|vote| self.decisions.likely_place(&vote.id)));
-        self.warm_decisions(places.iter().copied());
-        for place in places {
-            let captured = self.captured_by(&self.decisions[place]);
-            let name = captured.committee().as_str().len();
-            black_box((captured.hash().0[0], name, captured.seat_tags().first().copied()));
-        }
-    }
-
-    pub(super) fn warm_effects(&self, votes: &[VoteEffect]) {
-        self.warm_decisions(votes.iter().filter_map(|vote| self.decisions.find(vote.decision)));
-    }
-
-    fn warm_decisions(&self, places: impl Iterator<Item = Place>) {
-        let each_line = |it: &Decision| it.epoch ^ it.votes.as_bytes().len() as u64 ^ it.serial.0;
-        black_box(places.fold(0, |sum, place| sum ^ each_line(&self.decisions[place])));
     }
 }

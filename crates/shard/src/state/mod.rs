@@ -43,6 +43,7 @@ mod stored;
 mod time_lock;
 mod v1;
 mod votes;
+mod warm;
 
 pub use answer::{Answering, Gated};
 pub use batch::Draft;
@@ -302,7 +303,7 @@ impl ShardState {
         self.saved.ledger.enter(entry);
         let times = Times { before_ms: self.saved.time_ms, clocks };
         self.advance_time(clocks.reached_ms);
-        self.warm_effects(&votes);
+        self.warm_effects(&votes, &opens);
         for vote in votes {
             let counted = self.apply_vote(entry.index, vote);
             if let Some(answers) = &mut answers {
