@@ -3,9 +3,8 @@
 use crate::beat::Pulse;
 use crate::repair::RepairMessage;
 use crate::rewind::Numbering;
-use bytes::Bytes;
 use quorate_consensus::message::{Body, Content};
-use quorate_protocol::{Answer, NodeId, Unknown, Verified};
+use quorate_protocol::{Answer, NodeId, Reply, Request, Unknown, Verified};
 pub(crate) use quorate_shard::Vitals;
 use quorate_shard::{Group, StateHash};
 use serde::{Deserialize, Serialize};
@@ -46,8 +45,9 @@ impl Frame {
         })
     }
 
-    pub fn decode(bytes: Bytes) -> Result<Self, FrameError> {
-        Ok(postcard::from_bytes(&bytes)?)
+    /// Entries are copied out, so that a small one which a replica keeps pins no large buffer.
+    pub fn decode(bytes: impl AsRef<[u8]>) -> Result<Self, FrameError> {
+        Ok(postcard::from_bytes(bytes.as_ref())?)
     }
 }
 
@@ -74,6 +74,18 @@ pub(crate) enum Message {
     Ping,
     Pong,
     Repair(Box<RepairMessage>),
+}
+
+impl Message {
+    /// No less than its encoding. Votes and their answers are too many to measure one by one.
+    pub fn size(&self) -> usize {
+        match self {
+            Self::Call { call: Call::Request(it), .. } if matches!(**it, Request::Vote(_)) => 320,
+            Self::Call { call: Call::Answer(Ok(Reply::Voted(_))), .. } => 64,
+            _ => postcard::serialize_with_flavor(self, postcard::ser_flavors::Size::default())
+                .expect("messages serialise"),
+        }
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

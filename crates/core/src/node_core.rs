@@ -230,7 +230,7 @@ impl Core {
         if let Err(refusal) = host.settings.stand_ins.check(&pending.request) {
             return host.reply(pending.caller, Err(refusal.into()));
         }
-        match pending.request.route(host.settings.charter.shards) {
+        match router.route(&pending.request, host.settings.charter.shards) {
             Route::Shard(shard) if shard < host.settings.charter.shards => {
                 let routed = router.len();
                 router.dispatch(host, shards, shard, pending);

@@ -30,10 +30,8 @@ pub(crate) struct Outbox {
 
 impl Outbox {
     pub fn send(&mut self, to: NodeId, message: Message) {
-        let size =
-            postcard::serialize_with_flavor(&message, postcard::ser_flavors::Size::default());
         let (bytes, messages) = self.filling.entry(to).or_default();
-        *bytes += size.expect("messages serialise");
+        *bytes += message.size();
         messages.push(message);
         if *bytes >= FULL_FRAME_BYTES {
             *bytes = 0;

@@ -9,7 +9,7 @@ use crate::frame::Call;
 use crate::host::{Host, Origin, Pending};
 use crate::shard::Shard;
 use foldhash::fast::FixedState;
-use quorate_protocol::{Answer, NodeId, Request, ShardId, Unknown};
+use quorate_protocol::{Answer, Name, NodeId, Request, Route, ShardId, Unknown};
 use std::collections::{BTreeMap, HashMap};
 
 /// Requests that wait for a leader or for its answer. Past this, only governance is taken.
@@ -22,12 +22,17 @@ const GUESS_EVERY_MS: u64 = 25;
 /// than an election, because a read of the witnesses costs a message to every node.
 const FALLBACK_AFTER_MS: u64 = 900;
 
+/// Few enough to stay in the CPU's cache, and for names that were made to collide to cost little.
+const MAX_REMEMBERED_NAMES: usize = 1792;
+
 pub(crate) type Shards = BTreeMap<ShardId, Shard>;
 
 pub(crate) struct Router {
     ways: BTreeMap<ShardId, Way>,
     sent: HashMap<u64, Routed, FixedState>,
     waiting: usize,
+    /// Saves hashing the names of busy committees for each vote.
+    shards_of: HashMap<Name, ShardId, FixedState>,
     /// Starts at random, so that an answer meant for an earlier start matches nothing.
     next_id: u64,
     /// Reads of epochs whose shard does not answer, for the witnesses to serve.
@@ -61,6 +66,7 @@ impl Router {
             ways: BTreeMap::new(),
             sent: HashMap::default(),
             waiting: 0,
+            shards_of: HashMap::default(),
             next_id: first_id,
             stranded: Vec::new(),
         }
@@ -68,6 +74,17 @@ impl Router {
 
     pub fn len(&self) -> usize {
         self.sent.len() + self.waiting
+    }
+
+    pub fn route(&mut self, request: &Request, shards: u32) -> Route {
+        let Request::Vote(vote) = request else { return request.route(shards) };
+        if let Some(shard) = self.shards_of.get(&vote.committee) {
+            return Route::Shard(*shard);
+        }
+        if self.shards_of.len() == MAX_REMEMBERED_NAMES {
+            self.shards_of.clear();
+        }
+        Route::Shard(*self.shards_of.entry(vote.committee).or_insert(vote.committee.shard(shards)))
     }
 
     pub fn dispatch(

@@ -5,7 +5,6 @@ use crate::inbox::{Inbox, Input};
 use crate::known_peers::KnownPeers;
 use crate::readiness::{Moment, Sample};
 use crate::{metrics, transport};
-use bytes::Bytes;
 use quorate_core::{Frame, MAX_FRAME_BYTES};
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::{NodeId, Request, Response, Unknown, Verified};
@@ -134,7 +133,7 @@ impl transport::Host for Node {
         frame.encode(to);
     }
 
-    fn decode(bytes: Bytes) -> std::io::Result<Frame> {
+    fn decode(bytes: &[u8]) -> std::io::Result<Frame> {
         Frame::decode(bytes).map_err(std::io::Error::other)
     }
 

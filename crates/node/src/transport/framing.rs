@@ -1,7 +1,6 @@
 //! The byte stream: each frame follows its length in four bytes. Two lengths are signals instead.
 
 use super::Host;
-use bytes::Bytes;
 use std::io;
 
 /// Asks the other end to send anything at all.
@@ -43,8 +42,7 @@ pub(super) fn parse<H: Host>(buffer: &[u8]) -> io::Result<Parsed<H::Frame>> {
             return Err(io::Error::other(format!("a frame of {length} bytes is too large")));
         }
         let Some((frame, after)) = after.split_at_checked(length) else { break };
-        // A copy, so that a small entry which the replica keeps does not pin a large buffer.
-        frames.push(H::decode(Bytes::copy_from_slice(frame))?);
+        frames.push(H::decode(frame)?);
         rest = after;
     }
     Ok(Parsed { frames, pinged, bytes: buffer.len() - rest.len() })

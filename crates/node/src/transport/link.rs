@@ -21,7 +21,8 @@ use tracing::{debug, info, warn};
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 const MIN_READ_BYTES: usize = 2 << 10;
 /// A buffer that grew beyond this is given back once it is empty.
-const KEPT_BUFFER_BYTES: usize = 64 << 10;
+const KEPT_BUFFER_BYTES: usize = 256 << 10;
+const PIECE_BYTES: usize = 64 << 10;
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(200);
 /// The pause after a refusal, which only a change of roster will lift.
@@ -282,8 +283,12 @@ impl<H: Host> Connection<H> {
         let mut unanswered_since = None;
         let mut awaiting_pong = false;
         let mut alarm = std::pin::pin!(sleep_until(Instant::now() + IDLE_AFTER));
+        // Changes places with the queue, so that neither is allocated again.
+        let mut bytes = Vec::new();
         loop {
-            let mut bytes = tokio::select! {
+            bytes.clear();
+            bytes.shrink_to(KEPT_BUFFER_BYTES);
+            tokio::select! {
                 biased;
                 () = retire.notified() => return Ok(()),
                 () = &mut alarm => {
@@ -294,9 +299,9 @@ impl<H: Host> Connection<H> {
                     }
                     return if awaiting_pong { Err(timed_out("answer a ping")) } else { Ok(()) };
                 }
-                () = self.pinged.notified() => PONG.to_vec(),
-                () = self.state.has_frames() => std::mem::take(&mut *self.state.queue()),
-            };
+                () = self.pinged.notified() => bytes.extend(PONG),
+                () = self.state.has_frames() => std::mem::swap(&mut bytes, &mut *self.state.queue()),
+            }
             let now = Instant::now();
             if self.heard.swap(false, Relaxed) {
                 (unanswered_since, awaiting_pong) = (None, false);
@@ -314,7 +319,7 @@ impl<H: Host> Connection<H> {
 
     async fn write_all(&self, writer: &mut WriteHalf<Box<Stream>>, bytes: &[u8]) -> io::Result<()> {
         // Patience is for each piece, so that a slow line is not mistaken for a dead one.
-        for piece in bytes.chunks(KEPT_BUFFER_BYTES) {
+        for piece in bytes.chunks(PIECE_BYTES) {
             let write = async {
                 writer.write_all(piece).await?;
                 writer.flush().await

@@ -18,7 +18,6 @@ mod tests;
 mod version;
 
 use crate::known_peers::{Admitted, KnownPeers, PeerList};
-use bytes::Bytes;
 use handshake::{Caller, Identity, Rejection};
 use link::Link;
 use peers::Peers;
@@ -48,7 +47,7 @@ pub trait Host: Send + Sync + 'static {
     const MAX_FRAME_BYTES: usize;
 
     fn encode(frame: &Self::Frame, to: &mut Vec<u8>);
-    fn decode(bytes: Bytes) -> std::io::Result<Self::Frame>;
+    fn decode(bytes: &[u8]) -> std::io::Result<Self::Frame>;
 
     /// Takes frames that were `bytes` long together. The peer is not read until this returns.
     fn deliver(

@@ -1,4 +1,5 @@
 use super::*;
+use bytes::Bytes;
 
 const NETWORK: Hash = Hash([7; 32]);
 
@@ -18,8 +19,8 @@ impl Host for Recorder {
         to.extend_from_slice(frame);
     }
 
-    fn decode(bytes: Bytes) -> std::io::Result<Bytes> {
-        Ok(bytes)
+    fn decode(bytes: &[u8]) -> std::io::Result<Bytes> {
+        Ok(Bytes::copy_from_slice(bytes))
     }
 
     async fn deliver(&self, from: NodeId, frames: Vec<Bytes>, _: usize) {
