@@ -13,11 +13,13 @@ import quorate
 from quorate import (
     Client,
     Cluster,
+    Guardian,
     Invalid,
     Member,
     NotFound,
     Position,
     PrivateKey,
+    RecoveryQuorum,
     Refused,
     Stale,
     StillOpen,
@@ -40,6 +42,31 @@ def test_a_decision_ends_in_each_way(committee, alice, bob, carol):
     with pytest.raises(Refused) as late:
         approved.approve(carol)
     assert late.value.code == "decision_ended"
+
+
+def test_a_takeover_is_vetoed_and_guardians_recover(client, name, config, alice, bob, carol):
+    notary, heir = PrivateKey.generate(), PrivateKey.generate()
+    guardians = [Guardian("notary", notary.public_key)]
+    locked = config.safeguarded(rotation_delay=timedelta(days=1))
+    vault = client.found(name, locked, [alice, bob, carol])
+    takeover = vault.propose(vault.epoch.successor(config.changed(remove=["carol"])), alice)
+    takeover.approve(alice)
+    assert takeover.approve(bob).lock.approved_ms
+    with pytest.raises(Refused, match="already_approved"):
+        takeover.withdraw(alice)
+    assert [takeover.veto(key).outcome for key in (bob, carol)] == ["open", "vetoed"]
+
+    delay = timedelta(milliseconds=300)
+    guarded = config.safeguarded(recovery=RecoveryQuorum.of(guardians, threshold=1, delay=delay))
+    estate = client.found(f"{name}.estate", guarded, [alice, bob, carol, notary])
+    heirs = quorate.Config.of([Member.voter("heir", heir.public_key)], threshold=1)
+    recovery = estate.propose(estate.epoch.successor(heirs), notary)
+    for key in (notary, heir):
+        recovery.approve(key)
+    assert recovery.wait(30).outcome == "executed"
+    chain = quorate.from_json(quorate.to_json(estate.chain(times=True)), quorate.Chain)
+    assert quorate.verify_chain(chain, client.trust).head.config == heirs
+    assert chain.links[1].activated_ms >= chain.links[0].activated_ms + 300
 
 
 def test_a_decision_is_judged_by_the_epoch_that_it_captured(client, committee, rotate, alice, bob):

@@ -34,6 +34,7 @@ def load(name):
 
 MESSAGES, SIGNATURES = load("messages"), load("signatures")
 CHAINS, CERTIFICATES, ROSTERS = load("chains"), load("certificates"), load("rosters")
+SAFEGUARDS = load("safeguards")
 
 
 def each(cases):
@@ -68,7 +69,7 @@ def assert_signs(vector, message):
 
 
 def test_epoch_hashes():
-    for vector in MESSAGES["epochs"]:
+    for vector in MESSAGES["epochs"] + SAFEGUARDS["epochs"]:
         assert parse(vector["epoch"], Epoch).hash == vector["hash"]
 
 
@@ -113,13 +114,13 @@ def test_signature(case):
         check_signature(case["key"], bytes.fromhex(case["message"]), case["signature"])
 
 
-@each(load("invalid-epochs")["cases"])
+@each(load("invalid-epochs")["cases"] + SAFEGUARDS["invalid_epochs"])
 def test_invalid_epoch(case):
     with pytest.raises(Invalid):
         parse(case["epoch"], Epoch)
 
 
-@each(CHAINS["cases"])
+@each(CHAINS["cases"] + SAFEGUARDS["cases"])
 def test_chain(case):
     trust, chain = parse(CHAINS["trust"], Trust), parse(case["chain"], Chain)
     trusted = case["trusted"] and parse(case["trusted"], Epoch)
@@ -227,9 +228,10 @@ def test_no_value_of_a_roster_can_be_changed():
             trust.extended(parse(copy, RosterHistory))
 
 
-def test_no_value_of_a_chain_can_be_changed():
+@each([CHAINS["cases"][0], SAFEGUARDS["cases"][0]])
+def test_no_value_of_a_chain_can_be_changed(case):
     trust = parse(CHAINS["trust"], Trust)
-    for copy in spoiled(CHAINS["cases"][0]["chain"]):
+    for copy in spoiled(case["chain"]):
         with pytest.raises(Invalid):
             quorate.verify_chain(parse(copy, Chain), trust)
 

@@ -7,11 +7,12 @@ use curve25519_dalek::constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION};
 use curve25519_dalek::{Scalar, scalar::clamp_integer};
 use quorate_crypto::{Algorithm, BulkVerifier, Hash, PublicKey, SecretKey, Signature};
 use quorate_protocol::fleet::{Charter, Node, Order, RosterHistory, RosterReceipt, SignedOrder};
-use quorate_protocol::proof::{Certificate, Chain, Trust};
+use quorate_protocol::ledger::{Head, Record};
+use quorate_protocol::proof::{Certificate, Chain, TimeReceipt, Trust};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
-    Choice, Config, Endorsement, Epoch, Limits, Link, Member, Name, Nonce, Open, Payload, Proposal,
-    Signed, Subject, Terms, Vote,
+    Choice, Config, Endorsement, Epoch, Guardian, Limits, Link, Member, Name, Nonce, Open, Payload,
+    Proposal, RecoveryQuorum, Safeguards, Signed, Subject, Terms, Vote, Wait,
 };
 use serde_json::{Value, json};
 use sha2::{Digest, Sha512};
@@ -616,4 +617,174 @@ fn rosters() {
     });
     let cases = [&valid[..], &invalid].concat();
     check("rosters.json", json!({"hashes": true_one.hashes(), "cases": cases}));
+}
+
+const DAY_MS: u64 = 86_400_000;
+
+/// Alice, Bob and Carol, with a lock of a day. Two of three guardians recover it in a week.
+fn safeguarded() -> Epoch {
+    let guardian = |who: &str| Guardian { name: name(who), key: key(who).public_key() };
+    let guardians = ["notary", "insurer", "heir"].map(guardian).to_vec();
+    let recovery = Some(RecoveryQuorum { guardians, threshold: 2, delay_ms: 7 * DAY_MS });
+    let safeguards = Some(Safeguards { rotation_delay_ms: DAY_MS, veto_threshold: 2, recovery });
+    let config = Config { safeguards, ..config(&[("alice", 1), ("bob", 1), ("carol", 1)], 2) };
+    Epoch::first(trust().network, name("vault"), config).unwrap()
+}
+
+/// `link`, activated `span_ms` after it was approved, with vetoes by `vetoers`.
+fn waited(link: &Link, span_ms: u64, vetoers: &[&str]) -> Link {
+    let Link::Rotation { proposal, approvals, .. } = link.clone() else { panic!("a genesis") };
+    let (parent, id) = (proposal.body.next.parent(), proposal.body.id());
+    let vetoes =
+        endorse(vetoers, &Vote::message_for(Subject::Proposal, &parent, &id, Choice::Veto));
+    let wait = Some(Wait { approved_ms: OPENED_MS, vetoes });
+    Link::Rotation { proposal, approvals, wait, activated_ms: Some(OPENED_MS + span_ms) }
+}
+
+/// With a time receipt by `node` for each page of `size` links.
+fn dated_chain(links: &[&Link], size: usize, node: &str) -> Chain {
+    let mut chain = chain(links, "node");
+    let receipt = |page: &[Arc<Link>]| TimeReceipt {
+        first: page[0].epoch().number(),
+        last: page[page.len() - 1].epoch().number(),
+        receipt: Endorsement::new(&key(node), &TimeReceipt::message(page)),
+    };
+    chain.time_receipts = chain.links.chunks(size).map(receipt).collect();
+    chain
+}
+
+fn chains_with_safeguards() -> Vec<Value> {
+    let first = &safeguarded();
+    let founders = ["alice", "bob", "carol", "notary", "insurer", "heir"];
+    let undated = &genesis(first, &founders);
+    let one = &*Arc::new(undated.clone()).dated(Some(OPENED_MS - DAY_MS));
+    let next = |config| first.successor(config).unwrap();
+    let by_vote = |config| rotation(&next(config), "alice", &["alice", "bob"]);
+    let evict = &by_vote(config(&[("alice", 1), ("bob", 1)], 1));
+    let frozen = Config { frozen: true, ..first.config().clone() };
+    let freeze = &by_vote(frozen.clone());
+    let recover = |proposer, approvers: &[&str]| {
+        rotation(&next(config(&[("dana", 1)], 1)), proposer, &[approvers, &["dana"]].concat())
+    };
+    let recovery = &recover("notary", &["notary", "heir"]);
+    let mut more_guardians = first.config().clone();
+    let added = Guardian { name: name("dana"), key: key("dana").public_key() };
+    more_guardians.safeguards.as_mut().unwrap().recovery.as_mut().unwrap().guardians.push(added);
+    let enrol = |approvers| {
+        waited(&rotation(&next(more_guardians.clone()), "alice", approvers), DAY_MS, &[])
+    };
+    let served = |link: &Link| dated_chain(&[one, link], 2, "node");
+    let honest = &waited(evict, DAY_MS, &["carol"]);
+    let edited =
+        |link: &Link, original: &Link| Chain { links: served(link).links, ..served(original) };
+    let mut forged = honest.clone();
+    if let Link::Rotation { wait: Some(wait), .. } = &mut forged {
+        wait.vetoes[0].signature = key("carol").sign(b"other");
+    }
+    let with_receipts = |places: &[usize]| {
+        let chain = dated_chain(&[one, honest], 1, "node");
+        Chain { time_receipts: places.iter().map(|at| chain.time_receipts[*at]).collect(), ..chain }
+    };
+    let timeless = Arc::new(honest.clone()).dated(None);
+    let valid = [
+        ("a rotation that waited, with too few vetoes", served(honest)),
+        ("a genesis with guardians, and no time", chain(&[undated], "node")),
+        ("a link with no time among those with one", dated_chain(&[undated, honest], 2, "node")),
+        ("two pages", with_receipts(&[0, 1])),
+        ("one veto twice", served(&waited(evict, DAY_MS, &["carol", "carol"]))),
+        ("vetoes by guardians", served(&waited(evict, DAY_MS, &["notary", "heir"]))),
+        ("a freeze at once", served(freeze)),
+        ("a recovery", served(&waited(recovery, 7 * DAY_MS, &["bob"]))),
+        ("an added guardian has consented", served(&enrol(&["alice", "bob", "dana"]))),
+    ];
+    let long = |link: &Link| served(&waited(link, 7 * DAY_MS, &[]));
+    let invalid = [
+        (
+            "a guardian has not signed the genesis",
+            chain(&[&genesis(first, &founders[..5])], "node"),
+        ),
+        ("a rotation with no wait", served(evict)),
+        ("a rotation a millisecond early", served(&waited(evict, DAY_MS - 1, &[]))),
+        ("a wait with no end", served(&timeless)),
+        ("a rotation despite a veto", served(&waited(evict, DAY_MS, &["bob", "carol"]))),
+        ("a forged veto", served(&forged)),
+        ("a veto taken out", edited(honest, &waited(evict, DAY_MS, &["carol", "bob"]))),
+        ("a time moved", edited(honest, &waited(evict, 1, &["carol"]))),
+        ("times with no receipt", with_receipts(&[])),
+        ("the first page's times have no receipt", with_receipts(&[1])),
+        ("the last page's times have no receipt", with_receipts(&[0])),
+        ("a time receipt twice", with_receipts(&[0, 0, 1])),
+        ("times on a stranger's word", dated_chain(&[one, honest], 2, "mallory")),
+        ("a freeze that changes more", served(&by_vote(Config { threshold: 1, ..frozen.clone() }))),
+        ("a freeze that claims a wait", served(&waited(freeze, DAY_MS, &[]))),
+        (
+            "a freeze at once by guardians",
+            served(&rotation(&next(frozen), "heir", &["heir", "notary", "alice", "bob"])),
+        ),
+        ("a recovery after only the rotation delay", served(&waited(recovery, DAY_MS, &[]))),
+        ("a recovery despite a veto", served(&waited(recovery, 7 * DAY_MS, &["alice", "bob"]))),
+        ("a recovery by one guardian, twice", long(&recover("notary", &["notary", "notary"]))),
+        ("a recovery approved by members", long(&recover("notary", &["alice", "bob"]))),
+        ("a rotation approved by guardians", long(&recover("alice", &["notary", "heir"]))),
+        ("an added guardian has not consented", served(&enrol(&["alice", "bob"]))),
+    ];
+    let cases = valid.map(|it| (it, true)).into_iter().chain(invalid.map(|it| (it, false)));
+    Vec::from_iter(cases.map(|((what, chain), valid)| {
+        assert_eq!(chain.verify(&trust(), None).is_ok(), valid, "{what}");
+        json!({"what": what, "chain": chain, "trusted": null, "valid": valid})
+    }))
+}
+
+#[test]
+fn safeguards() {
+    let first = safeguarded();
+    let lock = Safeguards { rotation_delay_ms: 5000, veto_threshold: 1, recovery: None };
+    let config = Config { frozen: true, safeguards: Some(lock), ..first.config().clone() };
+    let second = first.successor(config).unwrap();
+    let epochs = [&first, &second].map(|epoch| {
+        json!({"epoch": epoch, "bytes": hex::encode(epoch.canonical_bytes()), "hash": epoch.hash()})
+    });
+    let invalid = [
+        ("a veto threshold of 0", &first, "/veto_threshold", json!(0)),
+        ("a veto threshold above the total weight", &first, "/veto_threshold", json!(4)),
+        ("nothing to veto", &second, "/rotation_delay_ms", json!(0)),
+        ("a rotation delay over a year", &second, "/rotation_delay_ms", json!(365 * DAY_MS + 1)),
+        ("a recovery delay over a year", &first, "/recovery/delay_ms", json!(365 * DAY_MS + 1)),
+        ("a recovery quicker than a rotation", &first, "/recovery/delay_ms", json!(DAY_MS - 1)),
+        ("no guardians", &first, "/recovery/guardians", json!([])),
+        ("a recovery threshold of 0", &first, "/recovery/threshold", json!(0)),
+        ("a recovery threshold above the guardians", &first, "/recovery/threshold", json!(4)),
+        ("a guardian with a member's name", &first, "/recovery/guardians/0/name", json!("bob")),
+        (
+            "a guardian with a member's key",
+            &first,
+            "/recovery/guardians/0/key",
+            json!(key("bob").public_key()),
+        ),
+        (
+            "one guardian's key twice",
+            &first,
+            "/recovery/guardians/0/key",
+            json!(key("heir").public_key()),
+        ),
+    ]
+    .map(|(what, epoch, field, value)| {
+        let mut epoch = json!(epoch);
+        *epoch["config"]["safeguards"].pointer_mut(field).unwrap() = value;
+        assert!(serde_json::from_value::<Epoch>(epoch.clone()).is_err(), "{what}");
+        json!({"what": what, "epoch": epoch})
+    });
+    let links =
+        [genesis(&first, &["alice"]), waited(&rotation(&second, "bob", &["bob"]), 9, &["carol"])];
+    let records = links.map(|link| {
+        let record = Record::Link(Arc::new(link).dated(Some(OPENED_MS + DAY_MS)));
+        json!({"record": record, "digest": Head::EMPTY.after(&record).digest})
+    });
+    check(
+        "safeguards.json",
+        json!({
+            "epochs": epochs, "invalid_epochs": invalid, "first_records": records,
+            "trust": trust(), "cases": chains_with_safeguards(),
+        }),
+    );
 }

@@ -5,7 +5,7 @@ from .client import Client
 from .cluster import Cluster
 from .committee import Committee
 from .encoding import from_json, shard_of, to_json
-from .epochs import Config, Epoch, Member
+from .epochs import Config, Epoch, Guardian, Member, RecoveryQuorum, Safeguards
 from .errors import (
     CursorExpired,
     Failure,
@@ -58,6 +58,7 @@ __all__ = [
     "Failure",
     "Gap",
     "Genesis",
+    "Guardian",
     "History",
     "Interrupted",
     "Invalid",
@@ -74,11 +75,13 @@ __all__ = [
     "Proposal",
     "ProposalView",
     "QuorateError",
+    "RecoveryQuorum",
     "Refused",
     "Reply",
     "Request",
     "RosterHistory",
     "Rotation",
+    "Safeguards",
     "SignedOpen",
     "SignedProposal",
     "Signer",

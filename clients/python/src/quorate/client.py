@@ -74,7 +74,7 @@ class Client:
         return Genesis.signed(Epoch.first(self.trust.network, name, config), founders)
 
     def found(self, name: str, config: Config, founders: Iterable[Signer]) -> Committee:
-        """Founds a committee. Every member signs, those of weight 0 too."""
+        """Founds a committee. Every member signs, those of weight 0 too, and every guardian."""
         genesis = self.sign_genesis(name, config, founders)
         self.submit(genesis)
         return Committee(self, genesis.epoch)

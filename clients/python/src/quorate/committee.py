@@ -72,15 +72,22 @@ class Committee:
         if not self._reach(number).holds(number, epoch_hash):
             raise Invalid(f"that is not epoch {number} of the verified chain of {self.name}")
 
-    def chain(self) -> Chain:
-        """The whole chain, verified afresh, to hand to an offline verifier."""
-        pages = list(self._pages(1, self.refresh().number))
+    def chain(self, *, times: bool = False) -> Chain:
+        """The whole chain, verified afresh, to hand to an offline verifier.
+
+        With `times`, each link has its `activated_ms`.
+        """
+        pages = list(self._pages(1, self.refresh().number, times))
         links = tuple(link for page in pages for link in page.links)
-        chain = Chain(links, pages[-1].receipt, pages[-1].live)
+        dated = tuple(each for page in pages for each in page.time_receipts)
         roster = self.client.roster
+        # Each page may have come from another node.
+        histories = [roster.history_for(page.receipt) for page in pages]
+        history = max(histories, key=lambda each: len(each.orders) if each else -1)
+        chain = Chain(links, pages[-1].receipt, pages[-1].live, time_receipts=dated)
         verified = verify_chain(chain, roster.trust_for(chain.receipt), genesis=self.genesis)
         self.check_activated(verified.head.number, verified.head.hash)
-        return replace(chain, roster=roster.history_for(chain.receipt))
+        return replace(chain, roster=history)
 
     def open(self, payload: bytes, opener: Signer, *, life: timedelta | None = None) -> Decision:
         """Opens a decision. This is not a vote."""
@@ -201,7 +208,7 @@ class Committee:
         if (epoch.network, epoch.committee, epoch.genesis) != ours:
             raise Invalid(f"the proposed epoch does not continue the chain of {self.name}")
         self.check_activated(epoch.number - 1, epoch.parent)
-        for key in epoch.config.by_key:
+        for key in epoch.config.keys:
             check_enrollable(key)
         return Rotation(self, proposal, epoch.parent)
 
@@ -242,11 +249,12 @@ class Committee:
             raise Invalid(f"the chain of {self.name} does not lead to the trusted epoch")
         return VerifiedChain(chain.head, (*hashes[:-1], *chain.hashes))
 
-    def _pages(self, first: int, last: int) -> Iterator[Chain]:
+    def _pages(self, first: int, last: int, times: bool = False) -> Iterator[Chain]:
         """Fetches each page while the caller verifies the one before."""
 
         def fetch(start: int) -> Chain:
-            return chain_page(self.client.transport, self.name, start, min(last - start + 1, PAGE))
+            limit = min(last - start + 1, PAGE)
+            return chain_page(self.client.transport, self.name, start, limit, times)
 
         page = fetch(first)
         with ThreadPoolExecutor(1) as ahead:

@@ -7,6 +7,7 @@ from datetime import timedelta
 from functools import cached_property
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from .encoding import (
     ZERO_HASH,
@@ -26,6 +27,7 @@ from .errors import Invalid
 MAX_MEMBERS = 1_000
 MAX_WEIGHT = 65_535
 MAX_EXACT_NUMBER = 2**53 - 1
+MAX_DELAY_MS = 365 * 86_400_000
 MILLISECOND = timedelta(milliseconds=1)
 
 
@@ -61,7 +63,57 @@ class Member(Signable, frozen=True):
         return name + key_bytes(self.key) + u64(self.weight) + u64(self.may_open)
 
 
-class Config(Signable, frozen=True, dict=True):
+class Guardian(Signable, frozen=True):
+    name: str
+    key: str
+
+    def __post_init__(self) -> None:
+        check_name(self.name)
+        check_key(self.key)
+
+
+class RecoveryQuorum(Signable, frozen=True):
+    """Keys outside the committee that can replace it, unless its members veto that in time."""
+
+    guardians: tuple[Guardian, ...]
+    threshold: int
+    delay_ms: int
+
+    def __post_init__(self) -> None:
+        if not 1 <= self.threshold <= len(self.guardians) <= MAX_MEMBERS:
+            raise Invalid("the recovery threshold is not from 1 to the number of guardians")
+
+    @classmethod
+    def of(
+        cls, guardians: Iterable[Guardian], *, threshold: int, delay: timedelta = timedelta(days=30)
+    ) -> RecoveryQuorum:
+        return cls(tuple(guardians), threshold, delay // MILLISECOND)
+
+    def encode(self) -> bytes:
+        guardians = [sized(each.name.encode()) + key_bytes(each.key) for each in self.guardians]
+        return listed(guardians) + u64(self.threshold) + u64(self.delay_ms)
+
+
+class Safeguards(Signable, frozen=True):
+    """They govern the proposals that would replace their epoch."""
+
+    rotation_delay_ms: int
+    veto_threshold: int
+    recovery: RecoveryQuorum | None = None
+
+    def __post_init__(self) -> None:
+        longest = self.recovery.delay_ms if self.recovery else self.rotation_delay_ms
+        if not 1 <= longest <= MAX_DELAY_MS:
+            raise Invalid("safeguards need a delay, of 365 days at most")
+        if not 0 <= self.rotation_delay_ms <= longest:
+            raise Invalid("the rotation delay is not from zero to the recovery delay")
+
+    def encode(self) -> bytes:
+        recovery = listed([self.recovery.encode()] if self.recovery else [])
+        return u64(self.rotation_delay_ms) + u64(self.veto_threshold) + recovery
+
+
+class Config(Signable, frozen=True, dict=True, omit_defaults=True):
     """Who signs, and how many must."""
 
     members: tuple[Member, ...]
@@ -69,13 +121,15 @@ class Config(Signable, frozen=True, dict=True):
     rotation_threshold: int
     max_life_ms: int
     frozen: bool
+    safeguards: Safeguards | None = None
 
     def __post_init__(self) -> None:
         count, total = len(self.members), self.total_weight
         if not 1 <= count <= MAX_MEMBERS:
             raise Invalid(f"an epoch has 1 to {MAX_MEMBERS} members")
-        if len(self.by_key) < count or len({member.name for member in self.members}) < count:
-            raise Invalid("two members share a name or a key")
+        names = {each.name for each in self.members} | {each.name for each in self.guardians}
+        if min(len(names), len(self.keys)) < count + len(self.guardians):
+            raise Invalid("two members or guardians share a name or a key")
         if not 1 <= self.threshold <= total:
             raise Invalid(f"the threshold is not from 1 to the total weight, {total}")
         least = _least_rotation_threshold(self.members, self.threshold)
@@ -83,6 +137,8 @@ class Config(Signable, frozen=True, dict=True):
             raise Invalid(f"the rotation threshold is not from {least} to {total}")
         if self.max_life_ms <= 0:
             raise Invalid("the longest life is not above zero")
+        if self.safeguards and not 1 <= self.safeguards.veto_threshold <= total:
+            raise Invalid(f"the veto threshold is not from 1 to the total weight, {total}")
 
     @classmethod
     def of(
@@ -110,7 +166,7 @@ class Config(Signable, frozen=True, dict=True):
         max_life: timedelta | None = None,
         frozen: bool | None = None,
     ) -> Config:
-        """Removes by name, then adds. A rotation threshold that was the least allowed stays so."""
+        """Removes by name, then adds. A threshold that was the default follows the default."""
         removed = set(remove)
         if strangers := removed - {member.name for member in self.members}:
             raise Invalid(f"not members: {sorted(strangers)}")
@@ -121,13 +177,46 @@ class Config(Signable, frozen=True, dict=True):
             rotation_threshold = self.rotation_threshold
             if rotation_threshold == _least_rotation_threshold(self.members, self.threshold):
                 rotation_threshold = _least_rotation_threshold(members, threshold)
+        safeguards = self.safeguards
+        if safeguards and safeguards.veto_threshold == _default_veto_threshold(self.members):
+            safeguards = replace(safeguards, veto_threshold=_default_veto_threshold(members))
         return Config(
             members,
             threshold,
             rotation_threshold,
             self.max_life_ms if max_life is None else max_life // MILLISECOND,
             self.frozen if frozen is None else frozen,
+            safeguards,
         )
+
+    def safeguarded(
+        self,
+        *,
+        rotation_delay: timedelta = timedelta(0),
+        recovery: RecoveryQuorum | None = None,
+        veto_threshold: int | None = None,
+    ) -> Config:
+        """Replaces all safeguards. By default, a veto takes more weight than any one member has."""
+        if not (rotation_delay or recovery) and veto_threshold is None:
+            return replace(self, safeguards=None)
+        if veto_threshold is None:
+            veto_threshold = _default_veto_threshold(self.members)
+        safeguards = Safeguards(rotation_delay // MILLISECOND, veto_threshold, recovery)
+        thresholds = (self.threshold, self.rotation_threshold)
+        return Config(self.members, *thresholds, self.max_life_ms, self.frozen, safeguards)
+
+    @property
+    def recovery(self) -> RecoveryQuorum | None:
+        return self.safeguards.recovery if self.safeguards else None
+
+    @property
+    def guardians(self) -> tuple[Guardian, ...]:
+        return self.recovery.guardians if self.recovery else ()
+
+    @cached_property
+    def keys(self) -> frozenset[str]:
+        """Those of the members and of the guardians."""
+        return frozenset(self.by_key) | {guardian.key for guardian in self.guardians}
 
     @cached_property
     def by_key(self) -> dict[str, Member]:
@@ -142,8 +231,10 @@ class Config(Signable, frozen=True, dict=True):
         return sum(self.by_key[key].weight for key in self.by_key.keys() & keys)
 
     def encode(self) -> bytes:
-        numbers = (self.threshold, self.rotation_threshold, self.max_life_ms, self.frozen)
-        return listed([member.encode() for member in self.members]) + b"".join(map(u64, numbers))
+        flags = self.frozen + (2 if self.safeguards else 0)
+        numbers = (self.threshold, self.rotation_threshold, self.max_life_ms, flags)
+        plain = listed([member.encode() for member in self.members]) + b"".join(map(u64, numbers))
+        return plain + (self.safeguards.encode() if self.safeguards else b"")
 
     def check_new(self) -> None:
         """Raises `Invalid` unless a new epoch may hold this. An old one that does stays valid."""
@@ -200,6 +291,11 @@ class Epoch(Signable, frozen=True, dict=True):
     @property
     def founding_message(self) -> bytes:
         return tag("found") + fixed(self.hash)
+
+
+def _default_veto_threshold(members: Iterable[Member]) -> int:
+    weights = [member.weight for member in members]
+    return min(max(weights, default=0) + 1, sum(weights))
 
 
 def _least_rotation_threshold(members: Iterable[Member], threshold: int) -> int:

@@ -107,6 +107,10 @@ class Rotation(_Item[Proposal, ProposalView]):
     def next(self) -> Epoch:
         return self.request.next
 
+    def veto(self, signer: Signer) -> ProposalView:
+        """Votes to stop a proposal that has to wait, even one that this key approved."""
+        return self._vote("veto", signer)
+
     def parent(self) -> Epoch:
         """The epoch that it would replace, to compare with `next`."""
         return self.committee.epoch_at(self.next.number - 1)

@@ -41,9 +41,16 @@ def all_committees(transport: Transport, key: str | None, partial: bool) -> List
     return Listing([epoch for page in pages for epoch in page.epochs], tuple(sorted(unreachable)))
 
 
-def chain_page(transport: Transport, name: str, first: int, limit: int) -> Chain:
+def chain_page(
+    transport: Transport, name: str, first: int, limit: int, times: bool = False
+) -> Chain:
     """Unverified, but numbered as asked."""
-    page = transport.get(f"/committees/{name}/chain", Chain, 0, **{"from": first, "limit": limit})
+    query: dict[str, int | str | None] = {
+        "from": first,
+        "limit": limit,
+        "times": "true" if times else None,
+    }
+    page = transport.get(f"/committees/{name}/chain", Chain, 0, **query)
     numbers = [link.epoch.number for link in page.links]
     if not numbers or numbers != list(range(first, first + min(len(numbers), limit))):
         raise Invalid(f"the answer is not the chain of {name} from epoch {first}")

@@ -26,6 +26,7 @@ from .encoding import (
     digest,
     fixed,
     key_bytes,
+    listed,
     sized,
     tag,
     u64,
@@ -37,14 +38,14 @@ from .keys import Signer, signature_by
 MAX_PAYLOAD_BYTES = 131_072
 
 Subject = Literal["decision", "proposal"]
-Choice = Literal["approve", "reject", "withdraw"]
+Choice = Literal["approve", "reject", "withdraw", "veto"]
 DecisionOutcome = Literal["open", "approved", "rejected", "withdrawn", "expired", "interrupted"]
 ProposalOutcome = Literal[
-    "open", "executed", "rejected", "withdrawn", "expired", "stale", "interrupted"
+    "open", "executed", "rejected", "withdrawn", "expired", "stale", "interrupted", "vetoed"
 ]
 
 _SUBJECTS = {"decision": b"\1", "proposal": b"\2"}
-_CHOICES = {"approve": b"\1", "reject": b"\2", "withdraw": b"\3"}
+_CHOICES = {"approve": b"\1", "reject": b"\2", "withdraw": b"\3", "veto": b"\4"}
 
 
 class Terms(Signable, frozen=True):
@@ -157,9 +158,10 @@ class Endorsement(Signable, frozen=True):
         return cls(signer.public_key, signature_by(signer, message))
 
 
-class Genesis(Signable, frozen=True, weakref=True):
+class Genesis(Signable, frozen=True, weakref=True, omit_defaults=True):
     epoch: Epoch
     founders: tuple[Endorsement, ...]
+    activated_ms: int | None = None
 
     @classmethod
     def signed(cls, epoch: Epoch, founders: Iterable[Signer]) -> Genesis:
@@ -168,9 +170,18 @@ class Genesis(Signable, frozen=True, weakref=True):
         return unsent(cls(epoch, tuple(Endorsement.by(key, message) for key in founders)))
 
 
-class PassedProposal(Signable, frozen=True):
+class Wait(Signable, frozen=True):
+    """How a rotation or a recovery sat out its delay."""
+
+    approved_ms: int
+    vetoes: tuple[Endorsement, ...]
+
+
+class PassedProposal(Signable, frozen=True, omit_defaults=True):
     proposal: SignedProposal
     approvals: tuple[Endorsement, ...]
+    wait: Wait | None = None
+    activated_ms: int | None = None
 
 
 class Link(Signable, frozen=True, omit_defaults=True):
@@ -189,6 +200,25 @@ class Link(Signable, frozen=True, omit_defaults=True):
             return self.rotation.proposal.body.next
         assert self.genesis
         return self.genesis.epoch
+
+    @property
+    def activated_ms(self) -> int | None:
+        """Only in a chain that was read with its times, and not if version 0.1.0 activated it."""
+        made = self.rotation or self.genesis
+        return made.activated_ms if made else None
+
+    def encode_times(self) -> bytes:
+        at, wait = self.activated_ms, self.rotation.wait if self.rotation else None
+        waits = []
+        if wait:
+            vetoers = [key_bytes(veto.key) for veto in wait.vetoes]
+            waits.append(u64(wait.approved_ms) + listed(vetoers))
+        return fixed(self.epoch.hash) + listed([] if at is None else [u64(at)]) + listed(waits)
+
+
+def time_receipt_message(links: Iterable[Link]) -> bytes:
+    times = listed([link.encode_times() for link in links])
+    return tag("time-receipt") + digest(tag("times"), times)
 
 
 def epoch_receipt_message(epoch_hash: str) -> bytes:

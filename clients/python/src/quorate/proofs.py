@@ -19,13 +19,22 @@ _OUTCOMES = {
 }
 
 
-class Chain(Signable, frozen=True):
+class TimeReceipt(Signable, frozen=True):
+    """A node's word for the times and vetoes of the links from `first` to `last`."""
+
+    first: int
+    last: int
+    receipt: Endorsement
+
+
+class Chain(Signable, frozen=True, omit_defaults=True):
     links: tuple[Link, ...]
     receipt: Endorsement
     live: int
     """Not signed: it only says whether more pages follow."""
     roster: RosterHistory | UnsetType = UNSET
     """Shows that the receipt is a node's, if that node is not a founder."""
+    time_receipts: tuple[TimeReceipt, ...] = ()
 
 
 class Certificate(Signable, frozen=True):

@@ -84,8 +84,10 @@ class Recovery:
         return found
 
     def _is_old(self, link: Link) -> bool:
-        """A link shows no time, but it was made before its proposal's deadline."""
+        """A link with no time did not wait, so it was made before its proposal's deadline."""
         rotation = link.rotation
+        if link.activated_ms is not None:
+            return link.activated_ms < self._memory.since_ms
         return bool(rotation and rotation.proposal.body.terms.deadline_ms < self._memory.since_ms)
 
     def _find_items(self, links: Links, pending: list[ItemView], unended: dict[str, Item]) -> None:

@@ -141,7 +141,7 @@ class InboxStream(Stream):
         return {epoch.committee: epoch.number for epoch in epochs}, seats
 
     def concerns(self, epochs: Iterable[Epoch]) -> bool:
-        return any(self._key in epoch.config.by_key for epoch in epochs)
+        return any(self._key in epoch.config.keys for epoch in epochs)
 
     def listed(self) -> ItemPage:
         return all_items(self.client.transport, self.path)

@@ -12,10 +12,18 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from .encoding import Hash, PublicKey
-from .epochs import Epoch
+from .epochs import Config, Epoch
 from .errors import Invalid
 from .keys import check_enrollable, check_signature
-from .messages import Choice, Endorsement, Link, epoch_receipt_message, vote_message
+from .messages import (
+    Choice,
+    Endorsement,
+    Link,
+    PassedProposal,
+    epoch_receipt_message,
+    time_receipt_message,
+    vote_message,
+)
 from .proofs import Certificate, Chain
 from .roster import RosterHistory, SignedOrder, keys_put_by
 
@@ -88,7 +96,9 @@ def verify_chain(
     if trusted:
         _require(verified.holds(trusted.number, trusted.hash), "the chain lacks the trusted epoch")
     _require(genesis in (None, verified.head.genesis_hash), "the chain has another genesis")
-    _check_receipt(chain, epoch_receipt_message(verified.head.hash), trust)
+    trust = trust.extended(chain.roster) if chain.roster else trust
+    _check_receipt(chain.receipt, epoch_receipt_message(verified.head.hash), trust)
+    _check_times(chain, trust)
     return verified
 
 
@@ -120,13 +130,14 @@ def verify_certificate(certificate: Certificate, chain: VerifiedChain, trust: Tr
     else:
         supported = {"open", "expired", "interrupted"}
     _require(certificate.outcome in supported, "the votes do not support the outcome")
-    _check_receipt(certificate, certificate.receipt_message, trust)
+    trust = trust.extended(certificate.roster) if certificate.roster else trust
+    _check_receipt(certificate.receipt, certificate.receipt_message, trust)
 
 
 def _check_link(link: Link, parent: Epoch | None, trust: Trust) -> None:
     epoch = link.epoch
     _require(epoch.network == trust.network, "it belongs to another network")
-    added = epoch.config.by_key.keys() - (parent.config.by_key.keys() if parent else ())
+    added = epoch.config.keys - (parent.config.keys if parent else set())
     for key in added:
         check_enrollable(key)
 
@@ -135,20 +146,58 @@ def _check_link(link: Link, parent: Epoch | None, trust: Trust) -> None:
         signers = _signers(founders, epoch.founding_message)
         _require(
             epoch.hash == trust.fleet_genesis or (signers == added and len(founders) == len(added)),
-            "it is not signed by exactly its members",
+            "it is not signed by exactly its members and guardians",
         )
     elif link.rotation and parent:
         proposal, old, new = link.rotation.proposal.body, parent.config, epoch.config
         _require(epoch == parent.successor(new), "it does not follow the epoch before")
-        _require(old.weight_of([proposal.proposer]) > 0, "its proposer has no vote")
+        guardians = {guardian.key for guardian in old.guardians}
+        recovery = old.recovery if proposal.proposer in guardians else None
+        _require(bool(recovery or old.weight_of([proposal.proposer])), "its proposer has no vote")
         check_signature(proposal.proposer, proposal.message, link.rotation.proposal.signature)
         approval = vote_message("proposal", parent.hash, proposal.id, "approve")
         signers = _signers(link.rotation.approvals, approval)
-        _require(old.weight_of(signers) >= old.rotation_threshold, "the old quorum is missing")
+        if recovery:
+            _require(len(signers & guardians) >= recovery.threshold, "too few guardians approved")
+        else:
+            _require(old.weight_of(signers) >= old.rotation_threshold, "the old quorum is missing")
         _require(new.weight_of(signers) >= new.rotation_threshold, "the new quorum is missing")
         _require(added <= signers, "an added key has not consented")
+        delay_ms = recovery.delay_ms if recovery else _rotation_delay_ms(old, new)
+        _check_wait(link.rotation, parent, delay_ms)
     else:
         raise Invalid("a chain is one genesis or trusted epoch, then rotations")
+
+
+def _rotation_delay_ms(old: Config, new: Config) -> int:
+    if not old.safeguards or (not old.frozen and new == replace(old, frozen=True)):
+        return 0
+    return old.safeguards.rotation_delay_ms
+
+
+def _check_wait(passed: PassedProposal, parent: Epoch, delay_ms: int) -> None:
+    wait, old = passed.wait, parent.config
+    if not (delay_ms and old.safeguards):
+        return _require(wait is None, "it claims a wait, though it had no delay")
+    if not wait or (passed.activated_ms or 0) < wait.approved_ms + delay_ms:
+        raise Invalid("it did not wait out the delay of the epoch before")
+    veto = vote_message("proposal", parent.hash, passed.proposal.body.id, "veto")
+    weight = old.weight_of(_signers(wait.vetoes, veto))
+    return _require(weight < old.safeguards.veto_threshold, "it was vetoed")
+
+
+def _check_times(chain: Chain, trust: Trust) -> None:
+    """The links are consecutive."""
+    offset, done = chain.links[0].epoch.number, 0
+    uncovered: list[Link] = []
+    for each in chain.time_receipts:
+        start, end = each.first - offset, each.last - offset + 1
+        _require(done <= start < end <= len(chain.links), "a time receipt is out of place")
+        _check_receipt(each.receipt, time_receipt_message(chain.links[start:end]), trust)
+        uncovered += chain.links[done:start]
+        done = end
+    uncovered += chain.links[done:]
+    _require(all(link.activated_ms is None for link in uncovered), "a time has no receipt")
 
 
 def _check_history(history: RosterHistory, trust: Trust) -> None:
@@ -183,14 +232,12 @@ def _check_order(signed: SignedOrder, from_version: int, fleet: Epoch | None) ->
     _require(weight >= fleet.config.threshold, "the fleet committee's quorum is missing")
 
 
-def _check_receipt(proof: Chain | Certificate, message: bytes, trust: Trust) -> None:
+def _check_receipt(receipt: Endorsement, message: bytes, trust: Trust) -> None:
     """A retired quorum can still sign, so only this shows that the service ran the request."""
-    key = proof.receipt.key
-    if proof.roster:
-        trust = trust.extended(proof.roster)
+    key = receipt.key
     _require(key not in trust.distrusted, f"the receipt is from {key}, which is distrusted")
     _require(key in trust.nodes, "the receipt is not from a node that is known to the roster")
-    check_signature(key, message, proof.receipt.signature)
+    check_signature(key, message, receipt.signature)
 
 
 def _signers(endorsements: Sequence[Endorsement], message: bytes) -> set[str]:

@@ -63,12 +63,24 @@ class JointTally(Struct, frozen=True):
     consents_missing: int
 
 
+class LockView(Struct, frozen=True):
+    """The wait of a rotation under a time lock, or of a recovery."""
+
+    recovery: bool
+    delay_ms: int
+    approved_ms: int | None
+    """When the wait began. The proposal stays `open` while it waits."""
+    veto_weight: int
+    veto_needed: int
+
+
 class ProposalView(Struct, frozen=True):
     id: Id
     proposal: SignedProposal
     outcome: ProposalOutcome
     tally: JointTally
     votes: tuple[Cast, ...]
+    lock: LockView | None = None
 
     @property
     def committee(self) -> str:

@@ -33,6 +33,7 @@ BATCH_BYTES = 1 << 20
 
 # Any other code may clear, HTTP's own and those of a later version included.
 _FINAL = {
+    "already_approved",
     "already_voted",
     "bad_signature",
     "cursor_expired",

@@ -296,7 +296,7 @@ impl Reader {
     }
 
     fn concerns(&self, epoch: &Epoch) -> bool {
-        self.key().is_none_or(|key| epoch.member(key).is_some())
+        self.key().is_none_or(|key| epoch.holds(key))
     }
 
     async fn events(&self, after: Option<Cursor>, wait_ms: u32) -> Result<Events, Failure> {
