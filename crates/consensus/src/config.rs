@@ -41,6 +41,8 @@ pub struct Limits {
     pub backlog_bytes: usize,
     /// The applied entries kept in memory for followers that are a little behind.
     pub tail_bytes: usize,
+    /// The same, for one that is missing or far behind. See [`set_spare_bytes`](crate::Raft::set_spare_bytes).
+    pub spare_bytes: usize,
     /// The entries given by one [`take_committed`](crate::Raft::take_committed).
     pub apply_bytes: usize,
     /// The largest base checkpoint that a follower accepts. It is assembled in memory.
@@ -55,6 +57,7 @@ impl Default for Limits {
             in_flight_bytes: 4 << 20,
             backlog_bytes: 16 << 20,
             tail_bytes: 256 << 10,
+            spare_bytes: 0,
             apply_bytes: 256 << 10,
             base_bytes: 2 << 30,
         }

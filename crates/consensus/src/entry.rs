@@ -1,7 +1,10 @@
 //! What the log holds.
 
+use std::hash::BuildHasher;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
 use crate::{Index, Membership, Term};
 
@@ -15,7 +18,7 @@ pub struct Position {
 }
 
 /// One entry of the log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
     /// Its place in the log.
     pub index: Index,
@@ -26,7 +29,7 @@ pub struct Entry {
 }
 
 /// What an entry says.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Payload {
     /// A proposal of the host.
     Data(Bytes),
@@ -56,6 +59,11 @@ impl Entry {
             Payload::Marker => 128,
             Payload::Elected { .. } | Payload::Membership(_) => 256,
         }
+    }
+
+    /// Tells it from another entry, within one process.
+    pub(crate) fn fingerprint(&self) -> u64 {
+        Xxh3DefaultBuilder.hash_one(self)
     }
 
     /// The membership that it sets, if any.

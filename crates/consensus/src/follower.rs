@@ -1,4 +1,4 @@
-//! Following: take the leader's entries or base checkpoint, and say how much of them is durable.
+//! Following: take the leader's entries or checkpoint, and say how much of them is durable.
 
 use crate::local::{Local, Peer};
 use crate::message::{Append, AppendReply, Body, Content, Gap};
@@ -39,7 +39,8 @@ impl Follower {
         if let Err(hint) = misfit
             && self.gap.is_none_or(|gap| gap.attempt < append.attempt)
         {
-            self.gap = Some(Gap { attempt: append.attempt, hint, commit: local.log.commit() });
+            let (commit, is_empty) = (local.log.commit(), local.log.last().index == 0);
+self.gap = Some(Gap { attempt: append.attempt, hint, commit, is_empty });
             self.owes_reply = true;
         }
     }
@@ -63,7 +64,7 @@ impl Follower {
         }
         // Entries of a second timeline are a suffix, so one that is equal proves all before it.
         if log.unproven(previous.index).is_some()
-            && !entries.first().is_some_and(|first| log.unproven(first.index) == Some(first))
+            && !entries.first().is_some_and(|first| log.unproven(first.index) == Some(first.fingerprint()))
         {
             return Err(log.position(previous.index - 1));
         }
@@ -78,7 +79,7 @@ impl Follower {
                 local.is_contradicted = true;
                 return Ok(());
             }
-            let differs = log.unproven(position.index).is_some_and(|own| *own != entry);
+            let differs = log.unproven(position.index).is_some_and(|own| own != entry.fingerprint());
             if differs || position.index > log.commit() && !log.contains(position) {
                 // No honest leader contradicts itself, or sends terms that fall.
                 if position.index <= self.matched || position.term < log.position(matched).term {
@@ -124,7 +125,7 @@ impl Follower {
     }
 
     /// Sends one reply for everything since the last, if there is anything to say.
-    pub fn flush(&mut self, local: &mut Local) {
+    pub fn flush(&mut self, local: &mut Local, is_whole: bool) {
         let Some(leader) = self.leader.filter(|_| local.term_is_durable()) else { return };
         let holds = self.matched.min(local.log.durable());
         if !local.sure && self.sure_at.is_some_and(|index| holds >= index) {
@@ -135,7 +136,7 @@ impl Follower {
             let receiving =
                 self.receiving.as_ref().map(|(base, bytes)| (*base, bytes.len() as u64));
             let (sure, round, gap) = (local.sure, self.round, self.gap.take());
-            let reply = AppendReply { sure, round, holds, receiving, gap };
+            let reply = AppendReply { sure, is_whole, round, holds, receiving, gap };
             local.send_to_start(leader, Body::AppendReply(reply));
             self.owes_reply = false;
             self.reported = holds;

@@ -181,8 +181,14 @@ impl Leader {
             && self.membership.electors(&local.written_off).iter().all(answers)
     }
 
+    /// The oldest entry that a follower lacks, among the followers that need no read of the disk.
+    pub fn oldest_wanted_in_memory(&self, local: &Local) -> Option<Index> {
+        let wanted = self.followers.values().map(|progress| progress.matched + 1);
+        wanted.filter(|index| local.log.is_in_memory(*index)).min()
+    }
+
     pub fn wants_flush(&self, local: &Local) -> bool {
-        !self.is_provisional(local) && self.followers.values().any(|it| it.wants_more(local))
+        !self.is_provisional(local) && self.followers.values().any(|it| !it.is_held_up && it.wants_more(local))
     }
 
     pub fn flush(&mut self, local: &mut Local, history: &impl History) -> io::Result<()> {

@@ -33,8 +33,11 @@
 //! # struct Unread;
 //! # impl History for Unread {
 //! #     fn base(&self) -> Index { 0 }
-//! #     fn entries(&self, _: Index, _: usize) -> std::io::Result<Vec<Entry>> { unreachable!() }
-//! #     fn base_chunk(&self, _: u64, _: usize) -> std::io::Result<Chunk> { unreachable!() }
+//! #     fn is_whole(&self) -> bool { true }
+//! #     fn entries(&self, _: std::ops::RangeInclusive<Index>, _: usize) -> std::io::Result<Vec<Entry>> { unreachable!() }
+//! #     fn checkpoint(&self) -> std::io::Result<Option<Base>> { Ok(None) }
+//! #     fn may_catch_up(&self) -> bool { true }
+//! #     fn count_catch_up(&self, _: usize) {}
 //! # }
 //! # let (id, start, seed, history) = (0, 1, 2, Unread);
 //! let mut raft = Raft::new(Config::new(id, start, seed), Restored::default(), 0);

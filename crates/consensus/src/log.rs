@@ -6,7 +6,6 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::ops::Range;
 
 use crate::{Base, Committed, Entry, History, Index, Limits, Membership, Position, Summary, Write};
 
@@ -23,8 +22,9 @@ pub(crate) struct Log {
     durable: Index,
     commit: Index,
     applied: Index,
-    /// Entries that an earlier start wrote, and that no leader's have been compared with.
-    inherited: Range<Index>,
+    /// Entries that an earlier start wrote, and that no leader's have been compared with: the index
+    /// and the fingerprint of each.
+    inherited: VecDeque<(Index, u64)>,
     /// For each write under way, its sequence number and how far it makes the log durable.
     writes: VecDeque<(u64, Index)>,
     base_to_write: Option<Base>,
@@ -32,11 +32,16 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub fn restore(summary: Summary, entries: Vec<Entry>) -> Self {
+    pub fn restore(summary: Summary) -> Self {
         assert!(summary == Summary::default() || summary.is_valid(), "bad checkpoint: {summary:?}");
-        let mut log = Self { applied: summary.index, ..Self::after(summary) };
-        entries.into_iter().for_each(|entry| log.push(entry));
-        Self { written: log.last, durable: log.last, inherited: 1..log.last + 1, ..log }
+        Self { applied: summary.index, durable: summary.index, ..Self::after(summary) }
+    }
+
+    /// Adds an entry that an earlier start wrote.
+    pub fn inherit(&mut self, entry: &Entry) {
+        self.extend(entry);
+        (self.written, self.durable) = (self.last, self.last);
+        self.inherited.push_back((entry.index, entry.fingerprint()));
     }
 
     fn after(Summary { index, terms, membership }: Summary) -> Self {
@@ -79,19 +84,18 @@ impl Log {
         position.index <= self.last && self.position(position.index) == position
     }
 
-    /// The entry at `index`, if its term and index may not tell it from another.
+    /// The fingerprint of the entry at `index`, if its term and index may not tell it from another.
     ///
     /// A leader whose machine is restored with its memory can write a second entry at one index of its
     /// term before it finds out and starts anew. So a start compares the end of its log by content.
-    pub fn unproven(&self, index: Index) -> Option<&Entry> {
-        let is_unproven =
-            index > self.commit && self.inherited.contains(&index) && self.is_in_memory(index);
-        is_unproven.then(|| self.tail_from(index).next()).flatten()
+    pub fn unproven(&self, index: Index) -> Option<u64> {
+        let at = index.checked_sub(self.inherited.front()?.0).filter(|_| index > self.commit)?;
+        self.inherited.get(at as usize).map(|(_, fingerprint)| *fingerprint)
     }
 
     /// Notes that the entries up to `index` are those of a leader.
     pub fn prove_through(&mut self, index: Index) {
-        self.inherited.start = self.inherited.start.max(index + 1);
+        self.inherited.drain(..self.inherited.partition_point(|(it, _)| *it <= index));
     }
 
     /// Whether a log with an entry at `position` would disagree with what is committed here.
@@ -108,6 +112,12 @@ impl Log {
     }
 
     pub fn push(&mut self, entry: Entry) {
+        self.extend(&entry);
+        self.tail_bytes += entry.size();
+        self.tail.push_back(entry);
+    }
+
+    fn extend(&mut self, entry: &Entry) {
         let last = self.last();
         let follows = entry.index == last.index + 1 && entry.term >= last.term;
         assert!(follows, "{:?} cannot follow {last:?}", entry.position());
@@ -118,8 +128,6 @@ impl Log {
             self.memberships.push((entry.index, membership.clone()));
         }
         self.last = entry.index;
-        self.tail_bytes += entry.size();
-        self.tail.push_back(entry);
     }
 
     /// Drops the entries after `index`. The disk drops them when the next entry is written.
@@ -135,7 +143,7 @@ impl Log {
         self.terms.retain(|first| first.index <= index);
         self.memberships.retain(|(since, _)| *since <= index);
         self.last = index;
-        self.inherited.end = self.inherited.end.min(index + 1);
+        self.inherited.truncate(self.inherited.partition_point(|(it, _)| *it <= index));
         self.written = self.written.min(index);
         self.durable = self.durable.min(index);
         self.writes.iter_mut().for_each(|(_, reach)| *reach = index.min(*reach));
@@ -189,7 +197,7 @@ impl Log {
         }
         // Past the start of the tail, the disk may still hold entries that were superseded.
         let through = through.min(self.first_in_memory() - 1);
-        let entries = batch(history.entries(from, max_bytes)?.into_iter(), through, max_bytes);
+        let entries = batch(history.entries(from..=through, max_bytes)?.into_iter(), through, max_bytes);
         let fits = |(entry, index): (&Entry, Index)| {
             entry.index == index && [0, entry.term].contains(&self.position(index).term)
         };
@@ -240,12 +248,14 @@ impl Log {
         self.durable < self.last && self.tail_bytes > limits.backlog_bytes + limits.in_flight_bytes
     }
 
-    /// Entries that wait to be applied get more room, as dropping them costs a read from disk.
-    pub fn evict(&mut self, limits: &Limits) {
+    /// Entries that wait to be applied get more room, as dropping them costs a read from disk. So do
+    /// those from `wanted` on, which a follower lacks. Once one of those has gone, the rest go too.
+    pub fn evict(&mut self, limits: &Limits, wanted: Option<Index>) {
         while let Some(oldest) = self.tail.front().filter(|entry| entry.index <= self.durable) {
             let is_applied = oldest.index <= self.applied;
             let room = if is_applied { limits.tail_bytes } else { limits.backlog_bytes };
-            if self.tail_bytes <= room {
+            let spare = if wanted == Some(oldest.index) { limits.spare_bytes } else { 0 };
+            if self.tail_bytes <= room.max(spare) {
                 break;
             }
             self.tail_bytes -= oldest.size();

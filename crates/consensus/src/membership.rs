@@ -12,7 +12,7 @@ pub const MAX_VOTERS: usize = 9;
 pub const MAX_LEARNERS: usize = 9;
 
 /// The replicas of a group.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Membership {
     /// Rises by one with each step of a change.
     pub version: u64,

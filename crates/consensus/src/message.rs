@@ -96,7 +96,7 @@ pub enum Content {
         /// Consecutive entries.
         entries: Vec<Entry>,
     },
-    /// Part of the base checkpoint.
+    /// Part of a checkpoint.
     Chunk(Box<Chunk>),
 }
 
@@ -105,6 +105,8 @@ pub enum Content {
 pub struct AppendReply {
     /// Whether the follower is sure.
     pub sure: bool,
+    /// Whether it has the history before its log too.
+    pub is_whole: bool,
     /// The newest round that it has seen from this leader.
     pub round: Round,
     /// It durably holds the leader's log up to here.
@@ -124,6 +126,8 @@ pub struct Gap {
     pub hint: Position,
     /// The follower's commit index, up to which the logs must match.
     pub commit: Index,
+    /// Whether the follower has no log at all.
+    pub is_empty: bool,
 }
 
 impl Message {
@@ -138,6 +142,13 @@ impl Message {
 }
 
 impl Content {
+    pub(crate) fn size(&self) -> usize {
+        match self {
+            Self::Entries { entries, .. } => entries.iter().map(Entry::size).sum(),
+            Self::Chunk(chunk) => chunk.data.len(),
+        }
+    }
+
     fn is_valid(&self, leader_term: Term) -> bool {
         let is_sane =
             |membership: &Membership| membership.is_valid() && membership.version < MAX_COUNTER;

@@ -3,6 +3,10 @@
 //! Entries are streamed without waiting, up to a window. A heartbeat names the last entry sent, so
 //! any loss shows up as a gap, and the stream rewinds.
 //!
+//! A follower with no log gets the newest checkpoint and the entries after it, so that it counts again
+//! however long the history is. One that has a log keeps it, since it may be among the few that
+//! acknowledged some entry, and so is sent all that it lacks, unless that has been trimmed.
+//!
 //! # Why a restarted follower needs a marker
 //!
 //! B votes for E, and restarts with an old disk. Suppose that B could rejoin by hearing from leader
@@ -17,7 +21,7 @@ use std::io;
 use crate::local::Local;
 use crate::message::{Admission, Append, AppendReply, Body, Content, Gap};
 use crate::window::Window;
-use crate::{Chunk, Entry, History, Index, NodeId, Round, StartId};
+use crate::{Base, Chunk, Entry, History, Index, NodeId, Round, StartId};
 
 /// How far one start of a follower is from counting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +43,9 @@ pub(crate) struct Progress {
     /// When it last replied, on the awake clock.
     pub heard: Option<u64>,
     pub matched: Index,
+    pub is_whole: bool,
+    /// It had no log when its stream last rewound.
+    was_empty: bool,
     confirmed_round: Round,
     next: Index,
     attempt: u64,
@@ -46,16 +53,29 @@ pub(crate) struct Progress {
     transfer: Option<Transfer>,
     /// Set when it or the history failed. Until its next reply, it gets only heartbeats.
     pub paused: bool,
+    /// What it needs next is being read, or must wait its turn.
+    pub is_held_up: bool,
     pub owes_heartbeat: bool,
     sent_round: Round,
 }
 
-/// A base checkpoint on its way to the follower.
+/// A checkpoint on its way to the follower.
 #[derive(Clone, Debug)]
 struct Transfer {
-    /// An empty chunk at the offset to send next, which serves as the heartbeat.
-    cursor: Chunk,
+    base: Base,
+    sent: u64,
     received: u64,
+}
+
+impl Transfer {
+    /// An empty chunk serves as the heartbeat.
+    fn next_chunk(&mut self, max_bytes: usize) -> Content {
+        let (Base { summary, data }, offset) = (&self.base, self.sent);
+        let (total, start) = (data.len() as u64, offset as usize);
+        let data = data.slice(start..data.len().min(start + max_bytes));
+        self.sent += data.len() as u64;
+        Content::Chunk(Box::new(Chunk { summary: summary.clone(), total, offset, data }))
+    }
 }
 
 impl Progress {
@@ -65,6 +85,9 @@ impl Progress {
             standing: Standing::Unheard,
             heard: None,
             matched: 0,
+is_whole: false,
+was_empty: false,
+is_held_up: false,
             confirmed_round: 0,
             next,
             attempt: 0,
@@ -135,7 +158,7 @@ impl Progress {
         }
         self.start = Some(start);
         self.heard = Some(local.awake);
-        self.paused = false;
+        (self.paused, self.is_whole) = (false, reply.is_whole);
         if reply.sure {
             self.standing = Standing::Sure;
             self.confirmed_round = self.confirmed_round.max(reply.round);
@@ -146,15 +169,15 @@ impl Progress {
         self.next = self.next.max(self.matched + 1);
         self.in_flight.release_through(self.matched);
 
-        self.transfer.take_if(|transfer| transfer.cursor.summary.index <= self.matched);
+        self.transfer.take_if(|transfer| transfer.base.summary.index <= self.matched);
         let gap = reply.gap.filter(|gap| gap.attempt == self.attempt);
         self.attempt += u64::from(gap.is_some());
-        if let Some(Transfer { cursor, received }) = &mut self.transfer {
-            if let Some((_, bytes)) = reply.receiving.filter(|it| it.0 == cursor.summary.index) {
-                *received = bytes.min(cursor.offset);
+        if let Some(Transfer { base, sent, received }) = &mut self.transfer {
+            if let Some((_, bytes)) = reply.receiving.filter(|it| it.0 == base.summary.index) {
+                *received = bytes.min(*sent);
             }
             if gap.is_some() {
-                cursor.offset = *received;
+                *sent = *received;
             }
         } else if let Some(gap) = gap {
             self.rewind(local, gap);
@@ -166,6 +189,7 @@ impl Progress {
         // Where the terms are forgotten, only the follower's commit index can show a match.
         let guess = if guess.term == 0 { 0 } else { guess.index };
         self.next = guess.max(gap.commit.min(local.log.last().index)).max(self.matched) + 1;
+        self.was_empty = gap.is_empty;
         self.in_flight = Window::default();
         self.owes_heartbeat = true;
     }
@@ -175,55 +199,55 @@ impl Progress {
         let room = local.config.limits.in_flight_bytes;
         !self.paused
             && match &self.transfer {
-                Some(Transfer { cursor, received }) => {
-                    cursor.offset < cursor.total && cursor.offset - received < room as u64
+                Some(Transfer { base, sent, received }) => {
+                    *sent < base.data.len() as u64 && sent - received < room as u64
                 }
                 None => self.next <= local.log.last().index && self.in_flight.bytes() < room,
             }
     }
 
-    /// Fills the window, but reads the disk at most once, so that catching up shares the thread.
+    /// Fills the window. What was committed without this follower goes at the pace that the host sets.
     pub fn send_more(
         &mut self,
         local: &mut Local,
         to: NodeId,
         history: &impl History,
     ) -> io::Result<()> {
+        self.is_held_up = false;
         while self.wants_more(local) {
-            let from_disk = !local.log.is_in_memory(self.next);
-            let content = if from_disk && self.next <= history.base() {
-                self.next_chunk(local, history)
-            } else {
-                self.next_entries(local, history)
-            };
-            let content = content.inspect_err(|_| self.paused = true)?;
-            self.send(local, to, content);
-            if from_disk {
+            let is_behind = self.next <= local.log.commit();
+            if is_behind && !history.may_catch_up() {
+                self.is_held_up = true;
                 break;
             }
+            let content = self.next_content(local, history).inspect_err(|error| {
+                self.is_held_up = error.kind() == io::ErrorKind::WouldBlock;
+                self.paused = !self.is_held_up;
+            })?;
+            if is_behind {
+                history.count_catch_up(content.size());
+            }
+            self.send(local, to, content);
         }
         Ok(())
     }
 
-    fn next_entries(&mut self, local: &Local, history: &impl History) -> io::Result<Content> {
+    fn next_content(&mut self, local: &Local, history: &impl History) -> io::Result<Content> {
         let (log, max_bytes) = (&local.log, local.config.limits.append_bytes);
+        // The entries after that checkpoint have been trimmed meanwhile.
+        self.transfer.take_if(|transfer| transfer.base.summary.index < history.base());
+        let starts_anew = self.next <= history.base() || self.was_empty && self.next == 1;
+        if starts_anew && self.transfer.is_none() && !log.is_in_memory(self.next) {
+            self.transfer = history.checkpoint()?.map(|base| Transfer { base, sent: 0, received: 0 });
+        }
+        if let Some(transfer) = &mut self.transfer {
+            return Ok(transfer.next_chunk(max_bytes));
+        }
         let previous = log.position(self.next - 1);
         let entries = log.read(self.next, log.last().index, max_bytes, history)?;
         self.next += entries.len() as u64;
         self.in_flight.push(self.next - 1, entries.iter().map(Entry::size).sum());
-        self.transfer = None;
         Ok(Content::Entries { previous, entries })
-    }
-
-    fn next_chunk(&mut self, local: &Local, history: &impl History) -> io::Result<Content> {
-        // If the host has trimmed again, start over with the new base.
-        let transfer = self.transfer.take().filter(|it| it.cursor.summary.index == history.base());
-        let (offset, received) = transfer.map_or((0, 0), |it| (it.cursor.offset, it.received));
-        let chunk = history.base_chunk(offset, local.config.limits.append_bytes)?;
-        let offset = offset + chunk.data.len() as u64;
-        let cursor = Chunk { offset, data: Default::default(), ..chunk.clone() };
-        self.transfer = Some(Transfer { cursor, received });
-        Ok(Content::Chunk(Box::new(chunk)))
     }
 
     /// Sends a heartbeat if one is due, or if a new round has not ridden on entries.
@@ -232,8 +256,8 @@ impl Progress {
         if !std::mem::take(&mut self.owes_heartbeat) && !owes_round {
             return;
         }
-        let content = match &self.transfer {
-            Some(transfer) => Content::Chunk(Box::new(transfer.cursor.clone())),
+        let content = match &mut self.transfer {
+            Some(transfer) => transfer.next_chunk(0),
             None => {
                 Content::Entries { previous: local.log.position(self.next - 1), entries: vec![] }
             }

@@ -10,7 +10,6 @@ use crate::election::{Campaign, Elector, Poll, Timer};
 use crate::follower::Follower;
 use crate::leader::Leader;
 use crate::local::{Local, Peer};
-use crate::log::Log;
 use crate::message::{Append, Body};
 use crate::{
     Committed, Config, Effect, History, Index, Membership, Message, NodeId, Restored, Role,
@@ -50,13 +49,12 @@ impl Raft {
     /// Starts as an unsure follower.
     ///
     /// # Panics
-    /// If a timing is zero or empty, or `restored` is not a log that a replica could have written.
+    /// If a timing is zero or empty.
     pub fn new(config: Config, restored: Restored, now: u64) -> Self {
         let (heartbeat, election) = (config.heartbeat_ms, &config.election_ms);
         assert!(0 < heartbeat && heartbeat < election.start && !election.is_empty(), "{config:?}");
         let rng = SmallRng::seed_from_u64(config.seed);
-        let log = Log::restore(restored.summary, restored.entries);
-        let local = Local::new(config, restored.hard_state, log);
+        let local = Local::new(config, restored.hard_state, restored.log);
         let mut raft = Self {
             announced: (Role::Follower, local.term(), None),
             local,
@@ -104,6 +102,12 @@ impl Raft {
     /// goes ahead without them while they are a minority of each voter set.
     pub fn set_written_off(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         self.local.written_off = BTreeSet::from_iter(nodes);
+    }
+
+    /// Sets how much a leader keeps in memory for a follower that is missing or far behind. A host with
+    /// many groups shares one budget among those that it leads.
+    pub fn set_spare_bytes(&mut self, bytes: usize) {
+        self.local.config.limits.spare_bytes = bytes;
     }
 
     /// Gives the time of day, right or wrong. With it, a unanimous election starts from a term that
@@ -245,8 +249,7 @@ impl Raft {
         self.now = self.now.max(now);
     }
 
-    /// Turns what has happened since the last flush into effects. It reads `history` at most once for
-    /// each lagging follower.
+    /// Turns what has happened since the last flush into effects.
     ///
     /// # Errors
     /// The first error from `history`. All other work is still done, and the read is tried again later.
@@ -255,11 +258,15 @@ impl Raft {
         let mut result = Ok(());
         match &mut self.state {
             State::Leader(leader) => result = leader.flush(&mut self.local, history),
-            State::Follower(follower) => follower.flush(&mut self.local),
+            State::Follower(follower) => follower.flush(&mut self.local, history.is_whole()),
             State::Polling(_) | State::Campaigning(_) => {}
         }
         self.local.write();
-        self.local.log.evict(&self.local.config.limits);
+        let wanted = match &self.state {
+            State::Leader(leader) => leader.oldest_wanted_in_memory(&self.local),
+            _ => None,
+        };
+        self.local.log.evict(&self.local.config.limits, wanted);
         result
     }
 

@@ -50,6 +50,8 @@ pub struct FollowerStatus {
     pub match_index: Index,
     /// Whether it counts.
     pub sure: bool,
+    /// Whether it has said that it has the history before its log too.
+    pub is_whole: bool,
     /// When it last replied to this leader, on the host's clock, less any local pause since.
     pub heard_at: Option<u64>,
 }
@@ -139,6 +141,7 @@ impl Raft {
             id,
             match_index: progress.matched,
             sure: progress.is_sure(),
+            is_whole: progress.is_whole,
             heard_at: progress.heard.map(|heard| self.now - (self.local.awake - heard)),
         });
         statuses.collect()

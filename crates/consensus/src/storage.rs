@@ -1,10 +1,12 @@
 //! What passes between a replica and its host's disk.
 
 use std::io;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::log::Log;
 use crate::{Entry, Index, Membership, Position, Term};
 
 /// What a replica stores beside its log.
@@ -59,12 +61,33 @@ impl Summary {
 /// What the host read from disk. The default is an empty disk.
 #[derive(Clone, Debug, Default)]
 pub struct Restored {
-    /// The last one written.
-    pub hard_state: HardState,
-    /// From the checkpoint that the host's state starts at.
-    pub summary: Summary,
-    /// Every entry after that checkpoint, without gaps.
-    pub entries: Vec<Entry>,
+    pub(crate) hard_state: HardState,
+    pub(crate) log: Log,
+}
+
+impl Restored {
+    /// Takes the last hard state written, and the summary of the checkpoint that the host's state
+    /// starts at.
+    ///
+    /// # Panics
+    /// If the summary is not one that a replica could have written.
+    pub fn new(hard_state: HardState, summary: Summary) -> Self {
+        Self { hard_state, log: Log::restore(summary) }
+    }
+
+    /// Notes the next entry after that checkpoint. Only eight bytes of it are kept; when it is needed,
+    /// it is read again from [`History`].
+    ///
+    /// # Panics
+    /// If it cannot follow the one before.
+    pub fn push(&mut self, entry: &Entry) {
+        self.log.inherit(entry);
+    }
+
+    /// The index of the checkpoint.
+    pub fn checkpoint_index(&self) -> Index {
+        self.log.applied()
+    }
 }
 
 /// One write to disk. Its parts take effect in the order given, and after every earlier write.
@@ -75,12 +98,13 @@ pub struct Write {
     /// Replaces the stored one.
     pub hard_state: Option<HardState>,
     /// Replaces the checkpoints and the whole log. A crash must leave all of the old or all of the new.
+    /// The history before it is for the host to copy.
     pub base: Option<Base>,
     /// Consecutive entries, which supersede everything from the first one's index on.
     pub entries: Vec<Entry>,
 }
 
-/// The checkpoint at which a leader's log was trimmed.
+/// A leader's checkpoint, from which a follower starts anew.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Base {
     /// The prefix that it stands for.
@@ -112,15 +136,27 @@ pub enum Committed {
 }
 
 /// The durable log, which the host reads for entries that have left memory.
+///
+/// A read may fail with [`io::ErrorKind::WouldBlock`], while the host does it on another thread. It is
+/// then repeated at each call, so the host should call again once it has the answer.
 pub trait History {
-    /// The index of the base checkpoint; entries up to it are gone. 0 if the log is whole.
-    /// The host trims only entries that it has applied. Each trim restarts any transfer of the base.
+    /// The entries up to here are gone for good, from every replica or soon to be. 0 if none are.
+    /// The host trims only entries that it has applied.
     fn base(&self) -> Index;
 
-    /// Consecutive entries that start at `from`: at least one, and up to about `max_bytes`.
-    /// `from` is past the base, and was reported durable.
-    fn entries(&self, from: Index, max_bytes: usize) -> io::Result<Vec<Entry>>;
+    /// False while the host is still copying the history before a [`Base`].
+    fn is_whole(&self) -> bool;
 
-    /// From 1 to `max_bytes` of the base, at `offset`. A base's bytes never change.
-    fn base_chunk(&self, offset: u64, max_bytes: usize) -> io::Result<Chunk>;
+    /// The first of these entries, and those after it that fit in `max_bytes`. All are past the base,
+    /// and were reported durable.
+    fn entries(&self, indexes: RangeInclusive<Index>, max_bytes: usize) -> io::Result<Vec<Entry>>;
+
+    /// The newest checkpoint, if there is any.
+    fn checkpoint(&self) -> io::Result<Option<Base>>;
+
+    /// Whether a follower that is behind may be sent another message now.
+    fn may_catch_up(&self) -> bool;
+
+    /// Notes the size of such a message.
+    fn count_catch_up(&self, bytes: usize);
 }

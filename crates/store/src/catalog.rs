@@ -4,7 +4,8 @@
 //! with a copy of the groups, so recovery replays one segment however long the history is.
 
 use crate::archive::Volume;
-use crate::files::Name;
+use crate::backfill::{CopiedSegment, Step};
+use crate::files::{Name, encode};
 use crate::log::Location;
 use crate::{GroupId, MAX_STATE_BYTES};
 use serde::{Deserialize, Serialize};
@@ -48,9 +49,12 @@ pub enum Change {
         number: u64,
         with: Option<Volume>,
     },
+    /// Notes that the history before a base that was just installed is still to be copied.
+    AwaitHistory,
+    Backfill(Step),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CheckpointFile {
     pub number: u64,
     pub size: u64,
@@ -82,6 +86,31 @@ pub struct Group {
     /// The checkpoints after the base, oldest first.
     pub checkpoints: Vec<CheckpointFile>,
     pub volumes: Arc<Vec<Volume>>,
+    /// The oldest entries, in consecutive segments that were copied from peers.
+    #[serde(skip)]
+    pub copied: Arc<Vec<CopiedSegment>>,
+    /// Set until the history is whole: the runs up to this index are among what is still to be copied.
+    #[serde(skip)]
+    pub missing_runs_through: Option<u64>,
+}
+
+/// The fields of groups that format 1 did not have. They follow the rest, if there are any.
+type Additions = Vec<(GroupId, Arc<Vec<CopiedSegment>>, Option<u64>)>;
+
+pub fn encode_groups(groups: &Groups) -> Vec<u8> {
+    let additions = groups.iter().map(|(id, it)| (*id, it.copied.clone(), it.missing_runs_through));
+    let additions: Additions = additions.filter(|it| !it.1.is_empty() || it.2.is_some()).collect();
+    if additions.is_empty() { encode(groups) } else { encode(&(groups, additions)) }
+}
+
+pub fn decode_groups(bytes: &[u8]) -> postcard::Result<Groups> {
+    let (mut groups, rest) = postcard::take_from_bytes::<Groups>(bytes)?;
+    let additions = if rest.is_empty() { Additions::new() } else { postcard::from_bytes(rest)? };
+    for (id, copied, missing_runs_through) in additions {
+        let group = groups.entry(id).or_default();
+        (group.copied, group.missing_runs_through) = (copied, missing_runs_through);
+    }
+    Ok(groups)
 }
 
 /// A group's entries in the tail segment.
@@ -109,7 +138,8 @@ impl Group {
 
     /// The entries that can be read.
     pub fn indexes(&self) -> Range<u64> {
-        self.first_index()..self.last_index + 1
+        let copied = self.copied.first().filter(|_| self.missing_runs_through.is_some());
+        copied.map_or(self.first_index(), |oldest| oldest.indexes.start)..self.last_index + 1
     }
 
     pub fn newest_checkpoint(&self) -> Option<CheckpointFile> {
@@ -119,6 +149,7 @@ impl Group {
     pub fn files(&self) -> impl Iterator<Item = Name> {
         let checkpoints = self.base.iter().chain(&self.checkpoints);
         (self.spans.iter().flat_map(|span| span.segments.clone().map(Name::Segment)))
+            .chain(self.copied.iter().map(|segment| Name::Segment(segment.number)))
             .chain(checkpoints.map(|checkpoint| Name::Checkpoint(checkpoint.number)))
             .chain(self.volumes.iter().map(|volume| Name::Volume(volume.number)))
     }
@@ -128,6 +159,10 @@ impl Group {
         let checkpoints = self.base.iter().chain(&self.checkpoints).map(|file| file.index);
         let indexes = checkpoints.chain([self.last_index + 1]);
         require(indexes.is_sorted_by(|a, b| a < b), "checkpoints are out of order")?;
+        let mut copied = self.copied.iter().map(|segment| &segment.indexes);
+        let is_chain = copied.clone().is_sorted_by(|a, b| a.end == b.start);
+        let is_within = |it: &Range<u64>| !it.is_empty() && it.end <= self.last_index + 1;
+        require(is_chain && copied.all(is_within), "copied segments are out of order")?;
         let mut free = 0;
         self.spans.iter().try_for_each(|span| {
             let (first, last) = span.segments.clone().into_inner();
@@ -141,6 +176,57 @@ impl Group {
     pub fn span_with(&self, segment: u64) -> Option<usize> {
         let later = self.spans.partition_point(|span| *span.segments.end() < segment);
         self.spans.get(later).is_some_and(|span| span.segments.contains(&segment)).then_some(later)
+    }
+
+    /// The entries that it reads from a segment that was copied from a peer.
+    pub fn copied_into(&self, segment: u64) -> Option<Range<u64>> {
+        // They were copied, and so numbered, from the newest to the oldest.
+        let at = self.copied.binary_search_by(|it| segment.cmp(&it.number)).ok()?;
+        let Range { start, end } = self.copied[at].indexes;
+        Some(start.max(self.indexes().start)..end)
+    }
+
+    /// Whether this is a next step in copying its history.
+    pub fn admits(&self, step: &Step) -> bool {
+        let (Some(runs_through), Some(base)) = (self.missing_runs_through, self.base) else {
+            return false;
+        };
+        let first = self.indexes().start;
+        match step {
+            Step::Volume { after, .. } => *after < runs_through,
+            Step::NoOlderRuns | Step::WholeFromBase => true,
+            _ if runs_through > 0 => false,
+            Step::Segment(CopiedSegment { indexes, .. }) => {
+                indexes.end == first && (1..first).contains(&indexes.start)
+            }
+            Step::Base(older) => older.index < base.index && first <= older.index + 1,
+            Step::WholeFromStart => first == 1,
+        }
+    }
+
+    fn backfill(&mut self, step: Step, released: &mut Vec<Name>) {
+        match step {
+            Step::Volume { mut volume, after } => {
+                let through = self.missing_runs_through.replace(after);
+                volume.last_index = volume.last_index.min(through.unwrap_or(0));
+                Arc::make_mut(&mut self.volumes).insert(0, volume);
+            }
+            Step::NoOlderRuns => self.missing_runs_through = Some(0),
+            Step::Segment(segment) => Arc::make_mut(&mut self.copied).insert(0, segment),
+            Step::Base(older) => drop(self.checkpoints.splice(..0, self.base.replace(older))),
+            Step::WholeFromBase => self.forgo_history_before_base(released),
+            Step::WholeFromStart => {
+                self.checkpoints.splice(..0, self.base.take());
+                self.missing_runs_through = None;
+            }
+        }
+    }
+
+    fn forgo_history_before_base(&mut self, released: &mut Vec<Name>) {
+        let unneeded = self.copied.partition_point(|it| it.indexes.end <= self.first_index());
+        let unneeded = Arc::make_mut(&mut self.copied).drain(..unneeded);
+        released.extend(unneeded.map(|segment| Name::Segment(segment.number)));
+        self.missing_runs_through = None;
     }
 
     fn release_segments_before(&mut self, segment: u64, released: &mut Vec<Name>) {
@@ -230,6 +316,7 @@ impl Catalog {
                     let old_base = group.base.replace(group.checkpoints.remove(0));
                     release_checkpoints(&mut self.released, old_base);
                     group.release_segments_before(first_segment, &mut self.released);
+                    group.forgo_history_before_base(&mut self.released);
                 }
             }
             Change::InstallBase(base) => {
@@ -261,6 +348,13 @@ impl Catalog {
                 Arc::make_mut(&mut group.volumes).splice(at..=at, with.clone());
                 self.released.push(Name::Volume(number));
             }
+            Change::AwaitHistory => {
+                group.missing_runs_through = Some(group.base.ok_or("there is no base")?.index);
+            }
+            Change::Backfill(ref step) => {
+                require(group.admits(step), "history was copied out of order")?;
+                group.backfill(step.clone(), &mut self.released);
+            }
         }
         Ok(())
     }
@@ -290,7 +384,9 @@ impl Catalog {
     }
 
     pub fn needs_segment(&self, segment: u64) -> bool {
-        self.groups.values().any(|group| group.span_with(segment).is_some())
+        self.groups
+            .values()
+            .any(|group| group.span_with(segment).is_some() || group.copied_into(segment).is_some())
     }
 
     /// The checkpoint with this file number, and its group.
@@ -305,7 +401,8 @@ impl Catalog {
     pub fn volume(&self, number: u64) -> Option<(GroupId, u64, &Volume)> {
         self.groups.iter().find_map(|(&id, group)| {
             let at = group.volumes.iter().position(|volume| volume.number == number)?;
-            Some((id, group.volumes[..at].last().map_or(0, |it| it.last_index), &group.volumes[at]))
+            let before = group.volumes[..at].last().map(|it| it.last_index);
+Some((id, before.or(group.missing_runs_through).unwrap_or(0), &group.volumes[at]))
         })
     }
 

@@ -23,6 +23,9 @@ pub enum Error {
     /// The entry or base asked for was trimmed or replaced, or never existed.
     #[error("group {group} does not hold index {index}")]
     NotKept { group: GroupId, index: u64 },
+    /// The answer may lie in history that the group has yet to copy from its peers.
+    #[error("group {group} has not copied all of its history yet")]
+    NotCopied { group: GroupId },
     /// The disk failed. After a failed job the store makes nothing more durable.
     #[error("disk failure: {0}")]
     Io(io::Error),

@@ -1,6 +1,7 @@
 //! Disk work, packed so that another thread can do it.
 
 use crate::archive::{self, Volume};
+use crate::backfill::{Content, Draft, Step};
 use crate::catalog::CheckpointFile;
 use crate::files::{Dir, Name};
 use crate::log::Write;
@@ -24,6 +25,7 @@ pub(crate) enum Work {
     Write(Arc<Write>),
     Checkpoint { file: CheckpointFile, state: Bytes, run: Arc<Run>, volume: Option<Volume> },
     Delete(Vec<Name>),
+    Backfill(Box<Draft>, Content),
     Inspect(Box<Inspection>),
     Repair { name: Name, repair: Box<Repair>, tail: Option<Arc<dyn File>> },
 }
@@ -32,6 +34,7 @@ pub(crate) enum Outcome {
     Write(io::Result<Arc<dyn File>>),
     Checkpoint(Result<Option<Volume>, Error>),
     Delete(io::Result<()>),
+    Backfill(Box<Draft>, Result<Option<Step>, Error>),
     Inspect(Box<Inspection>, Tally, Result<Option<Finding>, Error>),
     Repair(Box<Repair>, Result<Option<Repaired>, Error>),
 }
@@ -46,6 +49,10 @@ impl Job {
                 Outcome::Checkpoint(write_checkpoint(dir, file, &state, &run, volume))
             }
             Work::Delete(names) => Outcome::Delete(delete(dir, &names)),
+            Work::Backfill(mut draft, content) => {
+                let result = draft.write(&dir.unsuspecting(), &content);
+                Outcome::Backfill(draft, result)
+            }
             Work::Inspect(mut inspection) => {
                 let mut tally = Tally::default();
                 let result = inspection.step(&dir.unsuspecting(), &mut tally);

@@ -14,7 +14,8 @@
 //! 4. On [`Error::Full`], wait a little and carry on: the same work is handed out again.
 //!    On [`Error::Damaged`] from a read, try again later. On any other error, stop.
 //! 5. Call [`Store::tick`], which paces the scrubber. Take each of [`Store::wants`] to a peer's
-//!    [`Store::lend`], and bring the answer to [`Store::supply`].
+//!    [`Store::lend`], and bring the answer to [`Store::supply`]. Do the same with
+//!    [`Store::want_of_history`] for each group that is not whole.
 //!
 //! ```
 //! use quorate_store::{Options, SimDisk, Store};
@@ -44,6 +45,7 @@
 
 mod archive;
 mod aside;
+mod backfill;
 mod catalog;
 mod checkpoint;
 mod correct;
@@ -59,6 +61,7 @@ mod store;
 
 pub use archive::{KEY_BYTES, Key, Run, key};
 pub use aside::quarantine;
+pub use backfill::{Lack, Piece};
 pub use disk::{Disk, File, RealDisk, SimDisk, SimImage, Unsynced};
 pub use error::{Error, unless_damaged};
 pub use job::{Done, Job};

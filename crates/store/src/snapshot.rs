@@ -26,6 +26,7 @@ pub struct Snapshot {
     pub(crate) volumes: Arc<Vec<Volume>>,
     /// The runs that are in no volume yet, each with the index of its checkpoint.
     pub(crate) queued: Vec<(u64, Arc<Run>)>,
+    pub(crate) is_whole: bool,
     pub(crate) _pin: Pin,
 }
 
@@ -34,7 +35,18 @@ impl Snapshot {
         self.entries.id
     }
 
-    /// The index of the oldest entry kept.
+    /// See [`Store::is_whole`](crate::Store::is_whole). If it is not, a read whose answer may lie in
+    /// what is missing gives [`Error::NotCopied`].
+    pub fn is_whole(&self) -> bool {
+        self.is_whole
+    }
+
+    /// The same, read as if it were whole, for a caller that knows that nobody has the rest.
+    pub fn taken_as_whole(self) -> Self {
+        Self { is_whole: true, ..self }
+    }
+
+    /// The index of the oldest entry that it has.
     pub fn first_index(&self) -> u64 {
         self.entries.indexes.start
     }
@@ -54,6 +66,9 @@ impl Snapshot {
 
     /// Like [`Snapshot::read`], and stops at the end of `wanted`.
     pub fn read_among(&self, wanted: Range<u64>, max_bytes: usize) -> Result<Vec<Bytes>, Error> {
+        if wanted.start < self.first_index() {
+            self.require_whole()?;
+        }
         // An empty entry has the offset of the next.
         let place = |segment: u64, it: Location| (segment, it.offset, it.len);
         self.entries.read(wanted, max_bytes, &|segment, location| {
@@ -78,7 +93,10 @@ impl Snapshot {
 
     /// The archived value of `key`.
     pub fn get(&self, key: &Key) -> Result<Option<Vec<u8>>, Error> {
-        Ok(self.search(Search::new(*key, *key, 1))?.pop().map(|(_, value)| value))
+        match self.search(Search::new(*key, *key, 1))?.pop() {
+            Some((_, value)) => Ok(Some(value)),
+            None => self.require_whole().map(|()| None),
+        }
     }
 
     /// The first `limit` archived records with `after < key <= end`, in key order.
@@ -88,6 +106,7 @@ impl Snapshot {
         if after >= end || limit == 0 {
             return Ok(Vec::new());
         }
+        self.require_whole()?;
         let mut records = self.search(Search::new(*after, *end, limit.saturating_add(1)))?;
         records.retain(|(key, _)| key != after);
         records.truncate(limit);
@@ -104,6 +123,9 @@ impl Snapshot {
         after: u64,
         mut visit: impl FnMut(u64, &Run) -> ControlFlow<()>,
     ) -> Result<(), Error> {
+        if after + 1 < self.first_index() {
+            self.require_whole()?;
+        }
         for volume in self.volumes.iter().filter(|volume| volume.last_index > after) {
             if read_runs(&self.dir, volume, after, &mut visit)?.is_break() {
                 return Ok(());
@@ -113,6 +135,10 @@ impl Snapshot {
             self.queued.iter().filter(|(index, run)| *index > after && !run.is_empty());
         _ = queued.try_for_each(|(index, run)| visit(*index, run));
         Ok(())
+    }
+
+    fn require_whole(&self) -> Result<(), Error> {
+        if self.is_whole { Ok(()) } else { Err(Error::NotCopied { group: self.group() }) }
     }
 
     fn search(&self, mut search: Search) -> Result<Vec<(Key, Vec<u8>)>, Error> {

@@ -1,12 +1,14 @@
 //! A minimal host: a disk in memory, and a state that is a digest of the entries applied.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use quorate_consensus::{
-    Base, Chunk, Committed, Config, Effect, Entry, HardState, History, Index, Message, NodeId,
+    Base, Committed, Config, Effect, Entry, HardState, History, Index, Message, NodeId,
     Payload, Raft, Restored, Summary, Write,
 };
 
@@ -18,6 +20,8 @@ pub struct Disk {
     /// Everything after the base.
     entries: Vec<Entry>,
     pub unreadable: bool,
+    /// Reads so far. Every third is not ready, as if another thread were doing it.
+    pub reads: Cell<u64>,
 }
 
 impl Disk {
@@ -44,7 +48,12 @@ impl Disk {
     }
 
     fn readable(&self) -> io::Result<()> {
-        if self.unreadable { Err(io::Error::other("unreadable")) } else { Ok(()) }
+        self.reads.set(self.reads.get() + 1);
+        match self.reads.get() % 3 {
+            _ if self.unreadable => Err(io::Error::other("unreadable")),
+            0 => Err(io::ErrorKind::WouldBlock.into()),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -53,18 +62,25 @@ impl History for Disk {
         self.base.as_ref().map_or(0, |base| base.summary.index)
     }
 
-    fn entries(&self, from: Index, max_bytes: usize) -> io::Result<Vec<Entry>> {
+    fn is_whole(&self) -> bool {
+        true
+    }
+
+    fn entries(&self, indexes: RangeInclusive<Index>, max_bytes: usize) -> io::Result<Vec<Entry>> {
         self.readable()?;
-        let entries = self.after(from - 1);
+        let entries = self.after(indexes.start() - 1);
         Ok(entries.iter().take(1 + max_bytes / entries[0].size()).cloned().collect())
     }
 
-    fn base_chunk(&self, offset: u64, max_bytes: usize) -> io::Result<Chunk> {
-        self.readable()?;
-        let Base { summary, data } = self.base.clone().expect("a chunk of no base");
-        let piece = data.slice(offset as usize..data.len().min(offset as usize + max_bytes));
-        Ok(Chunk { summary, total: data.len() as u64, offset, data: piece })
+    fn checkpoint(&self) -> io::Result<Option<Base>> {
+        self.readable().map(|()| self.checkpoint.clone())
     }
+
+    fn may_catch_up(&self) -> bool {
+        true
+    }
+
+    fn count_catch_up(&self, _: usize) {}
 }
 
 /// One start of a replica.
@@ -109,9 +125,8 @@ pub struct Turn {
 impl Process {
     pub fn start(config: Config, disk: &Disk, now: u64) -> Self {
         let state = disk.checkpoint.as_ref().and_then(State::decode).unwrap_or_default();
-        let entries = disk.after(state.summary.index).to_vec();
-        let summary = state.summary.clone();
-        let restored = Restored { hard_state: disk.hard_state, summary, entries };
+        let mut restored = Restored::new(disk.hard_state, state.summary.clone());
+        disk.after(state.summary.index).iter().for_each(|entry| restored.push(entry));
         let start = config.start;
         let raft = Raft::new(config, restored, now);
         Self { raft, start, unsynced: VecDeque::new(), state, apply_stalled: false }
@@ -146,7 +161,9 @@ impl Process {
             }
         }
         let committed = if self.apply_stalled { Ok(None) } else { self.raft.take_committed(disk) };
-        assert!(disk.unreadable || (flushed.is_ok() && committed.is_ok()), "a sound disk failed");
+        let mut errors = flushed.as_ref().err().into_iter().chain(committed.as_ref().err());
+        let only_blocked = errors.all(|error| error.kind() == io::ErrorKind::WouldBlock);
+        assert!(disk.unreadable || only_blocked, "a sound disk failed");
         match committed.ok().flatten() {
             Some(Committed::Base(base)) => {
                 assert_eq!(disk.base.as_ref(), Some(&base), "applied before it was durable");

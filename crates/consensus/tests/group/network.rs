@@ -82,6 +82,7 @@ impl Group {
                 tail_bytes: 600,
                 apply_bytes: 500,
                 base_bytes: 10_000,
+                spare_bytes: 0,
             },
             witnessed: founding.clone(),
             written_off: BTreeSet::new(),

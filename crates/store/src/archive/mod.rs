@@ -12,7 +12,7 @@ mod volume;
 pub use rebuild::{Gap, Rebuild};
 pub use run::Run;
 pub use stamps::Stamps;
-pub use volume::{Volume, append_run, read_runs, search_volume};
+pub use volume::{Volume, append_run, close_volume, read_runs, search_volume};
 
 use std::collections::BTreeMap;
 

@@ -4,7 +4,7 @@
 //! keys and stamps rather than by bytes. That can bring records of neighbouring runs too, which is
 //! harmless: a key that is archived twice is read once.
 
-use super::volume::{Closing, add_run, close, read_directory, read_fences, walk_runs};
+use super::volume::{Closing, add_run, close_volume, read_directory, read_fences, walk_runs};
 use super::{KEY_BYTES, Key, Run, Stamps, Volume};
 use crate::files::{Dir, Name, OpenFile};
 use crate::{Error, unless_damaged};
@@ -76,7 +76,7 @@ impl Rebuild {
             self.supplied = Run::new();
         } else if self.gaps.is_empty() {
             if self.new.size > 0 && self.new.has_room() && !self.old.has_room() {
-                self.new = close(dir, &self.new)?;
+                self.new = close_volume(dir, &self.new)?;
             }
             dir.sync()?;
             return Ok(true);

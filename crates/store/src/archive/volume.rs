@@ -25,7 +25,7 @@ const MAX_VOLUME_BYTES: u64 = 256 << 20;
 const MAX_VOLUME_RUNS: u32 = 256;
 
 /// What the log records about a volume.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Volume {
     pub number: u64,
     pub size: u64,
@@ -121,7 +121,7 @@ pub(super) fn add_run(
 }
 
 /// Ends a volume with its directory, full or not.
-pub(super) fn close(dir: &Dir, volume: &Volume) -> Result<Volume, Error> {
+pub fn close_volume(dir: &Dir, volume: &Volume) -> Result<Volume, Error> {
     let (file, mut frame) = (dir.open(Name::Volume(volume.number))?, Vec::new());
     file.name.put_frame(&mut frame, volume.size, &encode(&read_directory(&file, volume)?));
     file.overwrite(volume.size, &frame)?;
@@ -197,7 +197,8 @@ pub fn read_runs(
         let index = file.parse::<(RunHeader, u64)>(offset, &frame);
         let index = index.map_or(volume.last_index, |(_, index)| index);
         offset = fences_offset.saturating_add(header.size);
-        if index > after {
+        // A volume that was copied from a peer may end with runs that belong to the next.
+        if (after + 1..=volume.last_index).contains(&index) {
             file.file.prefetch(fences_offset, header.size);
             let mut run = Run::new();
             for fence in read_fences(&file, fences_offset)? {

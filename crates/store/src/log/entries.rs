@@ -4,6 +4,7 @@
 
 use super::Location;
 use super::sealed::SealedCache;
+use crate::backfill::CopiedSegment;
 use crate::catalog::{Extent, Span};
 use crate::files::{Name, OpenFile};
 use crate::{Error, GroupId, unless_damaged};
@@ -24,6 +25,7 @@ pub struct Entries {
     pub id: GroupId,
     pub indexes: Range<u64>,
     pub(super) spans: Arc<Vec<Span>>,
+    pub(super) copied: Arc<Vec<CopiedSegment>>,
     /// The entries in the segments whose seal is not on disk, newest first.
     pub(super) unsealed: Vec<(u64, Extent)>,
     pub(super) tail: Option<OpenFile>,
@@ -33,6 +35,10 @@ pub struct Entries {
 impl Entries {
     /// The segment that holds a kept entry, and the index at which a newer one takes over.
     pub fn find(&self, index: u64) -> Result<(u64, u64), Error> {
+        let older = self.copied.partition_point(|segment| segment.indexes.end <= index);
+        if let Some(segment) = self.copied.get(older) {
+            return Ok((segment.number, segment.indexes.end));
+        }
         let mut end = self.indexes.end;
         for (segment, extent) in &self.unsealed {
             if extent.first_index <= index {

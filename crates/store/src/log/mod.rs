@@ -21,7 +21,8 @@ pub use entries::Entries;
 pub use inspect::Walk;
 pub use recover::{Tail, find_tail};
 pub use rewrite::Rewrite;
-pub use write::Write;
+pub use sealed::encode_seal;
+pub use write::{Write, encode_empty_head};
 
 use crate::catalog::{Catalog, Change, Extent, Group, Groups};
 use crate::files::{Dir, Name, OpenFile};
@@ -208,6 +209,7 @@ impl Log {
             id,
             indexes: group.map_or(1..1, Group::indexes),
             spans: group.map(|group| group.spans.clone()).unwrap_or_default(),
+            copied: group.map(|group| group.copied.clone()).unwrap_or_default(),
             unsealed: self.unsealed_extents(id).map(|(n, extent)| (n, extent.clone())).collect(),
             tail: self.tail.clone(),
             sealed: self.sealed.clone(),

@@ -8,6 +8,9 @@ impl Log {
     /// Includes every entry of the group that is read from this segment. It reads nothing.
     pub fn kept_in(&self, segment: u64, id: GroupId) -> Range<u64> {
         let Some(group) = self.catalog.groups.get(&id) else { return 0..0 };
+        if let Some(copied) = group.copied_into(segment) {
+            return copied;
+        }
         let mut end = group.last_index + 1;
         for (newer, extent) in self.unsealed_extents(id) {
             if newer == segment {
@@ -38,6 +41,7 @@ impl Log {
         let sealed_before = self.tail.as_ref().map_or(0, |tail| tail.name.number());
         let mut ranges = Vec::new();
         for (&id, group) in &self.catalog.groups {
+            ranges.extend(group.copied_into(segment).map(|copied| (id, copied)));
             let Some(at) = group.span_with(segment) else { continue };
             let (first, last) = group.spans[at].segments.clone().into_inner();
             let nearest = |segments: &mut dyn Iterator<Item = u64>| {

@@ -10,7 +10,8 @@
 use super::batch;
 use super::sealed::Sealed;
 use super::write::encode_head;
-use crate::catalog::{Catalog, Change, Groups};
+use crate::backfill::FIRST_COPIED_SEGMENT;
+use crate::catalog::{Catalog, Change, Groups, decode_groups};
 use crate::files::{Dir, Name, OpenFile, PREAMBLE_BYTES};
 use crate::{Error, unless_damaged};
 use std::collections::BTreeSet;
@@ -36,7 +37,7 @@ pub struct Tail {
 
 /// Replays the tail segment, or returns `None` if the store is new.
 pub fn find_tail(dir: &Dir, names: &BTreeSet<Name>) -> Result<Option<Tail>, Error> {
-    let Some(&newest) = names.range(..=Name::Segment(u64::MAX)).next_back() else {
+    let Some(&newest) = names.range(..Name::Segment(FIRST_COPIED_SEGMENT)).next_back() else {
         return match names.iter().find(|name| **name != Name::Draft(0)) {
             Some(orphan) => Err(dir.damaged(*orphan, "the log that it belongs to is missing")),
             None => Ok(None),
@@ -74,7 +75,8 @@ pub fn read_head(file: &OpenFile) -> Result<Head, Error> {
     if payload.is_empty() {
         return Err(file.damaged("it was rewritten, and has no batches"));
     }
-    let groups = file.parse(PREAMBLE_BYTES, &payload)?;
+    let groups =
+        decode_groups(&payload).map_err(|why| file.unreadable(format!("its catalog: {why}")))?;
     let catalog = Catalog::new(groups, file.name.number()).map_err(|rule| file.unreadable(rule))?;
     Ok(Head { catalog, end })
 }

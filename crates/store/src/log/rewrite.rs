@@ -7,10 +7,10 @@
 //! Entries that are still good are copied, and the others are supplied. The old file stays, and
 //! serves what it can, until the new one holds every entry that is needed.
 
-use super::Location;
 use super::sealed::{Sealed, encode_seal};
+use super::{Location, encode_empty_head};
 use crate::catalog::{Extent, Extents};
-use crate::files::{Dir, Name, preamble};
+use crate::files::{Dir, Name};
 use crate::repair::STEP_BYTES;
 use crate::{Error, GroupId, unless_damaged};
 use bytes::Bytes;
@@ -89,8 +89,7 @@ impl Rewrite {
     pub fn copy(&mut self, dir: &Dir) -> Result<(), Error> {
         let (name, draft) = (Name::Segment(self.segment), Name::Draft(self.segment));
         if self.size == 0 {
-            let mut head = preamble();
-            name.put_frame(&mut head, 0, &[]);
+            let head = encode_empty_head(self.segment);
             dir.create(draft)?.write_at(0, &head)?;
             self.size = head.len() as u64;
         }

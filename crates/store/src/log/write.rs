@@ -1,8 +1,8 @@
 //! The disk work behind one batch.
 
 use super::{Batch, sealed::encode_seal};
-use crate::catalog::{Extents, Groups};
-use crate::files::{Dir, Name, encode, preamble};
+use crate::catalog::{Extents, Groups, encode_groups};
+use crate::files::{Dir, Name, preamble};
 use crate::{File, aside, checkpoint};
 use bytes::Bytes;
 use std::{io, ops::Range, sync::Arc};
@@ -10,7 +10,14 @@ use std::{io, ops::Range, sync::Arc};
 /// The start of a segment: the preamble, and a frame with the catalog's groups.
 pub fn encode_head(segment: u64, groups: &Groups) -> Vec<u8> {
     let mut head = preamble();
-    Name::Segment(segment).put_frame(&mut head, 0, &encode(groups));
+    Name::Segment(segment).put_frame(&mut head, 0, &encode_groups(groups));
+    head
+}
+
+/// The start of a segment that has no batches, because it was rewritten or copied from a peer.
+pub fn encode_empty_head(segment: u64) -> Vec<u8> {
+    let mut head = preamble();
+    Name::Segment(segment).put_frame(&mut head, 0, &[]);
     head
 }
 

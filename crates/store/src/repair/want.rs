@@ -2,6 +2,7 @@
 
 use super::STEP_BYTES;
 use crate::archive::{Gap, Search, Stamps, search_volume, stamp};
+use crate::backfill::{Lack, Loanable, Piece};
 use crate::catalog::CheckpointFile;
 use crate::files::{Dir, checksum};
 use crate::{Error, Key, Run, Snapshot, checkpoint};
@@ -32,6 +33,8 @@ pub enum Want {
         chunk: u64,
     },
     Records(Lost),
+    /// The next piece of the history before a base.
+    History(Box<Lack>),
 }
 
 /// Describes archived records by more than enough to include them all.
@@ -53,11 +56,22 @@ pub enum Supply {
     /// At least one, from the first that was wanted.
     Entries(Vec<Bytes>),
     /// `edition` tells apart the encodings that different releases give one state.
-    Chunk { edition: u64, size: u64, bytes: Bytes },
+    Chunk {
+        edition: u64,
+        size: u64,
+        bytes: Bytes,
+    },
     /// A whole checkpoint that the caller has computed again.
     State(Bytes),
     /// All records below the key `next`, or all, in an archive that reaches the index `as_of`.
-    Records { records: Bytes, next: Option<Vec<u8>>, as_of: u64 },
+    Records {
+        records: Bytes,
+        next: Option<Vec<u8>>,
+        as_of: u64,
+    },
+    History(Box<Piece>),
+    /// The store may have it soon, or once the asker's log is longer.
+    Later,
     /// The store has no such thing.
     Absent,
     /// Its own copy is damaged too.
@@ -70,6 +84,7 @@ impl Want {
     pub fn needs_same_log_through(&self) -> Option<u64> {
         match *self {
             Self::Entry { .. } => None,
+            Self::History(ref lack) => Some(lack.base),
             Self::Entries { until, .. } => Some(until.saturating_sub(1)),
             Self::Checkpoint { index, .. } | Self::Records(Lost { through: index, .. }) => {
                 Some(index)
@@ -82,7 +97,7 @@ impl Want {
         match *self {
             Self::Entry { index, .. } => index..index.saturating_add(1),
             Self::Entries { from, until } => from..until,
-            Self::Checkpoint { .. } | Self::Records(_) => 0..0,
+            Self::Checkpoint { .. } | Self::Records(_) | Self::History(_) => 0..0,
         }
     }
 
@@ -91,6 +106,9 @@ impl Want {
         match *self {
             Self::Entries { from, until } if from <= index => {
                 Some(Self::Entries { from, until: until.min(index.saturating_add(1)) })
+            }
+            Self::History(ref lack) if lack.base <= index => {
+                Some(Self::History(Lack { same_through: index, ..*lack.clone() }.into()))
             }
             _ => (self.needs_same_log_through() <= Some(index)).then(|| self.clone()),
         }
@@ -120,7 +138,8 @@ impl Lost {
 pub struct Loan(pub(crate) Snapshot, pub(crate) Source);
 
 pub(crate) enum Source {
-    Absent,
+    AtHand(Supply),
+    History(Loanable),
     Entries { wanted: Range<u64>, checksum: Option<u32> },
     Checkpoint { file: CheckpointFile, chunk: u64 },
     Archive { lost: Lost, as_of: u64 },
@@ -131,7 +150,8 @@ impl Loan {
     pub fn run(self) -> Supply {
         let Self(snapshot, source) = self;
         let supply = match source {
-            Source::Absent => Ok(Supply::Absent),
+            Source::AtHand(supply) => Ok(supply),
+            Source::History(piece) => piece.read(&snapshot),
             Source::Entries { wanted, checksum } => lend_entries(&snapshot, wanted, checksum),
             Source::Checkpoint { file, chunk } => lend_chunk(&snapshot.dir, file, chunk),
             Source::Archive { lost, as_of } => lend_records(&snapshot, lost, as_of),

@@ -6,6 +6,7 @@
 
 use super::{Background, Store};
 use crate::archive::Volume;
+use crate::backfill::FIRST_COPIED_SEGMENT;
 use crate::catalog::{Change, CheckpointFile};
 use crate::files::Name;
 use crate::job::Work;
@@ -15,6 +16,8 @@ use std::sync::Arc;
 
 /// Each checkpoint kept costs a copy of the state; each one skipped delays trimming.
 const CHECKPOINTS_PER_RETENTION: u64 = 16;
+/// The time of a checkpoint that came from a peer. History is never dropped on its account.
+const UNDATED: u64 = u64::MAX;
 
 /// The checkpoint that stands for the entries before [`Store::first_index`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,6 +124,7 @@ impl Store {
         let base = match group.checkpoints.iter().rfind(|file| unneeded(file.index)) {
             Some(base) if base.index == group.last_index => Some((base.index, u64::MAX)),
             Some(base) => match unless_damaged(self.log.entries(id).find(base.index + 1))? {
+                Some((FIRST_COPIED_SEGMENT.., _)) => Some((base.index, 0)),
                 Some((segment, _)) => Some((base.index, segment)),
                 None if self.is_inspecting() => None,
                 // Its rewrite may want entries that peers have trimmed. The next trim frees the segments.
@@ -167,14 +171,16 @@ impl Store {
     /// Stages the replacement of the group's entries, checkpoints and archive by a base from a peer.
     ///
     /// The group's state stays, and appends continue from `index + 1`. Like any staged change, this is
-    /// atomic with the rest of its batch.
+    /// atomic with the rest of its batch. The group is not [whole](Store::is_whole) until it has
+    /// copied what came before.
     pub fn install_base(&mut self, group: GroupId, index: u64, state: impl Into<Bytes>) {
         let state = state.into();
         let (number, size) = (self.new_file_number(), state.len() as u64);
         self.queued.retain(|queued| queued.group != group);
         self.log.stage_base_file(number, state);
-        let file = CheckpointFile { number, size, index, time_ms: 0, oldest_needed_index: 0 };
+        let file = CheckpointFile { number, size, index, time_ms: UNDATED, oldest_needed_index: 0 };
         self.stage(group, Change::InstallBase(file));
+        self.stage(group, Change::AwaitHistory);
     }
 
     pub(super) fn new_file_number(&mut self) -> u64 {
@@ -191,7 +197,9 @@ impl Store {
         let spacing = self.options.retention_ms.map(|ms| ms / CHECKPOINTS_PER_RETENTION);
         let keep = match (spacing, group.checkpoints.as_slice()) {
             (None, _) => 0,
-            (Some(spacing), all @ [.., a, b]) if b.time_ms.saturating_sub(a.time_ms) < spacing => {
+            (Some(spacing), all @ [.., a, b])
+                if a.time_ms != UNDATED && b.time_ms.saturating_sub(a.time_ms) < spacing =>
+            {
                 all.len() - 1
             }
             (Some(_), all) => all.len(),

@@ -1,14 +1,15 @@
 //! Answering another store's wants.
 
 use super::Store;
+use crate::backfill::Loanable;
 use crate::catalog::Group;
 use crate::repair::Source;
-use crate::{GroupId, Loan, Lost, Want};
+use crate::{GroupId, Loan, Lost, Supply, Want};
 
 impl Store {
     /// Prepares the answer to a want. Nothing is read until [`Loan::run`].
     pub fn lend(&self, id: GroupId, want: &Want) -> Loan {
-        let absent = Source::Absent;
+        let absent = Source::AtHand(Supply::Absent);
         let Some(group) = self.group(id) else { return Loan(self.snapshot(id), absent) };
         let source = match *want {
             Want::Entry { checksum, .. } => {
@@ -20,6 +21,8 @@ impl Store {
                 let file = kept.find(|file| file.index == index);
                 file.map_or(absent, |&file| Source::Checkpoint { file, chunk })
             }
+            Want::History(ref lack) => Loanable::choose(group, self.options.opening, lack)
+                .map_or_else(Source::AtHand, Source::History),
             Want::Records(ref lost) => match group.newest_checkpoint() {
                 Some(newest) if newest.index >= lost.through && reaches_back(group, lost) => {
                     Source::Archive { lost: lost.clone(), as_of: newest.index }
@@ -33,6 +36,9 @@ impl Store {
 
 /// Whether the archive still has its runs from that far back, or all that the asker's would have.
 fn reaches_back(group: &Group, lost: &Lost) -> bool {
+    if let Some(missing) = group.missing_runs_through {
+        return missing <= lost.after;
+    }
     group.first_index() <= lost.first_index
         || group.volumes.first().is_some_and(|oldest| oldest.last_index <= lost.after)
 }

@@ -1,6 +1,7 @@
 //! The store's entries, states and write lane. Opening and checkpoints have their own files.
 
 mod backup;
+mod backfills;
 mod checkpoints;
 mod lend;
 mod open;
@@ -16,6 +17,7 @@ use crate::garbage::Garbage;
 use crate::job::{Outcome, Work};
 use crate::log::Log;
 use crate::{Done, Error, FileSet, GroupId, Job, Scrub, Snapshot, aside};
+use backfills::Backfill;
 use bytes::Bytes;
 use checkpoints::{Placement, Queued};
 use repairs::{Mending, Repairs};
@@ -35,6 +37,8 @@ pub struct Options {
     /// How far back the caller will [`Store::trim`], if at all. With a retention, checkpoints a
     /// sixteenth of it apart are kept as future bases. Without, only the newest is.
     pub retention_ms: Option<u64>,
+    /// Differs between any two openings of stores that lend to each other.
+    pub opening: u64,
 }
 
 impl Default for Options {
@@ -44,6 +48,7 @@ impl Default for Options {
             segment_entries: 1 << 15,
             scrub: Scrub::default(),
             retention_ms: None,
+            opening: 0,
         }
     }
 }
@@ -63,6 +68,7 @@ pub struct Store {
     next_file: u64,
     failed: bool,
     repairs: Repairs,
+    backfills: BTreeMap<GroupId, Backfill>,
     /// The last index of each group that the latest copy set aside still stands for.
     kept_aside: BTreeMap<GroupId, u64>,
 }
@@ -71,6 +77,7 @@ pub struct Store {
 enum Background {
     Deleting,
     Checkpointing(Placement),
+    Backfilling(GroupId),
     Mending(Mending),
 }
 
@@ -188,6 +195,7 @@ impl Store {
             checkpoint: group.and_then(Group::newest_checkpoint).map(with_state),
             volumes: group.map(|group| group.volumes.clone()).unwrap_or_default(),
             queued: queued.map(Queued::indexed_run).collect(),
+            is_whole: self.is_whole(id),
             _pin: self.garbage.pin(),
         }
     }
@@ -241,7 +249,7 @@ impl Store {
         Some(Job { dir: self.dir.clone(), work: Work::Write(write) })
     }
 
-    /// A job that deletes, repairs or scrubs files or writes a checkpoint, unless one is already out.
+    /// A job that deletes, repairs, copies or scrubs files or writes a checkpoint, unless one is already out.
     pub fn take_background(&mut self) -> Option<Job> {
         if self.background.is_some() || self.failed {
             return None;
@@ -251,6 +259,7 @@ impl Store {
         let (background, work) = if names.is_empty() {
             self.place_repair()
                 .or_else(|| self.place_checkpoint())
+                .or_else(|| self.place_backfill())
                 .or_else(|| self.place_scrub())?
         } else {
             if names.iter().any(|name| matches!(name, Name::Segment(_))) {
@@ -276,6 +285,7 @@ impl Store {
                 result.map(|tail| self.log.finish_write(tail)).map_err(Error::from)
             }
             Outcome::Checkpoint(result) => self.finish_checkpoint(result),
+            Outcome::Backfill(draft, result) => self.finish_backfill(*draft, result),
             Outcome::Inspect(inspection, tally, result) => {
                 self.finish_inspection(*inspection, tally, result)
             }
@@ -291,7 +301,10 @@ impl Store {
 
     /// Runs jobs from both lanes on this thread until none is left or one fails.
     pub fn flush(&mut self) -> Result<(), Error> {
-        while let Some(job) = self.take_write().or_else(|| self.take_background()) {
+        // Asking the background lane can stage a change.
+        while let Some(job) =
+            self.take_write().or_else(|| self.take_background()).or_else(|| self.take_write())
+        {
             self.finish(job.run())?;
         }
         Ok(())
@@ -305,6 +318,7 @@ impl Store {
         self.log.stage(group, change);
         self.collect_garbage();
         self.prune_repairs();
+        self.prune_backfill(group);
     }
 
     fn collect_garbage(&mut self) {

@@ -1,6 +1,7 @@
 //! Opening a store, and reading back what a group restarts from.
 
 use super::{Options, Repairs, Store};
+use crate::backfill::FIRST_COPIED_SEGMENT;
 use crate::catalog::{CheckpointFile, Group};
 use crate::files::{Dir, Name, OpenFile};
 use crate::garbage::Garbage;
@@ -91,9 +92,14 @@ impl Store {
             background: None,
             queued: VecDeque::new(),
             garbage,
-            next_file: names.iter().map(|name| name.number() + 1).max().unwrap_or(0),
+            next_file: names
+                .iter()
+                .map(|name| name.number() % FIRST_COPIED_SEGMENT + 1)
+                .max()
+                .unwrap_or(0),
             failed: false,
             repairs,
+            backfills: BTreeMap::new(),
             kept_aside: BTreeMap::new(),
         };
         Ok((store, recovered))

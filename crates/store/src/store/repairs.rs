@@ -91,9 +91,12 @@ impl Store {
 
     /// Takes what was wanted, and says whether it was of use. Mind [`Want::needs_same_log_through`].
     pub fn supply(&mut self, group: GroupId, want: &Want, supply: Supply) -> bool {
+        if let Supply::History(piece) = supply {
+            return self.supply_history(group, want, *piece);
+        }
         // A record from further on would point at entries that this log does not have.
         if matches!(supply, Supply::Records { as_of, .. } if as_of > self.last_index(group))
-            || matches!(supply, Supply::Absent | Supply::Damaged)
+            || matches!(supply, Supply::Absent | Supply::Damaged | Supply::Later)
         {
             return false;
         }

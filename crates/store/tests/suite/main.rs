@@ -1,6 +1,7 @@
 //! The store, tested through its public interface.
 
 mod archive;
+mod backfill;
 mod damage;
 mod faults;
 mod log;

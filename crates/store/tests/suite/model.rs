@@ -29,7 +29,11 @@ pub fn view(store: &Store, group: u64) -> Result<View, Error> {
         state: store.state(group).to_vec(),
         base,
         entries: entries.into_iter().map(Vec::from).collect(),
-        archive: store.scan(group, &[0; KEY_BYTES], &[0xff; KEY_BYTES], usize::MAX)?,
+        archive: store.snapshot(group).taken_as_whole().scan(
+            &[0; KEY_BYTES],
+            &[0xff; KEY_BYTES],
+            usize::MAX,
+        )?,
     })
 }
 
@@ -90,7 +94,11 @@ impl View {
     /// The entries and the archive, which is what a snapshot shows.
     pub fn is_shown_by(&self, snapshot: &Snapshot) -> bool {
         let entries = snapshot.read(snapshot.first_index(), usize::MAX).unwrap();
-        let archive = snapshot.scan(&[0; KEY_BYTES], &[0xff; KEY_BYTES], usize::MAX).unwrap();
+        let archive = snapshot
+            .clone()
+            .taken_as_whole()
+            .scan(&[0; KEY_BYTES], &[0xff; KEY_BYTES], usize::MAX)
+            .unwrap();
         entries == self.entries && archive == self.archive
     }
 }

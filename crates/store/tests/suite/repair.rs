@@ -19,7 +19,7 @@ fn copy_of(disk: &SimDisk) -> SimDisk {
 }
 
 /// Lets the scrubber finish a whole pass, on a clock that starts at `now`.
-fn scrub(store: &mut Store, mut now: u64) -> Result<(), Error> {
+pub fn scrub(store: &mut Store, mut now: u64) -> Result<(), Error> {
     let passes = store.health().scrub_passes;
     while store.health().scrub_passes == passes {
         store.tick(now);
@@ -39,7 +39,7 @@ fn borrow(store: &mut Store, peers: &[&Store]) -> Result<bool, Error> {
     store.flush().map(|()| any)
 }
 
-fn mend(store: &mut Store, peer: &Store) -> Result<(), Error> {
+pub fn mend(store: &mut Store, peer: &Store) -> Result<(), Error> {
     scrub(store, 0)?;
     while borrow(store, &[peer])? {}
     Ok(())
