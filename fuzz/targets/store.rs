@@ -51,7 +51,7 @@ fn exercise(disk: &SimDisk) -> Result<(), Error> {
         let _ = store.entry(group, store.last_index(group));
         let _ = store.get(group, &key(1, 9, &[7; 32]));
         let _ = store.scan(group, &[0; KEY_BYTES], &[0xff; KEY_BYTES], 100);
-        let _ = store.base(group).map(|base| store.read_base(group, base.index, 1, 100));
+        let _ = store.checkpoint_up_to(group, 0);
         advance(&mut store, group, 11);
         store.flush()?;
         store.trim(group, 10)?;

@@ -40,7 +40,7 @@ impl Follower {
             && self.gap.is_none_or(|gap| gap.attempt < append.attempt)
         {
             let (commit, is_empty) = (local.log.commit(), local.log.last().index == 0);
-self.gap = Some(Gap { attempt: append.attempt, hint, commit, is_empty });
+            self.gap = Some(Gap { attempt: append.attempt, hint, commit, is_empty });
             self.owes_reply = true;
         }
     }
@@ -63,9 +63,8 @@ self.gap = Some(Gap { attempt: append.attempt, hint, commit, is_empty });
             return Ok(());
         }
         // Entries of a second timeline are a suffix, so one that is equal proves all before it.
-        if log.unproven(previous.index).is_some()
-            && !entries.first().is_some_and(|first| log.unproven(first.index) == Some(first.fingerprint()))
-        {
+        let is_proof = |first: &Entry| log.unproven(first.index) == Some(first.fingerprint());
+        if log.unproven(previous.index).is_some() && !entries.first().is_some_and(is_proof) {
             return Err(log.position(previous.index - 1));
         }
         // Each rewind and each new leader opens a fresh window, so those alone do not bound memory.
@@ -79,7 +78,8 @@ self.gap = Some(Gap { attempt: append.attempt, hint, commit, is_empty });
                 local.is_contradicted = true;
                 return Ok(());
             }
-            let differs = log.unproven(position.index).is_some_and(|own| own != entry.fingerprint());
+            let differs =
+                log.unproven(position.index).is_some_and(|own| own != entry.fingerprint());
             if differs || position.index > log.commit() && !log.contains(position) {
                 // No honest leader contradicts itself, or sends terms that fall.
                 if position.index <= self.matched || position.term < log.position(matched).term {

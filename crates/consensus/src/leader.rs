@@ -188,7 +188,8 @@ impl Leader {
     }
 
     pub fn wants_flush(&self, local: &Local) -> bool {
-        !self.is_provisional(local) && self.followers.values().any(|it| !it.is_held_up && it.wants_more(local))
+        !self.is_provisional(local)
+            && self.followers.values().any(|it| !it.is_held_up && it.wants_more(local))
     }
 
     pub fn flush(&mut self, local: &mut Local, history: &impl History) -> io::Result<()> {

@@ -197,7 +197,8 @@ impl Log {
         }
         // Past the start of the tail, the disk may still hold entries that were superseded.
         let through = through.min(self.first_in_memory() - 1);
-        let entries = batch(history.entries(from..=through, max_bytes)?.into_iter(), through, max_bytes);
+        let entries =
+            batch(history.entries(from..=through, max_bytes)?.into_iter(), through, max_bytes);
         let fits = |(entry, index): (&Entry, Index)| {
             entry.index == index && [0, entry.term].contains(&self.position(index).term)
         };

@@ -85,9 +85,9 @@ impl Progress {
             standing: Standing::Unheard,
             heard: None,
             matched: 0,
-is_whole: false,
-was_empty: false,
-is_held_up: false,
+            is_whole: false,
+            was_empty: false,
+            is_held_up: false,
             confirmed_round: 0,
             next,
             attempt: 0,
@@ -238,7 +238,8 @@ is_held_up: false,
         self.transfer.take_if(|transfer| transfer.base.summary.index < history.base());
         let starts_anew = self.next <= history.base() || self.was_empty && self.next == 1;
         if starts_anew && self.transfer.is_none() && !log.is_in_memory(self.next) {
-            self.transfer = history.checkpoint()?.map(|base| Transfer { base, sent: 0, received: 0 });
+            self.transfer =
+                history.checkpoint()?.map(|base| Transfer { base, sent: 0, received: 0 });
         }
         if let Some(transfer) = &mut self.transfer {
             return Ok(transfer.next_chunk(max_bytes));

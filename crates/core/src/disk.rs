@@ -1,10 +1,12 @@
 //! The disk work that a replica hands out, and what it knows of the room left.
 
 use crate::repair::Reply;
-use crate::shard::{Encoded, Encoding};
+use crate::shard::{Encoded, Encoding, Fetch, Group, Lookup, ReadOutcome};
+use crate::slack::Slack;
 use crate::{Output, Stop};
-use quorate_protocol::NodeId;
-use quorate_store::{Error, Loan, Store, Supply};
+use quorate_protocol::{Millis, NodeId};
+use quorate_store::{Error, GroupId, Loan, Scrub, Store, Supply};
+use std::collections::BTreeMap;
 
 /// The store of the shards' logs, within the data directory.
 pub const LOG_DIR: &str = "log";
@@ -30,13 +32,16 @@ enum Work {
     Store(quorate_store::Job),
     Loan(NodeId, Reply, Box<Loan>),
     Encoding(Encoding),
+    Lookup(Box<Lookup>),
+    Fetch(Box<Fetch>),
 }
 
 /// The result of a [`Job`], for [`Core::handle_done`](crate::Core::handle_done).
 pub struct Done(pub(crate) Outcome, pub(crate) Lane);
 
 pub(crate) enum Outcome {
-    Log(quorate_store::Done),
+    Log(Lane, quorate_store::Done),
+    Read(Box<ReadOutcome>),
     Witness(quorate_store::Done),
     Loan(NodeId, Reply, Supply),
     Encoded(Encoded),
@@ -56,6 +61,14 @@ impl Job {
         Self { lane: Lane::Background, work: Work::Encoding(encoding) }
     }
 
+    pub(crate) fn of_lookup(lookup: Lookup) -> Self {
+        Self { lane: Lane::Reader, work: Work::Lookup(lookup.into()) }
+    }
+
+    pub(crate) fn of_fetch(fetch: Fetch) -> Self {
+        Self { lane: Lane::Reader, work: Work::Fetch(fetch.into()) }
+    }
+
     pub fn lane(&self) -> Lane {
         self.lane
     }
@@ -64,7 +77,9 @@ impl Job {
     pub fn run(self) -> Done {
         let outcome = match self.work {
             Work::Store(job) if self.lane == Lane::Witness => Outcome::Witness(job.run()),
-            Work::Store(job) => Outcome::Log(job.run()),
+            Work::Store(job) => Outcome::Log(self.lane, job.run()),
+            Work::Lookup(lookup) => Outcome::Read(ReadOutcome::Lookup(lookup.run()).into()),
+            Work::Fetch(fetch) => Outcome::Read(ReadOutcome::Fetch(fetch.run()).into()),
             Work::Loan(to, reply, loan) => Outcome::Loan(to, reply, loan.run()),
             Work::Encoding(encoding) => Outcome::Encoded(encoding.run()),
         };
@@ -75,6 +90,10 @@ impl Job {
 /// The store of the logs, and when it may next be tried after it was found full.
 pub(crate) struct LogDisk {
     pub store: Store,
+    pub slack: Slack,
+    /// Groups whose older history no replica has, each with a time by which all of that had opened.
+    pub lost_histories: BTreeMap<GroupId, Millis>,
+    pub spare_bytes_per_leader: usize,
     pub is_low: bool,
     retry_at: u64,
     /// The last durable batch, and when it was last seen that nothing waited or that a batch was added.
@@ -85,10 +104,31 @@ pub(crate) struct LogDisk {
 
 impl LogDisk {
     pub fn new(store: Store) -> Self {
-        Self { store, is_low: false, retry_at: 0, progress: (u64::MAX, 0), unsynced_for_ms: 0 }
+        Self {
+            store,
+            slack: Slack::new(),
+            lost_histories: BTreeMap::new(),
+            spare_bytes_per_leader: 0,
+            is_low: false,
+            retry_at: 0,
+            progress: (u64::MAX, 0),
+            unsynced_for_ms: 0,
+        }
     }
 
-    pub fn finish(&mut self, now: u64, done: quorate_store::Done) -> Result<(), Stop> {
+    /// Whether the group has all of its history that is to be had.
+    pub fn has_history(&self, group: Group) -> bool {
+        self.store.is_whole(group.id()) || self.lost_histories.contains_key(&group.id())
+    }
+
+    pub fn entries_to_copy(&self, group: Group) -> u64 {
+        if self.has_history(group) { 0 } else { self.store.missing_entries(group.id()) }
+    }
+
+    pub fn finish(&mut self, now: u64, lane: Lane, done: quorate_store::Done) -> Result<(), Stop> {
+        if lane == Lane::Log {
+            self.slack.finish_write(now);
+        }
         match self.store.finish(done) {
             Err(Error::Full) => {
                 (self.is_low, self.retry_at) = (true, now + FULL_RETRY_MS);
@@ -99,8 +139,12 @@ impl LogDisk {
     }
 
     pub fn hand_out(&mut self, now: u64, output: &mut Output) {
+        self.slack.advance_clock(now);
         if now >= self.retry_at {
-            output.jobs.extend(self.store.take_write().map(|job| Job::of_store(Lane::Log, job)));
+            if let Some(job) = self.store.take_write() {
+                self.slack.begin_write(now);
+                output.jobs.push(Job::of_store(Lane::Log, job));
+            }
             output.jobs.extend(
                 self.store.take_background().map(|job| Job::of_store(Lane::Background, job)),
             );
@@ -108,6 +152,9 @@ impl LogDisk {
     }
 
     pub fn measure(&mut self, now: u64, reserve_bytes: u64) -> Result<(), Stop> {
+        self.slack.tick();
+        self.store
+            .set_scrub_rate(Scrub::default().bytes_per_s.min(self.slack.disk_bytes_per_s() / 4));
         let durable = self.store.durable();
         if durable != self.progress.0 || durable == self.store.staged() {
             self.progress = (durable, now);

@@ -10,6 +10,10 @@ const VERSION: u8 = 1;
 /// Replaces the contents of `to`.
 pub(crate) fn encode(value: &impl Serialize, to: &mut Vec<u8>) {
     to.clear();
+    append(value, to);
+}
+
+pub(crate) fn append(value: &impl Serialize, to: &mut Vec<u8>) {
     to.push(VERSION);
     *to = postcard::to_extend(value, std::mem::take(to)).expect("stored values serialise");
 }

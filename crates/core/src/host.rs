@@ -39,6 +39,8 @@ pub(crate) struct Host {
     pub handing_over: bool,
     /// Set while a base is damaged that no peer has. Only another leader can refill a follower then.
     pub lacks_a_base: bool,
+    /// Whether any of its replicas is.
+    pub is_catching_up: bool,
     pub has_lost_data: bool,
 }
 
@@ -65,6 +67,7 @@ impl Host {
             is_handing_over: self.handing_over,
             lacks_a_base: self.lacks_a_base,
             has_lost_data: self.has_lost_data,
+            spare_log_bytes: self.disk.spare_bytes_per_leader,
             may_seal: self.may_seal,
         }
     }
@@ -114,6 +117,7 @@ impl Host {
             wall_ms: self.now.wall_ms,
             disk_low: self.disk.is_low,
             has_lost_data: self.has_lost_data,
+            catching_up: self.is_catching_up,
             stopping: self.handing_over || self.lacks_a_base,
         }
     }

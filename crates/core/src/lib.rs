@@ -33,6 +33,7 @@ mod rewind;
 mod router;
 mod settings;
 mod shard;
+mod slack;
 mod stand_ins;
 mod stop;
 mod waits;

@@ -22,6 +22,10 @@ pub struct Metrics {
     pub leading: usize,
     /// Shards placed here that it does not hold as a sure replica.
     pub unsure: usize,
+    /// About how many old log entries its replicas have yet to copy from others.
+    pub entries_to_copy: u64,
+    /// Shards whose older history no replica has any more.
+    pub lost_histories: usize,
     pub leaderless: usize,
     /// Shards led here that are short of a replica, and would stop without one more.
     pub at_risk: usize,
@@ -61,7 +65,9 @@ impl Metrics {
             witness_sure: host.witness_is_sure(),
             shards: shards.len(),
             leading: sum(|shard| shard.leads().into()),
-            unsure: readiness::lacks(host, shards).len(),
+            unsure: readiness::unsure(host, shards).len(),
+            entries_to_copy: shards.values().map(|it| host.disk.entries_to_copy(it.group())).sum(),
+            lost_histories: host.disk.lost_histories.len(),
             leaderless,
             at_risk: shards.values().filter(|it| readiness::is_at_risk(host, it)).count(),
             elections_won: host.elections_won,

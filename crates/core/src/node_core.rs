@@ -10,7 +10,7 @@ use crate::pace::RelayPace;
 use crate::repair::Repairs;
 use crate::rewind::{GREET_EVERY_MS, Rewinds};
 use crate::router::{Router, Shards};
-use crate::shard::{Group, Shard};
+use crate::shard::{self, Group, Shard};
 use crate::stop::unless_damaged;
 use crate::{Done, Frame, Job, Lane, Metrics, Now, Output, Settings, Stop, Ticket};
 use quorate_crypto::BulkVerifier;
@@ -75,7 +75,11 @@ impl Core {
     ) -> Result<Self, Stop> {
         let mut rng = SmallRng::seed_from_u64(settings.seed);
         let Settings { id, ref charter, ref tuning, .. } = settings;
-        let options = Options { segment_bytes: tuning.segment_bytes, ..Options::default() };
+        let options = Options {
+            segment_bytes: tuning.segment_bytes,
+            opening: settings.seed,
+            ..Options::default()
+        };
         let (store, recovered) = Store::open(disk.clone(), LOG_DIR, options)?;
         let first_roster = Arc::new(charter.roster());
         let (start, seed, contacts) = (rng.random(), rng.random(), settings.contacts.clone());
@@ -120,6 +124,7 @@ impl Core {
                 outcomes: Default::default(),
                 handing_over: false,
                 lacks_a_base: false,
+                is_catching_up: false,
                 has_lost_data: false,
             },
             shards: Shards::new(),
@@ -191,7 +196,8 @@ impl Core {
         self.handle(now, |Self { host, shards, repairs, .. }| {
             match outcome {
                 Outcome::Witness(done) => host.witness.handle_disk(host.clock(), done)?,
-                Outcome::Log(done) => host.disk.finish(host.clock(), done)?,
+                Outcome::Log(lane, done) => host.disk.finish(host.clock(), lane, done)?,
+                Outcome::Read(done) => shard::finish_read(host, shards, *done)?,
                 Outcome::Loan(to, reply, supply) => repairs.handle_loan(host, to, reply, supply),
                 Outcome::Encoded(encoded) => {
                     if let Some(shard) = shards.get_mut(&encoded.group.shard) {
@@ -450,6 +456,7 @@ impl Core {
 
     fn tick(&mut self) -> Result<(), Stop> {
         let Self { host, shards, router, fleet, repairs, .. } = self;
+        shard::take_stock(host, shards);
         repairs.tick(host, shards)?;
         self.housekeeping_at = (host.clock() + 1).next_multiple_of(HOUSEKEEPING_MS);
         host.disk.measure(host.clock(), host.settings.tuning.disk_reserve_bytes)?;

@@ -35,6 +35,8 @@ pub struct Tuning {
     /// How long a replica may be silent before it is replaced. Each shard adds up to as much again.
     pub heal_after_ms: u64,
     pub consensus: quorate_consensus::Limits,
+    /// What all the leaders on a node keep of their logs in memory, for followers that are missing.
+    pub spare_log_bytes: usize,
     pub segment_bytes: u64,
 }
 
@@ -48,6 +50,7 @@ impl Default for Tuning {
             disk_reserve_bytes: 256 << 20,
             heal_after_ms: 60_000,
             consensus: quorate_consensus::Limits { entry_bytes: 15 << 20, ..Default::default() },
+            spare_log_bytes: 256 << 20,
             segment_bytes: quorate_store::Options::default().segment_bytes,
         }
     }

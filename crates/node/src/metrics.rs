@@ -63,6 +63,8 @@ fn of_replica(it: &Metrics) -> Vec<Metric> {
         shards_at_risk = it.at_risk, "Shards led here that would stop with one more replica down.";
         replicas = it.shards, "Shards with a replica here.";
         replicas_leading = it.leading, "Shards that this node leads.";
+        history_entries_to_copy = it.entries_to_copy, "Old log entries that refilled replicas have yet to copy.";
+        histories_lost = it.lost_histories, "Shards whose older history no replica has any more.";
         replicas_unsure = it.unsure, "Shards placed here that have not caught up since the start.";
         replicas_leaderless = it.leaderless, "Voting replicas that know of no leader.";
         elections_won = it.elections_won, "Elections that this node has won since it started.";

@@ -271,7 +271,7 @@ pub struct NodeReport {
     pub disk_low: bool,
     /// Whether its copy of every shard's ledger has caught up since it started.
     pub witness_sure: bool,
-    /// Shards placed on this node that it does not yet hold as a sure replica.
+    /// Shards placed on this node that it does not yet hold as a sure replica with its whole history.
     pub lacks: Vec<ShardId>,
     /// Damaged records that await repair.
     pub damaged: u32,
@@ -294,4 +294,7 @@ pub struct ReplicaReport {
     pub roster_version: u64,
     /// On a leader: the shard is not yet on the nodes that the roster plans for it.
     pub moving: bool,
+    /// About how many old log entries it has yet to copy. Until this is 0 it may vote, but is no copy
+    /// of the shard's history.
+    pub entries_to_copy: u64,
 }

@@ -77,6 +77,8 @@ pub struct Context<'a> {
     pub lacks_a_base: bool,
     /// It has once lost its whole disk, and knows it.
     pub has_lost_data: bool,
+    /// What each leader may keep of its log in memory, for a follower that is missing.
+    pub spare_log_bytes: usize,
     /// Whether a leader may start new entries and rounds. The host batches by holding this back.
     pub may_seal: bool,
 }

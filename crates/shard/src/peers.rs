@@ -21,6 +21,8 @@ pub struct Vitals {
     pub has_lost_data: bool,
     /// It wants to lead nothing.
     pub stopping: bool,
+    /// Some of its replicas are far behind, so its disk and its loop are busy.
+    pub catching_up: bool,
 }
 
 /// The node keeps this, and shows it to its replicas. Times are by the monotonic clock.
@@ -74,6 +76,10 @@ impl Peers {
     /// Whether it has been heard, and would take a shard.
     pub fn would_lead(&self, node: NodeId) -> bool {
         self.heard.get(&node).is_some_and(|heard| !heard.vitals.disk_low && !heard.vitals.stopping)
+    }
+
+    pub(crate) fn is_catching_up(&self, node: NodeId) -> bool {
+        self.heard.get(&node).is_some_and(|heard| heard.vitals.catching_up)
     }
 
     /// A time that the node's clock has reached.

@@ -22,6 +22,8 @@ use std::io;
 const RETIRE_AFTER_MS: u64 = 15_000;
 /// How soon entries that could not be read are asked for again, if nothing else wakes the node.
 const READ_RETRY_MS: u64 = 20;
+/// A fifth of a second or more, on a busy shard.
+const BEHIND_ENTRIES: u64 = 64;
 /// A follower that has been silent for longer is not counted on.
 const SILENT_MS: u64 = 1000;
 
@@ -62,10 +64,11 @@ impl Replica {
         let replicated = Replicated {
             group,
             state,
-            applied: log.summary.index,
+            applied: log.checkpoint_index(),
             raft: Raft::new(config, log, now),
             checkpoints: Checkpoints::new(now, checkpoint.map_or(0, <[u8]>::len)),
             lifetime: Lifetime::new(now),
+            is_whole: true,
         };
         let mut replica = Self {
             replicated,
@@ -181,6 +184,8 @@ impl Replica {
     ) -> Result<(), Fault> {
         self.replicated.raft.set_time_of_day(cx.now.wall_ms);
         self.replicated.raft.tick(cx.clock());
+        self.replicated.raft.set_spare_bytes(cx.spare_log_bytes);
+        self.replicated.is_whole = history.is_whole();
         self.follow_role(cx);
         while (*budget > 0 || self.leads())
             && let Some(committed) = self.take_committed(cx, history)?
@@ -225,9 +230,7 @@ impl Replica {
             true => None,
             false => unless_blocked(self.replicated.raft.take_committed(history))?,
         };
-        if taken.is_none() {
-            self.rests_until = cx.clock() + READ_RETRY_MS;
-        }
+        self.rests_until = if taken.is_none() { cx.clock() + READ_RETRY_MS } else { 0 };
         Ok(taken.flatten())
     }
 
@@ -353,6 +356,14 @@ impl Replica {
         &self.replicated.state
     }
 
+    /// Whether it votes and has a leader, and does not count yet or has much left to apply.
+    pub fn is_catching_up(&self, own: NodeId) -> bool {
+        let raft = self.raft();
+        raft.leader().is_some()
+            && raft.membership().is_none_or(|it| it.is_voter(own))
+            && (!raft.is_sure() || raft.commit_index() > self.replicated.applied + BEHIND_ENTRIES)
+    }
+
     /// Whether it has been elected, though it may not serve yet.
     pub fn leads(&self) -> bool {
         self.leader.is_some()
@@ -412,6 +423,7 @@ impl Replica {
             applied: self.replicated.applied,
             waiting_for: silent.map(|follower| follower.id).chain(status.waiting_for).collect(),
             roster_version: self.state().ledger().roster_version(),
+            entries_to_copy: 0,
             moving: self.leads() && is_away(cx, &self.replicated, recorded),
         }
     }

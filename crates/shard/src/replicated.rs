@@ -14,6 +14,8 @@ pub(crate) struct Replicated {
     pub applied: Index,
     pub checkpoints: Checkpoints,
     pub lifetime: Lifetime,
+    /// This replica has all of the history that is to be had.
+    pub is_whole: bool,
 }
 
 /// Passing one proves that this node still led after it was raised, and that the state holds all

@@ -402,7 +402,7 @@ impl Catalog {
         self.groups.iter().find_map(|(&id, group)| {
             let at = group.volumes.iter().position(|volume| volume.number == number)?;
             let before = group.volumes[..at].last().map(|it| it.last_index);
-Some((id, before.or(group.missing_runs_through).unwrap_or(0), &group.volumes[at]))
+            Some((id, before.or(group.missing_runs_through).unwrap_or(0), &group.volumes[at]))
         })
     }
 

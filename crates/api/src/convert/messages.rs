@@ -166,7 +166,8 @@ structs! {
         shards
     }
     ReplicaReport {
-        shard, sure, leads, serving, term, applied, waiting_for, roster_version, moving
+        shard, sure, leads, serving, term, applied, waiting_for, roster_version, moving,
+        entries_to_copy
     }
     NodeReport { node, version, disk_low, witness_sure, lacks, damaged, replicas }
     FleetView { network, reports, down, order_epoch }

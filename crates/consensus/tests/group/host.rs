@@ -8,8 +8,8 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use quorate_consensus::{
-    Base, Committed, Config, Effect, Entry, HardState, History, Index, Message, NodeId,
-    Payload, Raft, Restored, Summary, Write,
+    Base, Committed, Config, Effect, Entry, HardState, History, Index, Message, NodeId, Payload,
+    Raft, Restored, Summary, Write,
 };
 
 #[derive(Clone, Default)]

@@ -11,7 +11,7 @@
 use crate::frame::Message;
 use crate::host::Host;
 use crate::router::Shards;
-use crate::shard::Shard;
+use crate::shard::{Group, Shard};
 use quorate_protocol::ledger::Placement;
 use quorate_protocol::{NodeId, ShardId};
 use std::collections::BTreeSet;
@@ -37,8 +37,10 @@ pub(crate) fn unready(host: &Host, shards: &Shards) -> Option<&'static str> {
         "damaged"
     } else if !host.witness_is_sure() {
         "witness_unsure"
-    } else if !lacks(host, shards).is_empty() {
+    } else if !unsure(host, shards).is_empty() {
         "replicas_unsure"
+    } else if copying_history(host, shards).next().is_some() {
+        "copying_history"
     } else if voting.peek().is_none() && !hears_watched_shard(host) {
         "cut_off"
     } else if voting.any(|raft| raft.leader().is_none()) {
@@ -73,9 +75,24 @@ pub(crate) fn voting<'a>(
     rafts.filter(|raft| raft.membership().is_some_and(|it| it.is_voter(host.id())))
 }
 
+/// The replicas that vote, and are not yet a copy of their shard's history.
+pub(crate) fn copying_history<'a>(
+    host: &'a Host,
+    shards: &'a Shards,
+) -> impl Iterator<Item = Group> {
+    let votes = |it: &&Shard| it.raft().membership().is_some_and(|it| it.is_voter(host.id()));
+    shards.values().filter(votes).map(|it| it.group()).filter(|it| !host.disk.has_history(*it))
+}
+
+/// Shards for which this node's disk still counts as lost.
+pub(crate) fn lacks(host: &Host, shards: &Shards) -> Vec<ShardId> {
+    let copying = copying_history(host, shards).map(|group| group.shard);
+    BTreeSet::from_iter(copying.chain(unsure(host, shards))).into_iter().collect()
+}
+
 /// Shards that count on this node, by the fleet's record or by their own log, and that it does not
 /// hold as a sure replica that can write.
-pub(crate) fn lacks(host: &Host, shards: &Shards) -> Vec<ShardId> {
+pub(crate) fn unsure(host: &Host, shards: &Shards) -> Vec<ShardId> {
     let names_us = |placement: &Placement| placement.nodes().any(|node| node == host.id());
     let is_lacking = |shard: &ShardId| {
         let placement = host.witness.placement(*shard);

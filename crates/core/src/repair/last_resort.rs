@@ -36,6 +36,12 @@ impl Repairs {
         host.lacks_a_base |= is_base;
         let start = match &want {
             Want::Checkpoint { index, .. } if !is_base => Some(index - 1),
+            // The entries that made them may not have been copied yet.
+            Want::Records(lost)
+                if Some(lost.after) < base && !host.disk.store.is_whole(group.id()) =>
+            {
+                return Ok(());
+            }
             Want::Records(lost) => Some(lost.after),
             _ => None,
         };

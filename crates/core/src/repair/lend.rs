@@ -29,7 +29,7 @@ impl Repairs {
                 Place::Log(group) => {
                     let local = shards.get(&group.shard).filter(|it| it.group() == group);
                     let leads = local.is_some_and(|it| it.raft().role() == Role::Leader);
-                    (&host.disk.store, group.id(), leads)
+                    (&host.disk.store, group.id(), leads && host.disk.store.is_whole(group.id()))
                 }
                 Place::Ledger(shard) if shard < host.settings.charter.shards => {
                     (host.witness.store(), shard.into(), host.witness.is_sure(shard))
@@ -51,13 +51,19 @@ impl Repairs {
             };
             let loan = want.within(shared).map(|part| store.lend(id, &part));
             // To say that it lacks something, it must know that it cannot mend it alone.
-            if store.is_inspecting() || self.loans_out >= MAX_LOANS {
+            if store.is_inspecting() || self.loans_out + self.long_loans.len() >= MAX_LOANS {
                 continue;
             }
             // Damage here may be all that hides the prefix.
             let is_current = is_current && (loan.is_some() || store.health().damaged == 0);
+            let is_history = matches!(want, Want::History(_));
+            // It may be the last to have that history, and only a little behind.
+            let may_have_it =
+                is_history && want.needs_same_log_through() <= Some(store.last_index(id));
             let reply = Reply { place, want, is_current };
             match loan {
+                Some(loan) if is_history => self.long_loans.push_back((to, reply, loan)),
+                None if may_have_it => send(host, to, reply, Supply::Later),
                 Some(loan) => {
                     self.loans_out += 1;
                     host.outbox.output.jobs.push(Job::of_loan(to, reply, loan));
@@ -68,8 +74,20 @@ impl Repairs {
         Ok(())
     }
 
+    pub(super) fn start_long_loan(&mut self, host: &mut Host) {
+        if let Some((to, reply, loan)) =
+            self.long_loans.pop_front_if(|_| host.disk.slack.begin_read())
+        {
+            self.loans_out += 1;
+            host.outbox.output.jobs.push(Job::of_loan(to, reply, loan));
+        }
+    }
+
     pub fn handle_loan(&mut self, host: &mut Host, to: NodeId, reply: Reply, supply: Supply) {
         self.loans_out -= 1;
+        if let Want::History(_) = reply.want {
+            host.disk.slack.finish_read(supply.size());
+        }
         let store = match reply.place {
             Place::Log(_) => &host.disk.store,
             Place::Ledger(_) => host.witness.store(),

@@ -2,7 +2,9 @@
 //!
 //! Neither consensus nor the witnesses take part. A repair changes no vote, so a replica stays sure.
 //! `lend` answers other nodes, `errand` asks them in turn, and `last_resort` acts when they all fail.
+//! `backfill` fetches a new replica's history the same way.
 
+mod backfill;
 mod errand;
 mod last_resort;
 mod lend;
@@ -12,15 +14,16 @@ use crate::host::Host;
 use crate::router::Shards;
 use crate::shard::{Group, Replay, Shard};
 use crate::{Stop, stop::unless_damaged};
+use backfill::Backfills;
 use errand::Errand;
 pub(crate) use lend::Reply;
 use quorate_consensus::Position;
 use quorate_protocol::ledger::Head;
 use quorate_protocol::{NodeId, ShardId};
-use quorate_store::{Supply, Want};
+use quorate_store::{Loan, Supply, Want};
 use rand::seq::{IndexedRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 /// Questions that may be unanswered at once.
 const MAX_ASKED: usize = 8;
@@ -60,6 +63,9 @@ pub(crate) struct Repairs {
     /// Other nodes' questions. They wait for the end of a step, when the store holds all of each log.
     asks: Vec<(NodeId, Place, Want, Option<Prefix>)>,
     loans_out: usize,
+    /// Loans of history, which wait for the disk to have slack.
+    long_loans: VecDeque<(NodeId, Reply, Loan)>,
+    backfills: Backfills,
     /// Replicas that cannot start until a checkpoint or an entry after it is repaired.
     closed: BTreeSet<Group>,
     replays: BTreeMap<Group, (Want, Replay)>,
@@ -82,6 +88,10 @@ impl Repairs {
             RepairMessage::Ask { place, want, prefix } => {
                 self.asks.push((from, place, want, prefix))
             }
+            RepairMessage::Lend(
+                Reply { place: Place::Log(group), want: want @ Want::History(_), .. },
+                supply,
+            ) => self.backfills.handle_supply(host, from, group, want, supply),
             RepairMessage::Lend(Reply { place, want, is_current }, supply) => {
                 let key = (place, want);
                 let Some(errand) = self.errands.get_mut(&key) else { return };
@@ -103,6 +113,7 @@ impl Repairs {
     /// The work that is done a few times a second.
     pub fn tick(&mut self, host: &mut Host, shards: &mut Shards) -> Result<(), Stop> {
         self.has_news = true;
+        self.backfills.tick(host, shards);
         host.disk.store.tick(host.clock());
         host.witness.tend_store(host.clock())?;
         let health = host.health();
@@ -137,6 +148,8 @@ impl Repairs {
             self.list_errands(host, shards);
             self.run_errands(host, shards)?;
         }
+        self.start_long_loan(host);
+        self.backfills.advance(host, shards)?;
         self.replay(host)
     }
 

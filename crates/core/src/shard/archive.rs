@@ -1,20 +1,19 @@
 //! A shard's archive in the node's store: how checkpoints fill it, and how lookups read it.
 
 use super::Group;
-use super::log::Log;
-use crate::Stop;
 use crate::host::Host;
 use crate::stop::unless_damaged;
+use crate::{Stop, format};
 use bytes::Bytes;
-use quorate_consensus::Payload;
-use quorate_crypto::Hash;
-use quorate_protocol::ledger::Head;
+use quorate_consensus::{Entry, Payload};
+use quorate_crypto::{Hash, SecretKey};
 use quorate_protocol::proof::Receipt;
 use quorate_protocol::stored::Unreadable;
-use quorate_protocol::{EpochNumber, Failure, Id, Link, Name, Refusal, Unknown};
+use quorate_protocol::{EpochNumber, Failure, Id, Link, Millis, Name, Refusal, Unknown};
 use quorate_shard::state::{ArchiveReader, LogIndex, Slot};
 use quorate_shard::{Checkpoint, Checkpointed, Read, ReadDone};
-use quorate_store::{Key, Run, Store};
+use quorate_store::{Error, Key, Run, Snapshot, Store};
+use quorate_witness::Chain;
 use std::{cell::OnceCell, sync::Arc};
 
 pub(super) fn key(slot: Slot, id: &Id) -> Key {
@@ -58,35 +57,74 @@ impl Encoded {
     }
 }
 
-/// A disk error is no answer. The caller is told to retry, and unless it is damage, which is
-/// repaired meanwhile, this stops the node.
-pub(super) fn read(host: &Host, group: Group, read: Read) -> Result<ReadDone, Stop> {
-    let stored = Stored { host, group, witnessed: read.witnessed, fault: OnceCell::new() };
-    let done = read.run(&stored);
-    stored.fault.into_inner().map_or(Ok(done), Err)
+/// A request's reads, on their way to the reader lane.
+pub(crate) struct Lookup {
+    group: Group,
+    instance: u64,
+    read: Box<Read>,
+    stored: Stored,
 }
 
-struct Stored<'a> {
-    host: &'a Host,
-    group: Group,
-    witnessed: Head,
+/// The same on their way back.
+pub(crate) struct LookedUp {
+    pub group: Group,
+    pub instance: u64,
+    /// A disk error is no answer. The caller is told to retry, and unless it is damage, which is
+    /// repaired meanwhile, the node stops.
+    pub done: Result<ReadDone, Stop>,
+}
+
+impl Lookup {
+    pub fn new(host: &Host, group: Group, instance: u64, read: Box<Read>) -> Result<Self, Stop> {
+        let view = host.witness.view(group.shard, read.witnessed).map_err(Stop::from);
+        let chain = match unless_damaged(view)? {
+            Some(Some(view)) => Ok(view.chain(&read.committee())),
+            Some(None) => Err(Unknown::WaitingForWitnesses { shard: group.shard }),
+            None => Err(Unknown::Busy),
+        };
+        let log = host.disk.store.snapshot(group.id());
+        let lost_until =
+            host.disk.lost_histories.get(&group.id()).copied().filter(|_| !log.is_whole());
+        let stored = Stored {
+            log: if lost_until.is_some() { log.taken_as_whole() } else { log },
+            lost_until,
+            chain,
+            key: host.settings.key.clone(),
+            fault: OnceCell::new(),
+        };
+        Ok(Self { group, instance, read, stored })
+    }
+
+    pub fn run(self) -> LookedUp {
+        let Self { group, instance, read, stored } = self;
+        let done = read.run(&stored);
+        LookedUp { group, instance, done: stored.fault.into_inner().map_or(Ok(done), Err) }
+    }
+}
+
+struct Stored {
+    log: Snapshot,
+    lost_until: Option<Millis>,
+    chain: Result<Chain, Unknown>,
+    key: SecretKey,
     fault: OnceCell<Stop>,
 }
 
-impl Stored<'_> {
+impl Stored {
     fn check<T>(&self, result: Result<T, impl Into<Stop>>) -> Result<T, Failure> {
         result.map_err(|error| {
-            if let Err(stop) = unless_damaged::<()>(Err(error.into())) {
-                self.fault.get_or_init(|| stop);
+            match error.into() {
+                Stop::Damaged { .. } | Stop::Disk(Error::NotCopied { .. }) => {}
+                stop => _ = self.fault.get_or_init(|| stop),
             }
             Unknown::Busy.into()
         })
     }
 }
 
-impl ArchiveReader for Stored<'_> {
+impl ArchiveReader for Stored {
     fn archived(&self, slot: Slot, id: &Id) -> Result<Option<Vec<u8>>, Failure> {
-        self.check(self.host.disk.store.get(self.group.id(), &key(slot, id)))
+        self.check(self.log.get(&key(slot, id)))
     }
 
     fn archived_after(
@@ -97,39 +135,41 @@ impl ArchiveReader for Stored<'_> {
     ) -> Result<Vec<(Id, Vec<u8>)>, Failure> {
         let after = key(slot, after.unwrap_or(&Id::ZERO));
         let end = key(slot, &Id::from_parts(Hash([u8::MAX; 32]), u64::MAX));
-        let records =
-            self.check(self.host.disk.store.scan(self.group.id(), &after, &end, limit))?;
+        let records = self.check(self.log.scan(&after, &end, limit))?;
         Ok(records.into_iter().map(|(key, record)| (id_in(&key), record)).collect())
     }
 
     fn links(
         &self,
-        committee: Name,
+        _: Name,
         first: EpochNumber,
         last: EpochNumber,
     ) -> Result<Vec<Arc<Link>>, Failure> {
-        let view = self.check(self.host.witness.view(self.group.shard, self.witnessed))?;
-        self.check(
-            view.ok_or(Unknown::WaitingForWitnesses { shard: self.group.shard })?
-                .links(&committee, first, last),
-        )
+        self.check(self.chain.as_ref().map_err(Unknown::clone)?.links(first, last))
     }
 
     fn entry(&self, index: LogIndex) -> Result<Bytes, Failure> {
-        let store = &self.host.disk.store;
-        if index < store.first_index(self.group.id()) {
-            return Err(Refusal::PastRetention.into());
-        }
-        self.check(Log { store, group: self.group }.read(index, 0).and_then(|entries| {
-            match entries.first().map(|entry| &entry.payload) {
-                Some(Payload::Data(data)) => Ok(data.clone()),
-                _ => Err(Stop::unreadable_log(format!("entry {index} holds no batch"))),
+        let record = match self.log.entry(index) {
+            Err(Error::NotKept { .. }) if index < self.log.first_index() => {
+                return Err(self
+                    .lost_until
+                    .map_or(Refusal::PastRetention, |_| Refusal::Interrupted)
+                    .into());
             }
-        }))
+            record => self.check(record)?,
+        };
+        match self.check(format::decode::<Entry>(&record))?.0.payload {
+            Payload::Data(data) => Ok(data),
+            _ => self.check(Err(Stop::unreadable_log(format!("entry {index} holds no batch")))),
+        }
     }
 
     fn is_whole(&self) -> bool {
-        self.host.disk.store.first_index(self.group.id()) == 1
+        self.log.first_index() == 1
+    }
+
+    fn lost_until(&self) -> Option<Millis> {
+        self.lost_until
     }
 
     fn unreadable(&self, why: Unreadable) -> Failure {
@@ -137,6 +177,6 @@ impl ArchiveReader for Stored<'_> {
     }
 
     fn receipt(&self, message: &[u8]) -> Receipt {
-        self.host.receipt(message)
+        Receipt::new(&self.key, message)
     }
 }

@@ -1,17 +1,13 @@
-//! One group's part of the node's shared store, as consensus sees it.
+//! One group's part of the node's shared store. Reads here block, so they are for a start or a repair.
 
 use super::Group;
 use crate::host::Host;
 use crate::router::Shards;
 use crate::stop::unless_damaged;
 use crate::{Stop, format};
-use quorate_consensus::{Chunk, Entry, History, Index, Position, Restored, Write};
+use quorate_consensus::{Entry, Index, Position, Restored, Write};
 use quorate_shard::summary_of;
 use quorate_store::{RecoveredGroup, Store};
-use std::io;
-
-/// A summary is at most this long, and starts every checkpoint.
-const SUMMARY_BYTES: usize = 4096;
 
 pub(super) struct Log<'a> {
     pub store: &'a Store,
@@ -20,7 +16,7 @@ pub(super) struct Log<'a> {
 
 impl Log<'_> {
     pub fn read(&self, from: Index, max_bytes: usize) -> Result<Vec<Entry>, Stop> {
-        let records = self.store.read_briefly(self.group.id(), from, max_bytes)?;
+        let records = self.store.read(self.group.id(), from, max_bytes)?;
         records.iter().map(|record| Ok(format::decode(record)?.0)).collect()
     }
 
@@ -29,33 +25,17 @@ impl Log<'_> {
         &self,
         found: &'r RecoveredGroup,
     ) -> Result<(Restored, Option<&'r [u8]>), Stop> {
-        let mut restored = Restored::default();
-        if !found.state.is_empty() {
-            restored.hard_state = format::decode(&found.state)?.0;
-        }
+        let stored = (!found.state.is_empty()).then(|| format::decode(&found.state)).transpose()?;
         let checkpoint = found.checkpoint.as_ref().map(|it| &it.bytes[..]);
-        if let Some(bytes) = checkpoint {
-            restored.summary = summary_of(bytes)?;
-        }
-        let mut next = restored.summary.index + 1;
+        let summary = checkpoint.map(summary_of).transpose()?.unwrap_or_default();
+        let mut next = summary.index + 1;
+        let mut restored = Restored::new(stored.map(|it| it.0).unwrap_or_default(), summary);
         while next <= found.last_index {
             let entries = self.read(next, 1 << 20)?;
             next += entries.len() as Index;
-            restored.entries.extend(entries);
+            entries.iter().for_each(|entry| restored.push(entry));
         }
         Ok((restored, checkpoint))
-    }
-
-    fn chunk(&self, offset: u64, max_bytes: usize) -> Result<Chunk, Stop> {
-        let id = self.group.id();
-        let base = self.store.base(id).expect("consensus asks for a base only if there is one");
-        let summary = summary_of(&self.store.read_base(id, base.index, 0, SUMMARY_BYTES)?)?;
-        Ok(Chunk {
-            summary,
-            total: base.size,
-            offset,
-            data: self.store.read_base(id, base.index, offset, max_bytes)?,
-        })
     }
 }
 
@@ -96,39 +76,17 @@ fn position(
     Ok(entries.map(|entries| entries[0].position()))
 }
 
-/// Damage is repaired meanwhile, so to consensus it is only a delay.
-fn as_io(stop: Stop) -> io::Error {
-    match stop {
-        Stop::Damaged { .. } => io::ErrorKind::WouldBlock.into(),
-        stop => io::Error::other(stop),
-    }
-}
-
-impl History for Log<'_> {
-    fn base(&self) -> Index {
-        self.store.first_index(self.group.id()) - 1
-    }
-
-    fn entries(&self, from: Index, max_bytes: usize) -> io::Result<Vec<Entry>> {
-        self.read(from, max_bytes).map_err(as_io)
-    }
-
-    fn base_chunk(&self, offset: u64, max_bytes: usize) -> io::Result<Chunk> {
-        self.chunk(offset, max_bytes).map_err(as_io)
-    }
-}
-
 /// Stages a write. It is durable once the store has synced what is staged now.
-pub(super) fn stage(store: &mut Store, group: Group, write: Write, scratch: &mut Vec<u8>) {
+pub(super) fn stage(store: &mut Store, group: Group, write: Write) {
     if let Some(state) = write.hard_state {
-        format::encode(&state, scratch);
-        store.set_state(group.id(), scratch);
+        let mut bytes = Vec::new();
+        format::encode(&state, &mut bytes);
+        store.set_state(group.id(), &bytes);
     }
     if let Some(base) = write.base {
         store.install_base(group.id(), base.summary.index, base.data);
     }
     for entry in write.entries {
-        format::encode(&entry, scratch);
-        store.append(group.id(), entry.index, scratch);
+        store.append_with(group.id(), entry.index, |batch| format::append(&entry, batch));
     }
 }

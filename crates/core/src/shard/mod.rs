@@ -2,6 +2,7 @@
 
 mod archive;
 pub(crate) mod backup;
+mod history;
 mod log;
 mod replay;
 mod salvage;
@@ -10,17 +11,21 @@ use crate::Stop;
 use crate::disk::Job;
 use crate::frame::Message;
 use crate::host::Host;
+use crate::router::Shards;
 use crate::stop::unless_damaged;
 use crate::waits::Stopwatch;
-pub(crate) use archive::{Encoded, Encoding};
+use archive::LookedUp;
+pub(crate) use archive::{Encoded, Encoding, Lookup};
+pub(crate) use history::Fetch;
+use history::{Fetched, ReadAhead, Reader, Stored};
 use log::Log;
 pub(crate) use log::{holds, position_reaching};
-use quorate_consensus::{Membership, Payload};
+use quorate_consensus::{Entry, Membership, Payload, Write};
 use quorate_protocol::ledger::Placement;
 use quorate_protocol::reply::ReplicaReport;
 pub(crate) use quorate_shard::Group;
 use quorate_shard::state::{Command, commands_in};
-use quorate_shard::{Effect, Read, Replica, Witnessing};
+use quorate_shard::{Effect, Replica, Witnessing};
 use quorate_store::RecoveredGroup;
 use quorate_witness::{Event, Token};
 use rand::Rng;
@@ -28,8 +33,42 @@ pub(crate) use replay::Replay;
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 
-/// What one step reads from the disk for one shard's callers.
-const READS_PER_STEP: usize = 2;
+/// What comes back from the reader lane.
+pub(crate) enum ReadOutcome {
+    Lookup(LookedUp),
+    Fetch(Fetched),
+}
+
+pub(crate) fn finish_read(
+    host: &mut Host,
+    shards: &mut Shards,
+    outcome: ReadOutcome,
+) -> Result<(), Stop> {
+    let (group, instance) = match &outcome {
+        ReadOutcome::Lookup(it) => (it.group, it.instance),
+        ReadOutcome::Fetch(it) => (it.receipt.group, it.receipt.instance),
+    };
+    let mut shard = shards.get_mut(&group.shard).filter(|shard| shard.instance == instance);
+    shard.iter_mut().for_each(|shard| shard.deadline = 0);
+    match (outcome, shard) {
+        (ReadOutcome::Lookup(it), Some(shard)) => shard.replica.handle_read(it.done?),
+        (ReadOutcome::Lookup(it), None) => host.returned.push(it.done?.into_pending()),
+        (ReadOutcome::Fetch(fetched), shard) => {
+            if fetched.receipt.is_paced {
+                host.disk.slack.finish_read(fetched.size());
+            }
+            shard.map(|shard| shard.ahead.finish(host.clock(), fetched)).transpose()?;
+        }
+    }
+    Ok(())
+}
+
+/// Notes what each shard must know of the others.
+pub(crate) fn take_stock(host: &mut Host, shards: &Shards) {
+    let leaders = shards.values().filter(|shard| shard.leads()).count();
+    host.disk.spare_bytes_per_leader = host.settings.tuning.spare_log_bytes / leaders.max(1);
+    host.is_catching_up = shards.values().any(|shard| shard.is_catching_up(host.id()));
+}
 
 pub(crate) struct Shard {
     replica: Replica,
@@ -37,8 +76,7 @@ pub(crate) struct Shard {
     instance: u64,
     /// Writes that wait for the disk: the store's number for each, and consensus's.
     writing: VecDeque<(u64, u64)>,
-    reads: VecDeque<Box<Read>>,
-    scratch: Vec<u8>,
+    ahead: ReadAhead,
     /// When it must next advance. Zero once anything has touched it.
     deadline: u64,
     stopwatch: Stopwatch,
@@ -75,8 +113,7 @@ impl Shard {
             replica,
             instance,
             writing: VecDeque::new(),
-            reads: VecDeque::new(),
-            scratch: Vec::new(),
+ahead: ReadAhead::default(),
             deadline: 0,
             stopwatch: Stopwatch::default(),
         })
@@ -95,15 +132,14 @@ impl Shard {
         while let Some((_, sequence)) = self.writing.pop_front_if(|it| it.0 <= store.durable()) {
             self.replica.handle_durable(sequence);
         }
-        for read in self.reads.drain(..self.reads.len().min(READS_PER_STEP)) {
-            self.replica.handle_read(archive::read(host, self.replica.group(), *read)?);
-        }
-        let now = host.now.monotonic_us();
+        let (now, group) = (host.now.monotonic_us(), self.group());
         self.stopwatch.before_step(now, &self.replica);
-        self.replica.advance(&host.context(), &Log { store, group: self.group() }, budget)?;
+        let stored = Stored { disk: &host.disk, group, ahead: &self.ahead };
+        self.replica.advance(&host.context(), &stored, budget)?;
         self.stopwatch.after_step(now, &self.replica, &mut host.outbox.output.waits);
         self.perform(host)?;
-        self.deadline = if self.reads.is_empty() { self.replica.next_deadline() } else { 0 };
+        let reader = Reader { group, instance: self.instance, applied: self.applied() };
+        self.deadline = self.replica.next_deadline().min(self.ahead.read_more(host, reader));
         Ok(())
     }
 
@@ -113,6 +149,7 @@ impl Shard {
 
     /// See [`Replica::tick`].
     pub fn tick(&mut self, host: &mut Host, moves: &mut usize) -> Result<(), Stop> {
+        self.ahead.tick(host.clock());
         self.replica.tick(&host.context(), moves);
         self.perform(host)
     }
@@ -149,17 +186,13 @@ impl Shard {
     /// Gives back its requests, before it is dropped.
     pub fn close(mut self, host: &mut Host) -> Result<(), Stop> {
         self.replica.resign();
-        self.perform(host)?;
-        for read in self.reads {
-            host.returned.push(read.into_pending());
-        }
-        Ok(())
+        self.perform(host)
     }
 
     /// Drains the replica's output.
     fn perform(&mut self, host: &mut Host) -> Result<(), Stop> {
         self.deadline = 0;
-        let (group, shard) = (self.group(), self.group().shard);
+        let (group, shard, leads) = (self.group(), self.group().shard, self.leads());
         let output = self.replica.output();
         output.replies.drain(..).for_each(|(caller, answer)| host.reply(caller, answer));
         host.returned.append(&mut output.returned);
@@ -175,14 +208,17 @@ impl Shard {
                 Effect::Ping(to) => host.outbox.send(to, Message::Ping),
                 Effect::Persist(write) => {
                     let sequence = write.sequence;
-                    log::stage(&mut host.disk.store, group, write, &mut self.scratch);
+                    stage(host, group, write, leads, &mut self.ahead)?;
                     self.writing.push_back((host.disk.store.staged(), sequence));
                 }
                 Effect::Checkpoint(checkpoint) => {
                     let encoding = Encoding { group, instance: self.instance, checkpoint };
                     host.outbox.output.jobs.push(Job::of_encoding(encoding));
                 }
-                Effect::Read(read) => self.reads.push_back(read),
+                Effect::Read(read) => {
+                    let lookup = Lookup::new(host, group, self.instance, read)?;
+                    host.outbox.output.jobs.push(Job::of_lookup(lookup));
+                }
                 Effect::Trim(before) => {
                     unless_damaged(host.disk.store.trim(group.id(), before).map_err(Stop::from))?;
                 }
@@ -233,6 +269,36 @@ impl Shard {
         let shard = self.group().shard;
         let report = self.replica.report(&host.context(), &host.witness.placement(shard));
         let roster_version = report.roster_version.min(host.witness.witnessed(shard).witnesses());
-        ReplicaReport { roster_version, ..report }
+        ReplicaReport {
+            roster_version,
+            entries_to_copy: host.disk.entries_to_copy(self.group()),
+            ..report
+        }
     }
+}
+
+fn stage(
+    host: &mut Host,
+    group: Group,
+    write: Write,
+    leads: bool,
+    ahead: &mut ReadAhead,
+) -> Result<(), Stop> {
+    let (store, id) = (&mut host.disk.store, group.id());
+    let last = store.last_index(id);
+    if write.base.is_some() || write.entries.first().is_some_and(|first| first.index <= last) {
+        ahead.invalidate();
+    }
+    // Without a retention, a log is replaced only if the leader has lost what follows it.
+    if write.base.is_some() && last > 0 && host.witness.roster().retention_ms().is_none() {
+        store.set_aside(id)?;
+    }
+    if write.base.is_some() {
+        host.disk.lost_histories.remove(&id);
+    }
+    if leads {
+        host.disk.slack.count_led(write.entries.iter().map(Entry::size).sum());
+    }
+    log::stage(store, group, write);
+    Ok(())
 }

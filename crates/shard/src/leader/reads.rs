@@ -4,8 +4,8 @@ use crate::replicated::Replicated;
 use crate::state::{ArchiveReader, Gated, Lookup};
 use crate::{Effect, Output, Pending};
 use quorate_consensus::Term;
-use quorate_protocol::Unknown;
 use quorate_protocol::ledger::{Ballot, Head};
+use quorate_protocol::{Name, Unknown};
 use std::collections::VecDeque;
 
 /// Reads that may wait their turn.
@@ -45,6 +45,11 @@ impl Basis {
 }
 
 impl Read {
+    /// The one committee whose links it reads.
+    pub fn committee(&self) -> Name {
+        self.lookup.committee()
+    }
+
     /// For a host whose replica has gone: the request starts again.
     pub fn into_pending(self) -> Pending {
         self.pending

@@ -1,7 +1,7 @@
 //! A leader moves its own shard to where the roster plans it, and replaces replicas that stay dead.
 //!
 //! Each step of a move is read off the present membership, so a new leader carries on where the last
-//! one stopped: add learners, wait until they are sure, go joint, have that witnessed, leave joint.
+//! one stopped: add learners, wait until they are sure and have the history, go joint, have that witnessed, leave joint.
 
 use crate::replicated::Replicated;
 use crate::{Context, Effect, Output};
@@ -70,6 +70,10 @@ impl Rebalancer {
         }
         let (raft, ledger) = (&mut shard.raft, shard.state.ledger());
         let newcomers = || target.iter().copied().filter(|node| !membership.voters.contains(node));
+        let is_whole =
+            |node| node == cx.id() || followers.iter().any(|it| it.id == node && it.is_whole);
+        // A replica that leaves drops its history. A dead one has none to keep, and its vote is missed.
+        let is_leaving_alive = |node: &NodeId| !target.contains(node) && self.is_alive(cx, *node);
         let step = if membership.is_joint() {
             if ledger.placement().outgoing.is_empty() || ledger.moves_after(witnessed.length) {
                 return;
@@ -86,12 +90,20 @@ impl Rebalancer {
         } else if let Some(absent) = newcomers().find(|node| !membership.learners.contains(node)) {
             *moves += usize::from(membership.learners.is_empty());
             raft.add_learner(absent)
+        } else if !newcomers().all(is_whole) && membership.voters.iter().any(is_leaving_alive) {
+            return;
         } else {
             raft.enter_joint(target.iter().copied())
         };
         if step.is_ok() {
             tracing::info!(shard = shard.group.shard, membership = ?shard.raft.membership(), "moving");
         }
+    }
+
+    fn is_alive(&self, cx: &Context<'_>, voter: NodeId) -> bool {
+        let heard_at = cx.peers.heard_at(voter).unwrap_or(0).max(self.since);
+        voter == cx.id()
+            || cx.clock() < heard_at + self.heal_after_ms && !cx.written_off.contains(&voter)
     }
 
     /// The voters that the shard should have, the preferred leader first.
@@ -107,7 +119,7 @@ impl Rebalancer {
         let is_fit = |node: NodeId| {
             let in_service = roster.node(node).is_some() && !cx.written_off.contains(&node);
             let is_alive = if membership.voters.contains(&node) {
-                now < cx.peers.heard_at(node).unwrap_or(0).max(self.since) + self.heal_after_ms
+                self.is_alive(cx, node)
             } else {
                 // A dead learner would block an election by every replica, so one must answer first.
                 cx.peers.heard_within(now, node, ALIVE_MS)
@@ -160,19 +172,20 @@ impl Rebalancer {
                 && it.match_index + 64 >= shard.raft.commit_index()
                 && cx.peers.would_lead(it.id)
         };
-        let ready = |node: &NodeId| followers.iter().filter(is_ready).any(|it| it.id == *node);
+        let able = |node: &NodeId| followers.iter().filter(is_ready).any(|it| it.id == *node);
+        let fit = |node: &NodeId| {
+            followers.iter().filter(is_ready).any(|it| it.id == *node && it.is_whole)
+                && !cx.peers.is_catching_up(*node)
+        };
         // Leaving nodes pass each shard to a different successor, so that the load stays spread.
         let turn = 1 + shard.group.shard as usize / target.len() % target.len();
-        let chosen = match must_go {
-            true => target
-                .iter()
-                .cycle()
-                .skip(turn)
-                .take(target.len())
-                .chain(&membership.voters)
-                .copied()
-                .find(ready),
-            false => target.first().copied().filter(ready),
+        let others = || {
+            target.iter().cycle().skip(turn).take(target.len()).chain(&membership.voters).copied()
+        };
+        let chosen = match (must_go, shard.is_whole) {
+            (true, _) => others().find(fit).or_else(|| others().find(able)),
+            (false, false) => others().find(fit),
+            (false, true) => target.first().copied().filter(fit),
         };
         let Some(chosen) = chosen else {
             self.successor = None;
@@ -182,7 +195,7 @@ impl Rebalancer {
             self.successor.filter(|(node, _)| *node == chosen).map_or(now, |(_, since)| since);
         self.successor = Some((chosen, fit_since));
         let is_young = shard.state.resident_items() == 0;
-        (must_go || is_young || now >= fit_since + SETTLED_MS)
+        (must_go || !shard.is_whole || is_young || now >= fit_since + SETTLED_MS)
             && shard.raft.transfer_leadership(chosen).is_ok()
     }
 }

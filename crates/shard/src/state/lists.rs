@@ -7,7 +7,7 @@ use super::retention::Recall;
 use super::votes::Mark;
 use super::{Novelty, ProposalState, ShardState, Slot};
 use quorate_crypto::Hash;
-use quorate_protocol::reply::{Gap, Items, Outcome};
+use quorate_protocol::reply::{Gap, GapCause, Items, Outcome};
 use quorate_protocol::{Answer, Choice, Cursor, Epoch, Failure, Id, MAX_PAGE_SEATS, Reply, Topic};
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::sync::Arc;
@@ -178,8 +178,13 @@ impl HistoryPage {
         // A checkpoint may have archived some since. The page shows them as memory did, at its cursor.
         let by_id = ended.iter().chain(&self.resident).map(|item| (order(item.id()), item));
         let items = BTreeMap::from_iter(by_id).into_values().map(Listed::of);
+        let loss = archive.lost_until().map(|until_ms| Gap {
+            from_ms: 0,
+            until_ms,
+            cause: GapCause::Loss,
+        });
         let gaps = recall.retention_gap(archive.is_whole()).into_iter();
-        let gaps = gaps.chain(self.recoveries.iter().copied()).collect();
+        let gaps = gaps.chain(loss).chain(self.recoveries.iter().copied()).collect();
         let mut epochs =
             BTreeMap::from_iter(self.epochs.iter().map(|it| (it.number(), it.clone())));
         window.page(items, self.cursor, gaps, |decision| match epochs.entry(decision.epoch) {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::stored::Unreadable;
 use quorate_protocol::{
-    Answer, Epoch, EpochNumber, Failure, Id, Link, Name, Refusal, Reply, Request, Subject, Unknown,
+    Answer, Epoch, EpochNumber, Failure, Id, Link, Millis, Name, Refusal, Reply, Request, Subject, Unknown,
 };
 use std::sync::Arc;
 
@@ -20,7 +20,8 @@ use std::sync::Arc;
 const WINNERS_SEARCHED: usize = 64;
 
 /// The node's disk, as a [`Lookup`] reads it. It must hold what every checkpoint before the lookup
-/// archived, and may hold more.
+/// archived, and may hold more. One that is still copying its history fails, and never says that
+/// there is nothing.
 pub trait ArchiveReader {
     /// The record that a checkpoint archived.
     fn archived(&self, slot: Slot, id: &Id) -> Result<Option<Vec<u8>>, Failure>;
@@ -42,6 +43,10 @@ pub trait ArchiveReader {
     fn entry(&self, index: LogIndex) -> Result<Bytes, Failure>;
     /// Whether the log still has its first entry.
     fn is_whole(&self) -> bool;
+    /// If no replica has the older history any more: a time by which all of that had opened.
+    fn lost_until(&self) -> Option<Millis> {
+        None
+    }
     /// Reports a record that was read intact, and gives what to answer.
     fn unreadable(&self, why: Unreadable) -> Failure;
     /// Signs with the node's key.
@@ -102,6 +107,10 @@ pub(super) enum Search {
 }
 
 impl Lookup {
+    pub(crate) fn committee(&self) -> Name {
+        self.committee
+    }
+
     /// Finishes the answer to the request for which this was made.
     pub fn run(self, request: &Request, archive: &impl ArchiveReader) -> Gated {
         let mut links = ReadAhead::new(archive, self.committee);
@@ -164,7 +173,8 @@ impl Lookup {
                         | Refusal::Interrupted
                 )
             );
-        let ignorance = self.recall.ignorance(id, archive.is_whole()).filter(|_| !is_sure);
+        let loss = archive.lost_until().map(|_| Refusal::Interrupted);
+        let ignorance = loss.or(self.recall.ignorance(id, archive.is_whole())).filter(|_| !is_sure);
         ignorance.map_or_else(|| otherwise.clone(), Failure::from)
     }
 

@@ -126,7 +126,11 @@ impl Log {
         self.staged.entry_bytes() + writing + bases
     }
 
-    pub fn unwritten_bases(&self) -> impl Iterator<Item = &(u64, Bytes)> {
+    pub fn unwritten_base(&self, number: u64) -> Option<Bytes> {
+        self.unwritten_bases().find(|(it, _)| *it == number).map(|(_, state)| state.clone())
+    }
+
+    fn unwritten_bases(&self) -> impl Iterator<Item = &(u64, Bytes)> {
         self.writing.iter().flat_map(|write| &write.bases).chain(&self.bases)
     }
 

@@ -78,6 +78,20 @@ pub enum Supply {
     Damaged,
 }
 
+impl Supply {
+    /// About the bytes that it carries.
+    pub fn size(&self) -> usize {
+        match self {
+            Self::Entries(entries) => entries.iter().map(Bytes::len).sum(),
+            Self::Chunk { bytes, .. }
+            | Self::State(bytes)
+            | Self::Records { records: bytes, .. } => bytes.len(),
+            Self::History(piece) => piece.size(),
+            Self::Later | Self::Absent | Self::Damaged => 0,
+        }
+    }
+}
+
 impl Want {
     /// Only an entry with a checksum proves itself. Anything else may be taken only from a store
     /// whose log is known to equal this one's up to the index returned.

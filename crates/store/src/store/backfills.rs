@@ -45,15 +45,18 @@ impl Store {
         let (group, backfill) = (self.group(id)?, self.backfills.get(&id));
         let is_writing = matches!(self.background, Some(Background::Backfilling(it)) if it == id)
             || backfill.is_some_and(|it| it.supplied.is_some());
-        (!is_writing).then_some(Want::History(Lack {
-            base: group.base?.index,
-            runs_through: group.missing_runs_through?,
-            entries_before: group.indexes().start,
-            // A busy group's entries are a few times larger than the average.
-            segment_entries: self.options.segment_entries.div_ceil(4) as u64,
-            cursor: backfill.and_then(|it| it.draft.as_ref()).map(Draft::cursor),
-            same_through: 0,
-        }.into()))
+        (!is_writing).then_some(Want::History(
+            Lack {
+                base: group.base?.index,
+                runs_through: group.missing_runs_through?,
+                entries_before: group.indexes().start,
+                // A busy group's entries are a few times larger than the average.
+                segment_entries: self.options.segment_entries.div_ceil(4) as u64,
+                cursor: backfill.and_then(|it| it.draft.as_ref()).map(Draft::cursor),
+                same_through: 0,
+            }
+            .into(),
+        ))
     }
 
     pub(super) fn supply_history(&mut self, id: GroupId, want: &Want, piece: Piece) -> bool {

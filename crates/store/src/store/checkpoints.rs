@@ -10,7 +10,7 @@ use crate::backfill::FIRST_COPIED_SEGMENT;
 use crate::catalog::{Change, CheckpointFile};
 use crate::files::Name;
 use crate::job::Work;
-use crate::{Error, GroupId, Key, Run, checkpoint, unless_damaged};
+use crate::{Error, GroupId, Key, Run, unless_damaged};
 use bytes::Bytes;
 use std::sync::Arc;
 
@@ -93,6 +93,11 @@ impl Store {
         newest.map(|file| file.index)
     }
 
+    /// Whether the log names a checkpoint of the group, which a snapshot can read.
+    pub fn has_checkpoint(&self, group: GroupId) -> bool {
+        self.group(group).is_some_and(|group| group.newest_checkpoint().is_some())
+    }
+
     /// Short for [`Snapshot::get`](crate::Snapshot::get).
     pub fn get(&self, group: GroupId, key: &Key) -> Result<Option<Vec<u8>>, Error> {
         self.snapshot(group).get(key)
@@ -147,25 +152,6 @@ impl Store {
     /// The group's base, if its log was trimmed or replaced.
     pub fn base(&self, group: GroupId) -> Option<Base> {
         self.group(group)?.base.map(|file| Base { index: file.index, size: file.size })
-    }
-
-    /// Reads up to `max_bytes` of the base at `index`, or gives [`Error::NotKept`] if it has moved.
-    pub fn read_base(
-        &self,
-        group: GroupId,
-        index: u64,
-        offset: u64,
-        max_bytes: usize,
-    ) -> Result<Bytes, Error> {
-        let base =
-            self.group(group).and_then(|group| group.base).filter(|base| base.index == index);
-        let base = base.ok_or(Error::NotKept { group, index })?;
-        let end = offset.saturating_add(max_bytes as u64).min(base.size);
-        let start = offset.min(end);
-        match self.log.unwritten_bases().find(|(number, _)| *number == base.number) {
-            Some((_, state)) => Ok(state.slice(start as usize..end as usize)),
-            None => Ok(checkpoint::read(&self.dir, base.number, start..end)?.into()),
-        }
     }
 
     /// Stages the replacement of the group's entries, checkpoints and archive by a base from a peer.

@@ -1,7 +1,7 @@
 //! The store's entries, states and write lane. Opening and checkpoints have their own files.
 
-mod backup;
 mod backfills;
+mod backup;
 mod checkpoints;
 mod lend;
 mod open;
@@ -22,9 +22,6 @@ use bytes::Bytes;
 use checkpoints::{Placement, Queued};
 use repairs::{Mending, Repairs};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-
-/// Each entry is a separate wait for the disk, since it lies among those of other groups.
-const BRIEF_READ_ENTRIES: u64 = 32;
 
 /// Settings that may differ from one opening of a store to the next.
 #[derive(Clone, Debug)]
@@ -162,16 +159,6 @@ impl Store {
         self.log.read(group, from..u64::MAX, max_bytes)
     }
 
-    /// Like [`Store::read`], for a caller that must not wait long: it stops after a few dozen entries.
-    pub fn read_briefly(
-        &self,
-        group: GroupId,
-        from: u64,
-        max_bytes: usize,
-    ) -> Result<Vec<Bytes>, Error> {
-        self.log.read(group, from..from + BRIEF_READ_ENTRIES, max_bytes)
-    }
-
     /// Reads one entry, durable or not.
     pub fn entry(&self, group: GroupId, index: u64) -> Result<Bytes, Error> {
         self.log
@@ -184,10 +171,7 @@ impl Store {
     pub fn snapshot(&self, id: GroupId) -> Snapshot {
         let group = self.group(id);
         let queued = self.queued.iter().filter(|queued| queued.group == id);
-        let with_state = |file: CheckpointFile| {
-            let unwritten = self.log.unwritten_bases().find(|(number, _)| *number == file.number);
-            (file, unwritten.map(|(_, state)| state.clone()))
-        };
+        let with_state = |file: CheckpointFile| (file, self.log.unwritten_base(file.number));
         Snapshot {
             dir: self.dir.clone(),
             entries: self.log.entries(id),

@@ -118,7 +118,11 @@ impl Store {
                 return Ok(Some(found));
             }
         }
-        group.base.map(|base| read_checkpoint(&self.dir, base)).transpose()
+        let read = |base: CheckpointFile| match self.log.unwritten_base(base.number) {
+            Some(bytes) => Ok(Checkpoint { index: base.index, bytes }),
+            None => read_checkpoint(&self.dir, base),
+        };
+        group.base.map(read).transpose()
     }
 }
 

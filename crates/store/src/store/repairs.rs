@@ -55,6 +55,11 @@ impl Store {
         }
     }
 
+    /// Changes how fast the scrubber reads.
+    pub fn set_scrub_rate(&mut self, bytes_per_s: u64) {
+        self.options.scrub.bytes_per_s = bytes_per_s;
+    }
+
     pub fn health(&self) -> Health {
         let Repairs { scrubber, open, wrecked_tail, repaired, .. } = &self.repairs;
         let on_lane = match &self.background {
@@ -201,7 +206,7 @@ impl Store {
             },
             Name::Checkpoint(number) => {
                 let (_, file) = catalog.checkpoint(number)?;
-                let is_written = self.log.unwritten_bases().all(|(base, _)| *base != number);
+                let is_written = self.log.unwritten_base(number).is_none();
                 is_written.then(|| Inspection::of_frames(name, checkpoint::file_size(file.size)))
             }
             Name::Volume(number) => {

@@ -89,7 +89,7 @@ fn a_real_directory_keeps_everything_and_admits_one_owner() {
     assert_eq!(store.entry(1, 3).unwrap(), entry(3));
     assert!(store.entry(1, 21).unwrap() == large);
     assert_eq!(store.get(1, &stamped(42)).unwrap(), Some(entry(42)));
-    assert!(store.read_base(2, 9, 100_000, 2_600_000).unwrap() == large[100_000..2_700_000]);
+    assert!(store.snapshot(2).checkpoint().unwrap().unwrap().bytes == large);
 
     quarantine(&*disk, DIR).unwrap();
     assert!(Store::open(disk, DIR, tiny()).unwrap().1.groups.is_empty());

@@ -17,10 +17,7 @@ pub struct View {
 }
 
 pub fn view(store: &Store, group: u64) -> Result<View, Error> {
-    let base = match store.base(group) {
-        Some(base) => Some((base.index, store.read_base(group, base.index, 0, 1 << 20)?.to_vec())),
-        None => None,
-    };
+    let base = store.checkpoint_up_to(group, 0)?.map(|base| (base.index, base.bytes.to_vec()));
     let (first, mut entries) = (store.first_index(group), Vec::new());
     while first + entries.len() as u64 <= store.last_index(group) {
         entries.extend(store.read(group, first + entries.len() as u64, usize::MAX)?);

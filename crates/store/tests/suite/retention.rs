@@ -25,8 +25,7 @@ fn the_base_lies_below_what_the_kept_runs_need() {
     assert_eq!(store.get(1, &stamped(60)).unwrap(), None);
     assert_eq!(store.get(1, &stamped(70)).unwrap(), Some(entry(70)));
     assert_eq!(store.base(1).unwrap().index, 40);
-    assert_eq!(store.read_base(1, 40, 0, 1000).unwrap(), entry(40));
-    assert!(matches!(store.read_base(1, 30, 0, 1000), Err(Error::NotKept { .. })));
+    assert_eq!(store.checkpoint_up_to(1, 30).unwrap().unwrap().bytes, entry(40));
     assert!(matches!(store.entry(1, 40), Err(Error::NotKept { .. })));
     assert_eq!(store.entry(1, 41).unwrap(), entry(41));
 }

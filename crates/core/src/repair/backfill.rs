@@ -1,0 +1,147 @@
+//! Fetches the history of replicas that started from a checkpoint, a piece at a time.
+//!
+//! Followers are asked before the leader, and a lender is kept for as long as it supplies, because
+//! only it can go on with a file that it has begun.
+//!
+//! If every other holder says that it lacks the next piece too, the history is *lost*, which takes the
+//! loss of most disks. The replica then says so in its answers instead of keeping callers waiting. That
+//! verdict is not stored, and it never stops asking.
+
+use super::{Place, Prefix, RepairMessage, holders};
+use crate::Stop;
+use crate::frame::Message;
+use crate::host::Host;
+use crate::router::Shards;
+use crate::shard::{Group, position_reaching};
+use quorate_protocol::NodeId;
+use quorate_store::{Supply, Want};
+use std::collections::BTreeMap;
+
+/// Pieces that may be on their way to this node, or to its disk.
+const MAX_UNDER_WAY: usize = 4;
+/// A lender may be reading for others first, and slowly.
+const PATIENCE_MS: u64 = 3000;
+const REST_MS: u64 = 300;
+/// Within one round, a piece may pass from a holder not yet asked to one that was.
+const ROUNDS_TO_GIVE_UP: u32 = 3;
+
+#[derive(Default)]
+pub(super) struct Backfills(BTreeMap<Group, Backfill>);
+
+#[derive(Default)]
+struct Backfill {
+    lender: Option<NodeId>,
+    asked: Option<Want>,
+    /// When the lender has taken too long, or the rest after a round ends.
+    due: u64,
+    /// The holders that supplied nothing in this round, and whether each said that it has nothing.
+    tried: BTreeMap<NodeId, bool>,
+    barren_rounds: u32,
+}
+
+impl Backfills {
+    /// Finds the replicas that need one.
+    pub fn tick(&mut self, host: &mut Host, shards: &Shards) {
+        let groups = shards.values().map(|shard| shard.group());
+        let lacking: Vec<_> = groups.filter(|it| !host.disk.store.is_whole(it.id())).collect();
+        for (group, _) in self.0.extract_if(.., |group, _| !lacking.contains(group)) {
+            host.disk.lost_histories.remove(&group.id());
+            tracing::info!(shard = group.shard, "no longer copying the shard's history");
+        }
+        lacking.into_iter().for_each(|group| _ = self.0.entry(group).or_default());
+    }
+
+    pub fn handle_supply(
+        &mut self,
+        host: &mut Host,
+        from: NodeId,
+        group: Group,
+        want: Want,
+        supply: Supply,
+    ) {
+        let Some(backfill) = self.0.get_mut(&group).filter(|it| it.lender == Some(from)) else {
+            return;
+        };
+        if backfill.asked.take_if(|asked| *asked == want).is_none() {
+            return;
+        }
+        let (has_nothing, size) = (matches!(supply, Supply::Absent), supply.size());
+        backfill.due = 0;
+        if host.disk.store.supply(group.id(), &want, supply) {
+            *backfill = Backfill { lender: Some(from), ..Backfill::default() };
+            host.disk.lost_histories.remove(&group.id());
+            host.disk.slack.count_copied(size);
+        } else {
+            backfill.tried.insert(from, has_nothing);
+        }
+    }
+
+    pub fn advance(&mut self, host: &mut Host, shards: &Shards) -> Result<(), Stop> {
+        // The live state comes first.
+        if self.0.is_empty() || host.is_catching_up || host.disk.is_low {
+            return Ok(());
+        }
+        let (now, mut under_way) = (host.clock(), 0);
+        let mut idle = Vec::new();
+        for (&group, backfill) in &mut self.0 {
+            let is_silent = |it: NodeId| now >= backfill.due || host.peers.is_down(now, it);
+            if let Some(lender) = backfill.lender.filter(|it| is_silent(*it))
+                && backfill.asked.take().is_some()
+            {
+                backfill.tried.insert(lender, false);
+                backfill.due = 0;
+            }
+            match host.disk.store.want_of_history(group.id()) {
+                _ if backfill.asked.is_some() => under_way += 1,
+                Some(want) if now >= backfill.due => idle.push((group, backfill, want)),
+                Some(_) => {}
+                None => under_way += usize::from(!host.disk.store.is_whole(group.id())),
+            }
+        }
+        for (group, backfill, want) in
+            idle.into_iter().take(MAX_UNDER_WAY.saturating_sub(under_way))
+        {
+            if host.disk.slack.may_copy() {
+                backfill.ask(host, shards, group, want)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Backfill {
+    fn ask(
+        &mut self,
+        host: &mut Host,
+        shards: &Shards,
+        group: Group,
+        want: Want,
+    ) -> Result<(), Stop> {
+        let Some(shard) = shards.get(&group.shard) else { return Ok(()) };
+        let (now, place, leader) = (host.clock(), Place::Log(group), shard.raft().leader());
+        let holders = holders(host, shards, place, None);
+        let untried = holders.iter().copied().filter(|node| !self.tried.contains_key(node));
+        let is_up = |node| host.peers.heard_within(now, node, PATIENCE_MS);
+        let rank =
+            |node: &NodeId| (Some(*node) == self.lender, is_up(*node), Some(*node) != leader);
+        self.lender = untried.max_by_key(rank);
+        let Some(lender) = self.lender else {
+            let is_barren = holders.iter().all(|node| self.tried[node]);
+            self.barren_rounds = if is_barren { self.barren_rounds + 1 } else { 0 };
+            if self.barren_rounds == ROUNDS_TO_GIVE_UP {
+                tracing::error!(shard = group.shard, "no replica has the shard's older history");
+                host.disk.lost_histories.entry(group.id()).or_insert(shard.state().time_ms());
+            }
+            self.tried.clear();
+            self.due = now + REST_MS * u64::from(self.barren_rounds).clamp(1, 100);
+            return Ok(());
+        };
+        // A volume may reach past the base, so as much of the log is compared as is surely committed.
+        let settled = host.disk.store.checkpoint_index(group.id()).unwrap_or(0);
+        let prefix = position_reaching(group, host, shards, settled)?.map(Prefix::Log);
+        (self.asked, self.due) = (Some(want.clone()), now + PATIENCE_MS);
+        host.outbox
+            .send(lender, Message::Repair(Box::new(RepairMessage::Ask { place, want, prefix })));
+        Ok(())
+    }
+}

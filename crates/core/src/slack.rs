@@ -1,0 +1,176 @@
+//! How fast a node may catch others up and copy history, so that its main job does not notice.
+
+use std::cell::Cell;
+
+const MIB: u64 = 1 << 20;
+/// What a leader sends to followers that are behind, on top of what it logs meanwhile.
+const CATCH_UP_BYTES_PER_S: u64 = 64 * MIB;
+const LEAST_DISK_BYTES_PER_S: u64 = 8 * MIB;
+const MOST_DISK_BYTES_PER_S: u64 = 256 * MIB;
+/// Added at each tick that finds the log's writes as quick as ever.
+const DISK_GAIN_BYTES_PER_S: u64 = 8 * MIB;
+/// Writes of the log that take less than this are quick enough on any disk.
+const HARMLESS_WRITE_US: u64 = 5000;
+/// Unused time is made up for this long, since an idle node steps only at each tick.
+const SAVED_MS: u64 = 100;
+
+/// Bytes that may be spent. The last spending may overdraw it.
+struct Allowance {
+    bytes_per_s: u64,
+    left: Cell<i64>,
+}
+
+impl Allowance {
+    fn new(bytes_per_s: u64) -> Self {
+        Self { bytes_per_s, left: Cell::new(0) }
+    }
+
+    fn add(&self, bytes: u64) {
+        let most = (self.bytes_per_s * SAVED_MS / 1000) as i64;
+        self.left.set(most.min(self.left.get() + bytes as i64));
+    }
+
+    fn spend(&self, bytes: usize) {
+        self.left.set(self.left.get() - bytes as i64);
+    }
+}
+
+/// The disk's share rises steadily, and falls at once when the log's writes slow down.
+pub(crate) struct Slack {
+    sending: Allowance,
+    disk: Allowance,
+    now: u64,
+    /// The reader lane gets one long read at a time, so that lookups never queue behind more.
+    is_reading: bool,
+    write_began: u64,
+    tick: Tick,
+    /// What a write of the log takes when nothing is being copied.
+    usual_write_us: u64,
+}
+
+/// What has happened since the last tick.
+#[derive(Default)]
+struct Tick {
+    has_copied: bool,
+    write_ms: u64,
+    squares: u64,
+}
+
+impl Slack {
+    pub fn new() -> Self {
+        Self {
+            sending: Allowance::new(CATCH_UP_BYTES_PER_S),
+            disk: Allowance::new(8 * LEAST_DISK_BYTES_PER_S),
+            now: 0,
+            is_reading: false,
+            write_began: 0,
+            tick: Tick::default(),
+            usual_write_us: 0,
+        }
+    }
+
+    pub fn advance_clock(&mut self, now: u64) {
+        let passed_ms = (now - std::mem::replace(&mut self.now, now)).min(SAVED_MS);
+        for allowance in [&self.sending, &self.disk] {
+            allowance.add(allowance.bytes_per_s * passed_ms / 1000);
+        }
+    }
+
+    pub fn may_send(&self) -> bool {
+        self.sending.left.get() >= 0
+    }
+
+    pub fn count_sent(&self, bytes: usize) {
+        self.sending.spend(bytes);
+    }
+
+    /// A follower must be sent this too before it has caught up.
+    pub fn count_led(&self, bytes: usize) {
+        self.sending.add(bytes as u64);
+    }
+
+    pub fn may_copy(&self) -> bool {
+        self.disk.left.get() >= 0
+    }
+
+    /// Notes bytes that were read or written for a copy.
+    pub fn count_copied(&mut self, bytes: usize) {
+        self.disk.spend(bytes);
+        self.tick.has_copied = true;
+    }
+
+    /// Whether a long read may start. If so, its end must be reported.
+    pub fn begin_read(&mut self) -> bool {
+        self.may_copy() && !std::mem::replace(&mut self.is_reading, true)
+    }
+
+    pub fn finish_read(&mut self, bytes: usize) {
+        self.is_reading = false;
+        self.count_copied(bytes);
+    }
+
+    pub fn begin_write(&mut self, now: u64) {
+        self.write_began = now;
+    }
+
+    pub fn finish_write(&mut self, now: u64) {
+        let took_ms = (now - self.write_began).min(60_000);
+        self.tick.write_ms += took_ms;
+        self.tick.squares += took_ms * took_ms;
+    }
+
+    pub fn disk_bytes_per_s(&self) -> u64 {
+        self.disk.bytes_per_s
+    }
+
+    /// Call this ten times a second.
+    pub fn tick(&mut self) {
+        let Tick { has_copied, write_ms, squares } = std::mem::take(&mut self.tick);
+        // More requests wait for a long write than for a short one, so each is weighed by its length.
+        let write_us = 1000 * squares / write_ms.max(1);
+        let rate = &mut self.disk.bytes_per_s;
+        let is_slowed = write_us > HARMLESS_WRITE_US.max(2 * self.usual_write_us);
+        // A disk that stays slow however little is copied is slow of itself.
+        if write_ms > 0 && (!has_copied || *rate == LEAST_DISK_BYTES_PER_S) {
+            self.usual_write_us = (15 * self.usual_write_us + write_us) / 16;
+        }
+        let most = if has_copied { MOST_DISK_BYTES_PER_S } else { 8 * LEAST_DISK_BYTES_PER_S };
+        *rate = match is_slowed {
+            true => LEAST_DISK_BYTES_PER_S.max(*rate * 3 / 4),
+            false => (*rate + DISK_GAIN_BYTES_PER_S).min(most.max(*rate * 15 / 16)),
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Copies all that it may for a minute, and gives the MiB a second and the mean write of the last half.
+    fn copy_beside(write_ms_at: impl Fn(u64) -> u64) -> (u64, u64) {
+        let (mut slack, mut copied, mut waited) = (Slack::new(), 0, 0);
+        for tick in 0..600 {
+            slack.advance_clock(100 * tick);
+            let mut mib = 0;
+            while tick >= 50 && slack.begin_read() {
+                slack.finish_read(MIB as usize);
+                mib += 1;
+            }
+            slack.begin_write(0);
+            slack.finish_write(write_ms_at(10 * mib));
+            slack.tick();
+            if tick >= 300 {
+                (copied, waited) = (copied + mib, waited + write_ms_at(10 * mib));
+            }
+        }
+        (copied / 30, waited / 300)
+    }
+
+    #[test]
+    fn copying_takes_what_the_disk_has_to_spare() {
+        assert!(copy_beside(|_| 1).0 >= 250, "a fast disk");
+        assert!(copy_beside(|_| 20).0 >= 250, "a disk with slow syncs, and room beside them");
+        let (rate, write_ms) = copy_beside(|rate| 1 + rate.saturating_sub(70));
+        assert!((50..=75).contains(&rate) && write_ms <= 5, "{rate} MiB/s, {write_ms} ms");
+    }
+}
