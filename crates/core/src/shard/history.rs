@@ -118,7 +118,11 @@ impl Fetched {
 
 impl ReadAhead {
     /// Starts the next read, if it may. Returns when consensus should ask again, unless a read comes back.
-    pub fn read_more(&mut self, host: &mut Host, Reader { group, instance, applied }: Reader) -> u64 {
+    pub fn read_more(
+        &mut self,
+        host: &mut Host,
+        Reader { group, instance, applied }: Reader,
+    ) -> u64 {
         let Ready { wanted, is_held_up, .. } = self.ready.get_mut();
         let (mut wanted, soon) = (std::mem::take(wanted), host.clock() + POLL_MS);
         let next_turn = if std::mem::take(is_held_up) { soon } else { u64::MAX };

@@ -113,7 +113,7 @@ impl Shard {
             replica,
             instance,
             writing: VecDeque::new(),
-ahead: ReadAhead::default(),
+            ahead: ReadAhead::default(),
             deadline: 0,
             stopwatch: Stopwatch::default(),
         })

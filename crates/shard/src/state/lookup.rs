@@ -12,7 +12,8 @@ use bytes::Bytes;
 use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::stored::Unreadable;
 use quorate_protocol::{
-    Answer, Epoch, EpochNumber, Failure, Id, Link, Millis, Name, Refusal, Reply, Request, Subject, Unknown,
+    Answer, Epoch, EpochNumber, Failure, Id, Link, Millis, Name, Refusal, Reply, Request, Subject,
+    Unknown,
 };
 use std::sync::Arc;
 
