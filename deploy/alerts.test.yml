@@ -16,6 +16,10 @@ tests:
       - { series: 'quorate_elections_won{instance="a"}', values: 20x90 }
       - { series: 'quorate_held_at_gate{instance="a"}', values: 0x88 3 3 }
       - { series: 'quorate_core_busy_seconds_total{instance="a"}', values: 0+30x90 }
+      - { series: 'quorate_certificate_expiry_timestamp_seconds{instance="a"}', values: 2000000x90 }
+      - { series: 'quorate_build_info{instance="a",version="1"}', values: 1x90 }
+      - { series: 'quorate_api_requests_total{instance="a"}', values: 0+1000x90 }
+      - { series: 'quorate_api_failures_total{instance="a",code="decision_ended"}', values: 0+100x90 }
     promql_expr_test:
       - expr: &firing group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 90m
@@ -138,3 +142,20 @@ tests:
         eval_time: 40m
         exp_samples:
           - { labels: '{alertname="QuorateStrangerCalling"}', value: 1 }
+
+  - name: a certificate nears its end, requests time out, and an upgrade is left half done
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x70 }
+      - { series: 'quorate_certificate_expiry_timestamp_seconds{instance="a"}', values: 864000x70 }
+      - { series: 'quorate_api_requests_total{instance="a"}', values: 0+1000x70 }
+      - { series: 'quorate_api_failures_total{instance="a",code="timed_out"}', values: 0+20x70 }
+      - { series: 'quorate_build_info{instance="a",version="1"}', values: 1x70 }
+      - { series: 'quorate_build_info{instance="b",version="2"}', values: 1x70 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 70m
+        exp_samples:
+          - { labels: '{alertname="QuorateCertificateExpiring"}', value: 1 }
+          - { labels: '{alertname="QuorateRequestsUnanswered"}', value: 1 }
+          - { labels: '{alertname="QuorateMixedReleases"}', value: 1 }

@@ -109,6 +109,28 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps its old credentials, and would not start with the new ones. See its log."
 
+      - alert: QuorateCertificateExpiring
+        expr: quorate_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 14 days. Replace it, and reload."
+
+      - alert: QuorateRequestsUnanswered
+        expr: >
+          sum(rate(quorate_api_failures_total{code=~"timed_out|no_leader|waiting_for_.*|disk_full"}[5m]))
+          > 0.01 * sum(rate(quorate_api_requests_total[5m]))
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Over 1% of requests get no verdict. The metric quorate_api_failures_total says why.
+
+      - alert: QuorateMixedReleases
+        expr: count(count by (version) (quorate_build_info)) > 1
+        for: 1h
+        labels: { severity: info }
+        annotations:
+          summary: Nodes run different releases. `quorate fleet nodes` lists them.
+
       - alert: QuorateStrangerCalling
         expr: rate(quorate_peer_refusals_total[10m]) > 0
         for: 30m

@@ -4,22 +4,23 @@
 
 use crate::backend::Node;
 use crate::inbox::Input;
-use bytes::Bytes;
-use quorate_core::Cut;
+use quorate_core::{Cut, Pinned};
 use quorate_crypto::Hash;
 use quorate_protocol::NodeId;
+use quorate_server::Pieces;
 use quorate_store::FileSet;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::{fs, path::Path, sync::Arc};
-use tokio::sync::{mpsc, oneshot};
-use tokio::task::spawn_blocking;
+use std::{fs, path::Path};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
-/// A worker encrypts this much before other clients get a turn.
+/// The loop encrypts and sends this much before its other work gets a turn.
 const PIECE_BYTES: u64 = 256 << 10;
 const PIECES_AHEAD: usize = 4;
+/// Each backup holds a thread, and files that the store has let go.
+static TURNS: Semaphore = Semaphore::const_new(3);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -55,29 +56,42 @@ pub struct Listed {
 }
 
 /// Nothing is read faster than the receiver takes it, and dropping that lets the files go.
-pub(crate) fn start(node: &Node, request: &[u8]) -> io::Result<quorate_server::Pieces> {
+pub(crate) fn start(node: &Node, request: &[u8]) -> io::Result<Pieces> {
     let wanted: Wanted = serde_json::from_slice(request)?;
+    let turn = TURNS.try_acquire().map_err(|_| io::Error::other("other backups are running"))?;
     let ((to_pin, pinned), (out, pieces)) = (oneshot::channel(), mpsc::channel(PIECES_AHEAD));
     node.inbox.push(Input::Pin(to_pin));
     let (id, root) = (node.id, node.data_dir.clone());
-    tokio::spawn(async move {
-        let sent = async {
-            let pinned = pinned.await.map_err(|_| io::Error::other("the node is stopping"))?;
-            let files = match wanted.store {
-                StoreKind::Log => pinned.log,
-                StoreKind::Witness => pinned.witness,
-            };
-            let at = root.clone();
-            let (files, _pin) = spawn_blocking(move || (list(id, &at, &files), files)).await?;
-            let listing = Listing { node: id, cuts: pinned.cuts, files: files? };
-            send(&root, &listing, &wanted.held, &out).await
+    tokio::task::spawn_blocking(move || {
+        let pinned = pinned.blocking_recv().map_err(|_| io::Error::other("the node is stopping"));
+        let put = |piece: Vec<u8>| {
+            out.blocking_send(Ok(piece.into())).map_err(|_| ErrorKind::BrokenPipe.into())
         };
-        if let Err(error) = sent.await {
+        if let Err(error) = pinned.and_then(|pinned| send(id, &root, pinned, &wanted, put)) {
             tracing::warn!(%error, "a backup broke off");
-            _ = out.send(Err(error)).await;
+            _ = out.blocking_send(Err(error));
         }
+        drop(turn);
     });
     Ok(pieces)
+}
+
+fn send(node: NodeId, root: &Path, pinned: Pinned, wanted: &Wanted, put: impl Fn(Vec<u8>) -> io::Result<()>) -> io::Result<()> {
+    let files = match wanted.store {
+        StoreKind::Log => &pinned.log,
+        StoreKind::Witness => &pinned.witness,
+    };
+    let listing = Listing { node, cuts: pinned.cuts, files: list(node, root, files)? };
+    put((serde_json::to_string(&listing)? + "\n").into())?;
+    for listed in listing.files.iter().filter(|it| !wanted.held.contains(&it.stamp)) {
+        let file = fs::File::open(root.join(&listed.path))?;
+        for offset in (0..listed.size).step_by(PIECE_BYTES as usize) {
+            let mut piece = vec![0; PIECE_BYTES.min(listed.size - offset) as usize];
+            file.read_exact_at(&mut piece, offset)?;
+            put(piece)?;
+        }
+    }
+    Ok(())
 }
 
 fn list(node: NodeId, root: &Path, files: &FileSet) -> io::Result<Vec<Listed>> {
@@ -94,29 +108,4 @@ fn list(node: NodeId, root: &Path, files: &FileSet) -> io::Result<Vec<Listed>> {
         listed.push(Listed { path: path.clone(), size, stamp });
     }
     Ok(listed)
-}
-
-async fn send(
-    root: &Path,
-    listing: &Listing,
-    held: &BTreeSet<Hash>,
-    out: &mpsc::Sender<io::Result<Bytes>>,
-) -> io::Result<()> {
-    let put = async |bytes: Vec<u8>| {
-        out.send(Ok(bytes.into())).await.map_err(|_| io::Error::from(ErrorKind::BrokenPipe))
-    };
-    put((serde_json::to_string(listing)? + "\n").into()).await?;
-    for Listed { path, size, .. } in listing.files.iter().filter(|it| !held.contains(&it.stamp)) {
-        let path = root.join(path);
-        let file = Arc::new(spawn_blocking(move || fs::File::open(path)).await??);
-        for offset in (0..*size).step_by(PIECE_BYTES as usize) {
-            let (file, length) = (file.clone(), PIECE_BYTES.min(size - offset) as usize);
-            let read = move || {
-                let mut piece = vec![0; length];
-                file.read_exact_at(&mut piece, offset).map(|()| piece)
-            };
-            put(spawn_blocking(read).await??).await?;
-        }
-    }
-    Ok(())
 }

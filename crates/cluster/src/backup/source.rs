@@ -9,7 +9,7 @@ use quorate_node::backup::{Listing, Wanted};
 use quorate_protocol::fleet::Node;
 use reqwest::blocking::Client;
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::{path::Path, time::Duration};
 
 /// How long a node may send nothing.
@@ -63,20 +63,29 @@ impl Source {
         ensure!(listing.node == node.id, "node {} answers at its address", listing.node);
         for listed in listing.files.iter().filter(|it| !wanted.held.contains(&it.stamp)) {
             // The last backup may name this file, and stays whole until the new one is.
-            let mut draft = tempfile::NamedTempFile::new_in(dir.join(super::FILES))?;
-            receive(&mut body, draft.as_file_mut(), listed.size)?;
+            let draft = tempfile::NamedTempFile::new_in(dir.join(super::FILES))?;
+            receive(&mut body, draft.as_file(), listed.size)?;
             draft.persist(file_path(dir, &listed.stamp))?;
         }
         Ok(listing)
     }
 }
 
-fn receive(from: &mut impl BufRead, to: &mut File, size: u64) -> Result<()> {
-    for start in (0..size).step_by(SYNC_EVERY_BYTES as usize) {
-        let length = SYNC_EVERY_BYTES.min(size - start);
-        let mut buffered = io::BufWriter::with_capacity(BUFFER_BYTES, &mut *to);
-        ensure!(io::copy(&mut from.take(length), &mut buffered)? == length, "its reply broke off");
-        buffered.into_inner().map_err(io::IntoInnerError::into_error)?.sync_data()?;
-    }
-    Ok(())
+/// One stretch is synced while the next arrives.
+fn receive(from: &mut impl BufRead, to: &File, size: u64) -> Result<()> {
+    let (written, to_sync) = std::sync::mpsc::sync_channel(0);
+    std::thread::scope(|scope| {
+        let syncing = scope.spawn(move || to_sync.iter().try_for_each(|()| to.sync_data()));
+        for start in (0..size).step_by(SYNC_EVERY_BYTES as usize) {
+            let length = SYNC_EVERY_BYTES.min(size - start);
+            let mut buffered = BufWriter::with_capacity(BUFFER_BYTES, to);
+            ensure!(io::copy(&mut from.take(length), &mut buffered)? == length, "its reply broke off");
+            buffered.flush()?;
+            if written.send(()).is_err() {
+                break;
+            }
+        }
+        drop(written);
+        Ok(syncing.join().expect("a sync does not panic")?)
+    })
 }

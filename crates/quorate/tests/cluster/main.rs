@@ -2,6 +2,8 @@
 
 mod commands;
 mod harness;
+#[cfg(feature = "outside-tools")]
+mod monitoring;
 mod readiness;
 mod reload;
 mod removal;
