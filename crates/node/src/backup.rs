@@ -76,7 +76,13 @@ pub(crate) fn start(node: &Node, request: &[u8]) -> io::Result<Pieces> {
     Ok(pieces)
 }
 
-fn send(node: NodeId, root: &Path, pinned: Pinned, wanted: &Wanted, put: impl Fn(Vec<u8>) -> io::Result<()>) -> io::Result<()> {
+fn send(
+    node: NodeId,
+    root: &Path,
+    pinned: Pinned,
+    wanted: &Wanted,
+    put: impl Fn(Vec<u8>) -> io::Result<()>,
+) -> io::Result<()> {
     let files = match wanted.store {
         StoreKind::Log => &pinned.log,
         StoreKind::Witness => &pinned.witness,

@@ -79,7 +79,10 @@ fn receive(from: &mut impl BufRead, to: &File, size: u64) -> Result<()> {
         for start in (0..size).step_by(SYNC_EVERY_BYTES as usize) {
             let length = SYNC_EVERY_BYTES.min(size - start);
             let mut buffered = BufWriter::with_capacity(BUFFER_BYTES, to);
-            ensure!(io::copy(&mut from.take(length), &mut buffered)? == length, "its reply broke off");
+            ensure!(
+                io::copy(&mut from.take(length), &mut buffered)? == length,
+                "its reply broke off"
+            );
             buffered.flush()?;
             if written.send(()).is_err() {
                 break;

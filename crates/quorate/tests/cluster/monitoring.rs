@@ -22,7 +22,9 @@ impl Prometheus {
         let dir = network.dir.path().join("net");
         let nodes = network.cluster.status();
         let targets = Vec::from_iter(nodes.iter().map(|node| &node.http["https://".len()..]));
-        let edit = |text: &str, pattern, by: &str| Regex::new(pattern).unwrap().replace_all(text, by).into_owned();
+        let edit = |text: &str, pattern, by: &str| {
+            Regex::new(pattern).unwrap().replace_all(text, by).into_owned()
+        };
         let scraping = edit(SCRAPING, r"targets: .*", &format!("targets: {targets:?}"));
         fs::write(dir.join("prometheus.yml"), scraping.replace("15s", "1s")).unwrap();
         fs::write(dir.join("alerts.yml"), edit(ALERTS, r"for: \d+.", "for: 0s")).unwrap();
@@ -38,7 +40,9 @@ impl Prometheus {
 
     fn has_data(&self, query: &str) -> bool {
         let server = format!("http://{}", self.address);
-        let asked = Command::new("promtool").args(["query", "instant", "-o", "json", &server, query]).output();
+        let asked = Command::new("promtool")
+            .args(["query", "instant", "-o", "json", &server, query])
+            .output();
         let samples: Value = serde_json::from_slice(&asked.unwrap().stdout).unwrap_or_default();
         samples.as_array().is_some_and(|all| all.iter().any(|it| it["value"][1] != "NaN"))
     }
@@ -78,7 +82,9 @@ fn prometheus_scrapes_a_fleet_behind_tls_fills_the_dashboard_and_alerts() {
         until(&query, || {
             prometheus.has_data(&query) || {
                 network.work(&mut committees[..1]);
-                network.with_client(async |it| it.committee("nobody".parse().unwrap()).await.unwrap_err());
+                network.with_client(async |it| {
+                    it.committee("nobody".parse().unwrap()).await.unwrap_err()
+                });
                 false
             }
         });
@@ -93,7 +99,8 @@ fn prometheus_scrapes_a_fleet_behind_tls_fills_the_dashboard_and_alerts() {
         params.not_after = rcgen::date_time_ymd(2020, 1, 1);
         params.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap().pem()
     };
-    let hang_up = |id| run("kill", &["-HUP", &network.cluster.pid(id).unwrap().to_string()], &machine);
+    let hang_up =
+        |id| run("kill", &["-HUP", &network.cluster.pid(id).unwrap().to_string()], &machine);
     // A spare certificate in the chain leaves the node's own usable.
     let chain = fs::read_to_string(machine.join("server.pem")).unwrap();
     fs::write(machine.join("server.pem"), chain + &expired).unwrap();
