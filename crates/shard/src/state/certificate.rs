@@ -1,26 +1,75 @@
 //! Collects a decision's request and signatures from the log.
+//!
+//! A decision's votes stand in a dozen entries, each shared with hundreds of other decisions. So a
+//! reader of many decisions keeps an [`Evidence`], and each entry is read and indexed once.
 
+use super::batch::Batch;
 use super::decision::Decision;
 use super::lookup::ArchiveReader;
 use super::stored::Logged;
-use super::v1::CommandV1;
-use super::votes::Mark;
+use super::v1::{BatchV1, CommandV1};
+use super::votes::{MARK_BITS, Mark};
 use super::{LogIndex, Serial};
+use bytes::Bytes;
+use foldhash::HashMap;
 use quorate_crypto::Signature;
 use quorate_protocol::proof::Certificate;
+use quorate_protocol::stream::Proof;
 use quorate_protocol::{Choice, Endorsement, Epoch, Failure, Open, Payload, Signed, Terms};
 use std::sync::Arc;
 
-impl Logged<'_> {
+/// Three seconds of the busiest shard's log. A sweep usually keeps it far smaller.
+const MAX_BYTES: usize = 256 << 20;
+
+/// Committed entries that have been read lately.
+#[derive(Default)]
+pub(super) struct Evidence {
+    entries: HashMap<LogIndex, Kept>,
+    bytes: usize,
+}
+
+struct Kept {
+    entry: Entry,
+    bytes: usize,
+    is_in_use: bool,
+}
+
+enum Entry {
+    V1(BatchV1),
+    /// The batch has lost its votes to `votes`, which is sorted, and gives the place of each signature.
+    V2 { batch: Batch, votes: Vec<(u64, u32)>, signatures: Bytes, opens: Bytes },
+}
+
+fn vote_key(decision: Serial, mark: Mark) -> u64 {
+    decision.0 << MARK_BITS | u64::from(mark.pack())
+}
+
+impl Entry {
+    fn read(index: LogIndex, archive: &impl ArchiveReader) -> Result<(Self, usize), Failure> {
+        let data = archive.entry(index)?;
+        let entry = match Logged::decode(&data).map_err(|why| archive.unreadable(why))? {
+            Logged::V1(batch) => Self::V1(batch),
+            Logged::V2(mut batch, evidence) => {
+                let effects = std::mem::take(&mut batch.votes).into_iter();
+                let mut votes = Vec::from_iter(effects.map(|it| vote_key(it.decision, it.mark)).zip(0..));
+                votes.sort_unstable();
+                let mut opens = data.slice_ref(evidence);
+                let signatures = opens.split_to(opens.len().min(votes.len() * size_of::<Signature>()));
+                Self::V2 { batch, votes, signatures, opens }
+            }
+        };
+        Ok((entry, data.len()))
+    }
+
     fn open_of(&self, decision: &Decision, captured: &Epoch) -> Option<Signed<Open>> {
         let id = decision.id;
-        let open = match self {
+        match self {
             Self::V1(batch) => batch.commands.iter().find_map(|command| match command {
                 CommandV1::Open(open) if open.body.id() == id => Some(Signed::clone(open)),
                 _ => None,
-            })?,
-            Self::V2(batch, evidence) => {
-                let evidence = batch.evidence_of(&id, evidence)?;
+            }),
+            Self::V2 { batch, opens, .. } => {
+                let evidence = batch.evidence_of(&id, opens)?;
                 let terms = Terms {
                     generation: id.generation(),
                     nonce: evidence.nonce,
@@ -34,10 +83,9 @@ impl Logged<'_> {
                     terms,
                     payload: Payload(evidence.payload.to_vec().into()),
                 };
-                Signed { body, signature: evidence.signature }
+                (body.id() == id).then_some(Signed { body, signature: evidence.signature })
             }
-        };
-        (open.body.id() == id).then_some(open)
+        }
     }
 
     fn signature_of(&self, decision: Serial, mark: Mark) -> Option<Signature> {
@@ -48,19 +96,75 @@ impl Logged<'_> {
                 }
                 _ => None,
             }),
-            Self::V2(batch, evidence) => batch.signature_of(decision, mark, evidence),
+            Self::V2 { votes, signatures, .. } => {
+                let key = vote_key(decision, mark);
+                let first = votes.get(votes.partition_point(|(each, _)| *each < key));
+                let (_, nth) = first.filter(|(each, _)| *each == key)?;
+                signatures.as_chunks().0.get(*nth as usize).copied().map(Signature)
+            }
         }
     }
 }
 
-fn in_entry<T>(
-    archive: &impl ArchiveReader,
-    index: LogIndex,
-    search: impl FnOnce(Logged<'_>) -> Option<T>,
-) -> Result<T, Failure> {
-    let entry = archive.entry(index)?;
-    let logged = Logged::decode(&entry).map_err(|why| archive.unreadable(why))?;
-    Ok(search(logged).expect("evidence stands at the index that its decision records"))
+impl Evidence {
+    fn search<T>(
+        &mut self,
+        index: LogIndex,
+        archive: &impl ArchiveReader,
+        search: impl FnOnce(&Entry) -> Option<T>,
+    ) -> Result<T, Failure> {
+        if !self.entries.contains_key(&index) {
+            if self.bytes > MAX_BYTES {
+                *self = Self::default();
+            }
+            let (entry, bytes) = Entry::read(index, archive)?;
+            self.bytes += bytes;
+            self.entries.insert(index, Kept { entry, bytes, is_in_use: true });
+        }
+        let kept = self.entries.get_mut(&index).expect("it was just read");
+        kept.is_in_use = true;
+        Ok(search(&kept.entry).expect("evidence stands at the index that its decision records"))
+    }
+
+    /// Drops what has not been used since the last sweep.
+    pub fn sweep(&mut self) {
+        self.entries.retain(|_, kept| std::mem::take(&mut kept.is_in_use));
+        self.bytes = self.entries.values().map(|kept| kept.bytes).sum();
+    }
+
+    pub fn open_of(
+        &mut self,
+        decision: &Decision,
+        captured: &Epoch,
+        archive: &impl ArchiveReader,
+    ) -> Result<Signed<Open>, Failure> {
+        self.search(decision.opened_at, archive, |entry| entry.open_of(decision, captured))
+    }
+
+    pub fn proof_of(
+        &mut self,
+        decision: &Decision,
+        captured: &Epoch,
+        archive: &impl ArchiveReader,
+    ) -> Result<Proof, Failure> {
+        let open = self.open_of(decision, captured, archive)?;
+        let (mut approvals, mut rejections, mut withdrawal) = (Vec::new(), Vec::new(), None);
+        approvals.reserve_exact(captured.members().len().min(decision.approvals as usize));
+        for (mark, offset) in decision.votes.iter() {
+            let find = |entry: &Entry| entry.signature_of(decision.serial, mark);
+            let signature = self.search(decision.opened_at + offset, archive, find)?;
+            let by = Endorsement { key: captured.members()[usize::from(mark.seat)].key, signature };
+            match mark.choice {
+                Choice::Approve => approvals.push(by),
+                Choice::Reject => rejections.push(by),
+                Choice::Withdraw => withdrawal = Some(by),
+                Choice::Veto => {}
+            }
+        }
+        let Decision { opened_ms, outcome, .. } = *decision;
+        let receipt = archive.receipt(&Certificate::receipt_message(&open.body, captured, opened_ms, outcome));
+        Ok(Proof { open, approvals, rejections, withdrawal, receipt })
+    }
 }
 
 impl Decision {
@@ -69,33 +173,9 @@ impl Decision {
         captured: &Arc<Epoch>,
         archive: &impl ArchiveReader,
     ) -> Result<Certificate, Failure> {
-        let open = in_entry(archive, self.opened_at, |entry| entry.open_of(self, captured))?;
-        let message =
-            Certificate::receipt_message(&open.body, captured, self.opened_ms, self.outcome);
-        let mut certificate = Certificate {
-            open,
-            epoch: captured.clone(),
-            opened_ms: self.opened_ms,
-            outcome: self.outcome,
-            approvals: Vec::new(),
-            rejections: Vec::new(),
-            withdrawal: None,
-            receipt: archive.receipt(&message),
-        };
-        for votes in Vec::from_iter(self.votes.iter()).chunk_by(|a, b| a.1 == b.1) {
-            let signatures: Vec<_> = in_entry(archive, self.opened_at + votes[0].1, |entry| {
-                votes.iter().map(|(mark, _)| entry.signature_of(self.serial, *mark)).collect()
-            })?;
-            for ((Mark { seat, choice }, _), signature) in votes.iter().zip(signatures) {
-                let by = Endorsement { key: captured.members()[usize::from(*seat)].key, signature };
-                match choice {
-                    Choice::Approve => certificate.approvals.push(by),
-                    Choice::Reject => certificate.rejections.push(by),
-                    Choice::Withdraw => certificate.withdrawal = Some(by),
-                    Choice::Veto => {}
-                }
-            }
-        }
-        Ok(certificate)
+        let Proof { open, approvals, rejections, withdrawal, receipt } =
+            Evidence::default().proof_of(self, captured, archive)?;
+        let (epoch, opened_ms, outcome) = (captured.clone(), self.opened_ms, self.outcome);
+        Ok(Certificate { open, epoch, opened_ms, outcome, approvals, rejections, withdrawal, receipt })
     }
 }

@@ -1,0 +1,207 @@
+//! What signers and executors follow: inboxes, and the feed of outcomes.
+
+use crate::proof::{Certificate, Receipt};
+use crate::reply::{GapCause, ProposalView, Tally};
+use crate::{
+    Cursor, Endorsement, Epoch, EpochNumber, Generation, Id, Millis, Name, Open, ShardId, Signed,
+};
+use quorate_crypto::{Hash, PublicKey};
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use std::{fmt, str::FromStr, sync::Arc};
+
+/// The keys that one inbox stream may follow.
+pub const MAX_INBOX_KEYS: usize = 10_000;
+
+/// Asks for the outcomes of one shard's decisions, in the order in which they became final.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedQuery {
+    pub shard: ShardId,
+    pub selection: Selection,
+    /// If absent, it starts with the oldest that is kept, or with `from_now` after the newest.
+    pub after: Option<Bookmark>,
+    pub from_now: bool,
+    pub wait_ms: u32,
+}
+
+/// Which outcomes are wanted, and how much of each.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Selection {
+    /// Only this committee.
+    pub committee: Option<Name>,
+    /// Only committees whose names start with this.
+    pub prefix: Option<Name>,
+    /// With each decision's request, signatures and receipt.
+    pub proofs: bool,
+}
+
+impl Selection {
+    pub fn covers(&self, name: &Name) -> bool {
+        self.committee.is_none_or(|only| only == *name)
+            && self.prefix.is_none_or(|prefix| name.as_str().starts_with(prefix.as_str()))
+    }
+
+    /// The shards, of `shards`, that can hold any.
+    pub fn shards(&self, shards: u32) -> std::ops::Range<ShardId> {
+        self.committee.map(|name| name.shard(shards)).map_or(0..shards, |only| only..only + 1)
+    }
+}
+
+/// A place in a shard's feed. It is good on every node, and across restarts.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(try_from = "String", into = "String")]
+#[schemars(with = "String")]
+pub struct Bookmark {
+    /// The last outcome that its holder has passed.
+    pub number: u64,
+    /// Who gave it out, and when. After a rollback, these tell whether that number still means the same.
+    pub generation: Generation,
+    pub term: u64,
+    pub time_ms: Millis,
+}
+
+impl fmt::Display for Bookmark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}.{}.{}", self.number, self.generation, self.term, self.time_ms)
+    }
+}
+
+impl FromStr for Bookmark {
+    type Err = &'static str;
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let mut parts = text.trim().split('.');
+            let mut next = || parts.next()?.parse::<u64>().ok().filter(|it| *it < 1 << 63);
+            let (number, generation) = (next()?, next()?.try_into().ok()?);
+            let bookmark = Self { number, generation, term: next()?, time_ms: next()? };
+            parts.next().is_none().then_some(bookmark)
+        };
+        parse().ok_or("it is not a bookmark that a feed gave")
+    }
+}
+
+impl TryFrom<String> for Bookmark {
+    type Error = &'static str;
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl From<Bookmark> for String {
+    fn from(bookmark: Bookmark) -> Self {
+        bookmark.to_string()
+    }
+}
+
+/// One page of a shard's feed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Outcomes {
+    pub shard: ShardId,
+    /// Outcomes may be missing before this page. After a `loss`, some may also come again.
+    pub gap: Option<GapCause>,
+    pub endings: Vec<Ending>,
+    /// Resume from here. It moves on even when no outcome matched.
+    pub bookmark: Bookmark,
+    /// The number of the shard's newest outcome. The page reaches it if the bookmark starts with it.
+    pub newest: u64,
+}
+
+impl Outcomes {
+    pub fn is_caught_up(&self) -> bool {
+        self.bookmark.number >= self.newest
+    }
+
+    /// Resumes just after one of this page's endings.
+    pub fn bookmark_after(&self, ending: &Ending) -> Bookmark {
+        Bookmark { number: ending.number, ..self.bookmark }
+    }
+}
+
+/// How one decision ended.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Ending {
+    /// Its place among its shard's outcomes.
+    pub number: u64,
+    pub committee: Name,
+    pub id: Id,
+    pub tally: Tally,
+    pub opened_ms: Millis,
+    /// Absent unless it was asked for, or if the signatures are past the retention.
+    pub proof: Option<Proof>,
+}
+
+/// A certificate without its epoch, which a reader takes from the chain that it has verified.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Proof {
+    pub open: Signed<Open>,
+    pub approvals: Vec<Endorsement>,
+    pub rejections: Vec<Endorsement>,
+    pub withdrawal: Option<Endorsement>,
+    pub receipt: Receipt,
+}
+
+impl Ending {
+    /// `epoch` is the committee's with the number `tally.epoch`. The certificate is not verified.
+    pub fn into_certificate(self, epoch: Arc<Epoch>) -> Option<Certificate> {
+        let Proof { open, approvals, rejections, withdrawal, receipt } = self.proof?;
+        let (opened_ms, outcome) = (self.opened_ms, self.tally.outcome);
+        Some(Certificate { open, epoch, opened_ms, outcome, approvals, rejections, withdrawal, receipt })
+    }
+}
+
+/// What an inbox stream tells its signers. Any of it may come twice.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Notice {
+    /// The live epoch of a committee in which one of the keys sits, or has just lost its seat.
+    Epoch(Arc<Epoch>),
+    /// An open decision on which one of the keys can vote.
+    Decision(Box<Invitation>),
+    /// A pending proposal that concerns one of the keys.
+    Proposal(Box<ProposalView>),
+    /// Every shard has told what was waiting when the stream began.
+    CaughtUp {},
+}
+
+/// All that is needed to judge a decision and vote on it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Invitation {
+    pub id: Id,
+    pub open: Signed<Open>,
+    /// The epoch that it captured, which votes must name.
+    pub epoch: EpochNumber,
+    pub epoch_hash: Hash,
+    pub opened_ms: Millis,
+}
+
+/// A node's one standing request to a shard, on behalf of all its inbox streams. No client sends it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subscription {
+    pub shard: ShardId,
+    /// If absent, there is no news.
+    pub after: Option<Cursor>,
+    /// Whose decisions are wanted, sorted; if absent, everyone's. Epochs and proposals always are.
+    pub committees: Option<Vec<Name>>,
+    /// Keys that are new to the node, for which it wants to know how things stand.
+    pub joining: Vec<PublicKey>,
+    /// Where that list goes on. It starts at 0.
+    pub place: u64,
+    pub wait_ms: u32,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notices {
+    pub news: Vec<Addressed>,
+    pub cursor: Cursor,
+    /// How things stand for the joining keys at `cursor`.
+    pub standing: Vec<Addressed>,
+    /// Where that list goes on, unless it is complete.
+    pub place: Option<u64>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addressed {
+    pub notice: Notice,
+    /// Empty for an epoch, and for a decision that is news: the live epoch says whom they concern.
+    pub to: Vec<PublicKey>,
+}

@@ -1,0 +1,118 @@
+//! Whether a bookmark still means what it did when it was given out.
+//!
+//! A rollback gives outcome numbers out again. An executor has seen up to 900; the disks go back to
+//! 700; the shard recovers and reaches 1000. Resuming after 900 would skip two hundred approvals in
+//! silence. So each generation records how far the log of the one before had come.
+//!
+//! The count alone is not enough. A cut-off leader of term 4 logs outcomes up to 950, term 5 commits
+//! others up to 900, and the rollback brings term 4's back. So a bookmark names its term. A log that
+//! has reached that term holds everything that earlier terms committed, and that term's own up to the count.
+
+use crate::state::{OutcomeNumber, ShardState};
+use quorate_protocol::reply::GapCause;
+use quorate_protocol::stream::Bookmark;
+use quorate_protocol::{Generation, Millis};
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+/// A bookmark from before this many restarts is told of a loss.
+const MAX_GENERATIONS: usize = 1024;
+
+/// Version 2 stores it as it is.
+#[derive(Default, Clone, Serialize, Deserialize)]
+pub(in crate::state) struct Continuity {
+    term: u64,
+    /// The log as it was before the elections by every replica that no adoption has followed yet.
+    found: Option<Extent>,
+    /// Oldest first.
+    past: VecDeque<(Generation, Extent)>,
+    /// Each salvage dropped the numbers after the first of these, up to the second.
+    holes: Vec<(OutcomeNumber, OutcomeNumber)>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Extent {
+    term: u64,
+    outcomes: OutcomeNumber,
+    /// These were committed, and not in a tail that may have been overwritten.
+    archived: OutcomeNumber,
+    /// When the next generation began.
+    until_ms: Millis,
+}
+
+impl Continuity {
+    pub fn note_adoption(&mut self) {
+        self.found = None;
+    }
+
+    /// The end of the hole that follows `number`, if one does.
+    pub(super) fn hole_after(&self, number: OutcomeNumber) -> Option<OutcomeNumber> {
+        let hole = self.holes.iter().find(|(after, last)| (*after..*last).contains(&number));
+        hole.map(|(_, last)| *last)
+    }
+}
+
+impl ShardState {
+    fn extent(&self) -> Extent {
+        let term = self.saved.recovery.continuity.term;
+        Extent { term, outcomes: self.ended.last(), archived: self.ended.archived(), until_ms: 0 }
+    }
+
+    pub(in crate::state) fn note_election(&mut self, term: u64, unanimous: bool) {
+        if !self.is_v1() {
+            let extent = self.extent();
+            let continuity = &mut self.saved.recovery.continuity;
+            continuity.found = continuity.found.or(unanimous.then_some(extent));
+            continuity.term = term;
+        }
+    }
+
+    /// The present generation is about to end.
+    pub(in crate::state) fn note_end_of_generation(&mut self, until_ms: Millis) {
+        let (extent, generation) = (self.extent(), self.saved.generation);
+        let Continuity { found, past, .. } = &mut self.saved.recovery.continuity;
+        past.push_back((generation, Extent { until_ms, ..found.unwrap_or(extent) }));
+        past.drain(..past.len().saturating_sub(MAX_GENERATIONS));
+    }
+
+    /// A salvage drops what is not archived. It skips one more number, so that every reader meets
+    /// a hole. Returns that number.
+    pub(in crate::state) fn note_salvage(&mut self) -> OutcomeNumber {
+        if self.is_v1() {
+            return self.ended.last();
+        }
+        let hole = (self.ended.archived(), self.ended.last() + 1);
+        self.saved.recovery.continuity.holes.push(hole);
+        hole.1
+    }
+
+    /// The place after the newest outcome.
+    pub fn bookmark(&self) -> Bookmark {
+        let (generation, time_ms) = (self.saved.generation, self.saved.time_ms);
+        let Extent { term, outcomes: number, .. } = self.extent();
+        Bookmark { number, generation, term, time_ms }
+    }
+
+    /// The number after which the holder of `bookmark` goes on, and what it must be told.
+    pub(super) fn resume(&self, bookmark: Bookmark) -> (OutcomeNumber, Option<GapCause>) {
+        let past = &self.saved.recovery.continuity.past;
+        let known = past.iter().rfind(|(generation, _)| *generation == bookmark.generation);
+        let (extent, notice) = match known {
+            _ if bookmark.generation == self.saved.generation => (self.extent(), None),
+            Some((_, extent)) => (*extent, Some(GapCause::Restart)),
+            // Its whole generation was lost. The first recovery since then is where the two parted.
+            None => {
+                let since = past.iter().find(|(_, extent)| extent.until_ms >= bookmark.time_ms);
+                let shared = since.or(past.front()).map_or(0, |(_, extent)| extent.archived);
+                return (bookmark.number.min(shared), Some(GapCause::Loss));
+            }
+        };
+        match (bookmark.term <= extent.term, bookmark.number <= extent.outcomes) {
+            (true, true) => (bookmark.number, notice),
+            // Only a fleet that began again from empty disks is behind its own generation.
+            _ if notice.is_none() => (0, Some(GapCause::Loss)),
+            (true, false) => (extent.outcomes, Some(GapCause::Loss)),
+            (false, _) => (bookmark.number.min(extent.archived), Some(GapCause::Loss)),
+        }
+    }
+}

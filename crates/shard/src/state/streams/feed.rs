@@ -1,0 +1,172 @@
+//! A page of outcomes, in the order of their numbers: promise O.
+
+use super::{Cache, PAGE_BYTES};
+use crate::state::decision::Decision;
+use crate::state::stored::Row;
+use crate::state::{Answering, ArchiveReader, LogIndex, OutcomeNumber, ShardState, Slot};
+use quorate_protocol::reply::GapCause;
+use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes};
+use quorate_protocol::{Answer, Endorsement, Epoch, Failure, Name, Refusal, Reply};
+use std::sync::Arc;
+
+/// A few milliseconds of a reader's time, so that one who catches up does not hold up the inboxes.
+const PAGE_ENDINGS: usize = 256;
+/// The outcomes that one page may pass over, in memory.
+const MOST_SCANNED: usize = 16_384;
+
+pub(super) struct Page {
+    /// With no endings yet, and its bookmark after whatever `source` holds in memory.
+    reply: Outcomes,
+    source: Source,
+    proofs: bool,
+    /// Its reader had no bookmark, so it has missed nothing that the retention took.
+    is_first: bool,
+}
+
+enum Source {
+    Memory(Vec<Chosen>),
+    Archive {
+        /// By slot, the live epoch of each committee that is wanted.
+        wanted: Vec<Option<Arc<Epoch>>>,
+        /// The last outcome that it holds, and an index that no checkpoint is after.
+        last: OutcomeNumber,
+        newest: LogIndex,
+    },
+}
+
+#[derive(Clone)]
+struct Chosen {
+    number: OutcomeNumber,
+    decision: Decision,
+    /// The captured epoch if that is in memory, or else another of its committee.
+    epoch: Arc<Epoch>,
+}
+
+/// Returns the wanted decisions among `rows`, and moves `passed` on. `epoch` says which are wanted.
+fn choose<'a>(
+    rows: impl Iterator<Item = (OutcomeNumber, Row<'a>)>,
+    passed: &mut OutcomeNumber,
+    epoch: impl Fn(Slot) -> Option<Arc<Epoch>>,
+) -> Result<Vec<Chosen>, quorate_protocol::stored::Unreadable> {
+    let mut chosen = Vec::new();
+    for (number, row) in rows {
+        if let Some(epoch) = epoch(row.slot()) {
+            chosen.push(Chosen { number, decision: row.decode()?, epoch });
+        }
+        *passed = number;
+        if chosen.len() == PAGE_ENDINGS {
+            break;
+        }
+    }
+    Ok(chosen)
+}
+
+impl ShardState {
+    /// `may_read` says which committees the caller may hear of.
+    pub(in crate::state) fn answer_feed(&self, query: &FeedQuery, may_read: impl Fn(&Name) -> bool) -> Answering {
+        let head = self.bookmark();
+        let (mut number, mut gap) = match query.after {
+            Some(bookmark) => self.resume(bookmark),
+            None => (if query.from_now { head.number } else { 0 }, None),
+        };
+        while let Some(last) = self.saved.recovery.continuity.hole_after(number) {
+            (number, gap) = (last, Some(GapCause::Loss));
+        }
+        let wanted = |slot: Slot| {
+            let live = &self.saved.committees.get(slot.0 as usize)?.epochs.last()?.epoch;
+            let name = live.committee();
+            (query.selection.covers(&name) && may_read(&name)).then(|| live.clone())
+        };
+        let source = match self.ended.rows_after(number) {
+            Some(rows) => {
+                let chosen = choose(rows.take(MOST_SCANNED), &mut number, wanted);
+                let mut chosen = chosen.expect("it was encoded or checked here");
+                for Chosen { decision, epoch, .. } in &mut chosen {
+                    self.epoch(decision.slot, decision.epoch).inspect(|it| epoch.clone_from(it));
+                }
+                Source::Memory(chosen)
+            }
+            None => Source::Archive {
+                wanted: (0..self.saved.committees.len() as u32).map(Slot).map(wanted).collect(),
+                last: self.ended.archived(),
+                newest: self.saved.ledger.entry.index,
+            },
+        };
+        let (shard, bookmark) = (query.shard, Bookmark { number, ..head });
+        let mut reply = Outcomes { shard, gap, endings: Vec::new(), bookmark, newest: head.number };
+        let proofs = query.selection.proofs;
+        match source {
+            Source::Memory(chosen) if chosen.is_empty() || !proofs => {
+                reply.endings = chosen.iter().map(Chosen::ending).collect();
+                Answering::Done(self.gated_by(Ok(Reply::Outcomes(Box::new(reply))), 0))
+            }
+            source => {
+                let page = Page { reply, source, proofs, is_first: query.after.is_none() };
+                self.hand_to_reader(super::Page::Feed(page), 0)
+            }
+        }
+    }
+
+    /// The committees of the outcomes after `number`, unless those have left memory.
+    pub fn committees_ended_after(&self, number: OutcomeNumber) -> Option<impl Iterator<Item = Name>> {
+        let rows = self.ended.rows_after(number)?;
+        Some(rows.map(|(_, row)| self.committee(row.slot()).live().epoch.committee()))
+    }
+}
+
+impl Chosen {
+    fn ending(&self) -> Ending {
+        let Self { number, ref decision, ref epoch } = *self;
+        let (committee, tally) = (epoch.committee(), decision.tally());
+        Ending { number, committee, id: decision.id, tally, opened_ms: decision.opened_ms, proof: None }
+    }
+}
+
+impl Page {
+    pub fn needs_archive(&self) -> bool {
+        matches!(self.source, Source::Archive { .. })
+    }
+
+    pub fn finish(&self, cache: &mut Cache, archive: &impl ArchiveReader) -> Answer {
+        let mut reply = self.reply.clone();
+        let archived;
+        let chosen = match &self.source {
+            Source::Memory(chosen) => chosen,
+            Source::Archive { wanted, last, newest } => {
+                let passed = &mut reply.bookmark.number;
+                let run = cache.runs.find(*passed + 1, *newest, archive)?;
+                let kept_after = run.map_or(*last, |run| run.first() - 1);
+                if kept_after > *passed {
+                    *passed = kept_after;
+                    let is_told = !self.is_first && reply.gap != Some(GapCause::Loss);
+                    reply.gap = if is_told { Some(GapCause::Retention) } else { reply.gap };
+                }
+                let rows = run.map(|run| run.rows_from(*passed + 1)).into_iter().flatten();
+                let wanted = |slot: Slot| wanted.get(slot.0 as usize)?.clone();
+                archived = choose(rows, passed, wanted).map_err(|why| archive.unreadable(why))?;
+                &archived
+            }
+        };
+        let mut bytes = 0;
+        for each in chosen {
+            if bytes > PAGE_BYTES {
+                reply.bookmark.number = each.number - 1;
+                break;
+            }
+            let mut ending = each.ending();
+            if self.proofs {
+                let captured = cache.epoch(&each.epoch, each.decision.epoch, archive)?;
+                ending.proof = match cache.evidence.proof_of(&each.decision, &captured, archive) {
+                    Err(Failure::Refused(Refusal::PastRetention)) => None,
+                    proof => Some(proof?),
+                };
+            }
+            bytes += ending.proof.as_ref().map_or(0, |it| {
+                let votes = it.approvals.len() + it.rejections.len();
+                it.open.body.payload.0.len() + votes * size_of::<Endorsement>()
+            });
+            reply.endings.push(ending);
+        }
+        Ok(Reply::Outcomes(Box::new(reply)))
+    }
+}

@@ -1,0 +1,205 @@
+//! A page of notices for one node, which hands them on to its inbox streams.
+//!
+//! The node knows which of its keys sit in each live epoch, so news names no key. It learns the
+//! epochs from the same pages, in log order, so it is never out of step with the decisions.
+
+use super::{Cache, PAGE_BYTES};
+use crate::state::decision::Decision;
+use crate::state::votes::Mark;
+use crate::state::{Answering, ArchiveReader, Novelty, ProposalState, Serial, ShardState};
+use foldhash::HashSet;
+use quorate_crypto::PublicKey;
+use quorate_protocol::reply::{Change, Outcome};
+use quorate_protocol::stream::{Addressed, Invitation, Notice, Notices, Subscription};
+use quorate_protocol::{Answer, Choice, Cursor, Epoch, Refusal, Reply, Subject};
+use std::sync::Arc;
+
+/// The most that a page weighs. A decision weighs 1, and an epoch 1 for each 8 members.
+const PAGE_WEIGHT: usize = 1024;
+/// In the list for joining keys, committees stand at their slots, and items at this plus their serials.
+const FIRST_ITEM: u64 = 1 << 32;
+
+pub(super) struct Page {
+    /// Each with the cursor before it.
+    news: Vec<(Cursor, Line)>,
+    cursor: Cursor,
+    /// Each with its place.
+    standing: Vec<(u64, Line)>,
+    /// Where that list starts, and where it goes on.
+    places: (Option<u64>, Option<u64>),
+}
+
+struct Line {
+    what: What,
+    to: Vec<PublicKey>,
+}
+
+enum What {
+    Told(Notice),
+    /// Its request is in the log.
+    Decision(Box<Decision>, Arc<Epoch>),
+}
+
+impl Line {
+    fn epoch(epoch: &Arc<Epoch>) -> Self {
+        Self { what: What::Told(Notice::Epoch(epoch.clone())), to: Vec::new() }
+    }
+
+    /// If any of `keys` can vote on it, or be affected by it while it waits.
+    fn proposal(proposal: &ProposalState, is_wanted: impl Fn(&PublicKey) -> bool) -> Option<Self> {
+        let epochs = [&proposal.parent, proposal.next()];
+        let keys = epochs.into_iter().flat_map(|epoch| epoch.keys()).copied();
+        let to = Vec::from_iter(keys.filter(is_wanted));
+        (proposal.outcome == Outcome::Open && !to.is_empty())
+            .then(|| Self { what: What::Told(Notice::Proposal(Box::new(proposal.view()))), to })
+    }
+
+    fn weight(&self) -> usize {
+        match &self.what {
+            What::Told(Notice::Epoch(epoch)) => 1 + epoch.members().len() / 8,
+            _ => 1 + self.to.len() / 8,
+        }
+    }
+}
+
+impl ShardState {
+    pub(in crate::state) fn answer_subscription(&self, asked: &Subscription) -> Result<Answering, Refusal> {
+        let (news, cursor) = self.news(asked)?;
+        let from = (!asked.joining.is_empty()).then_some(asked.place);
+        let (standing, next) = match from {
+            Some(_) if cursor == self.cursor() => self.standing(asked),
+            _ => (Vec::new(), from),
+        };
+        let lines = news.iter().map(|(_, line)| line).chain(standing.iter().map(|(_, line)| line));
+        let reveals = lines.map(|line| match &line.what {
+            What::Told(_) => self.saved.ledger.last_change(),
+            What::Decision(decision, _) => decision.ledger_position,
+        });
+        Ok(match reveals.max() {
+            Some(reveals) => {
+                let page = Page { news, cursor, standing, places: (from, next) };
+                self.hand_to_reader(super::Page::Inbox(page), reveals)
+            }
+            None => {
+                let none = Notices { news: Vec::new(), cursor, standing: Vec::new(), place: next };
+                Answering::Done(self.gated_by(Ok(Reply::Notices(Box::new(none))), 0))
+            }
+        })
+    }
+
+    fn invitation(&self, decision: &Decision, to: Vec<PublicKey>) -> Line {
+        let captured = self.committee(decision.slot).pinned(decision.epoch).epoch.clone();
+        Line { what: What::Decision(Box::new(decision.clone()), captured), to }
+    }
+
+    fn news(&self, asked: &Subscription) -> Result<(Vec<(Cursor, Line)>, Cursor), Refusal> {
+        let (mut news, mut weight) = (Vec::new(), 0);
+        let mut passed = asked.after.unwrap_or(self.cursor());
+        for (cursor, event) in self.events_after(passed)? {
+            let is_listed = || {
+                let name = event.epoch.committee();
+                asked.committees.as_ref().is_none_or(|names| names.binary_search(&name).is_ok())
+            };
+            let line = match event.change {
+                Change::EpochActivated => {
+                    // It may seat one of the node's keys, and then its decisions are wanted too.
+                    weight += if is_listed() { 0 } else { PAGE_WEIGHT };
+                    Some(Line::epoch(event.epoch))
+                }
+                Change::Item { subject: Subject::Decision, id, outcome: Outcome::Open } if is_listed() => {
+                    let open = self.decisions.by_id(&id).filter(|it| it.outcome == Outcome::Open);
+                    open.map(|decision| self.invitation(decision, Vec::new()))
+                }
+                Change::Item { subject: Subject::Proposal, id, outcome: Outcome::Open } => self
+                    .proposal_of(event.epoch.committee(), &id)
+                    .and_then(|proposal| Line::proposal(proposal, |_| true)),
+                Change::Item { .. } => None,
+            };
+            weight += line.as_ref().map_or(0, Line::weight);
+            news.extend(line.map(|line| (passed, line)));
+            passed = cursor;
+            if weight >= PAGE_WEIGHT {
+                break;
+            }
+        }
+        Ok((news, passed))
+    }
+
+    /// The live epochs of the joining keys, then the decisions that await them, then the proposals.
+    fn standing(&self, asked: &Subscription) -> (Vec<(u64, Line)>, Option<u64>) {
+        let keys = HashSet::from_iter(&asked.joining);
+        let seats = |epoch: &Arc<Epoch>| epoch.members().iter().any(|it| keys.contains(&it.key));
+        let committees = &self.saved.committees;
+        let concerned = Vec::from_iter(committees.iter().map(|it| it.epochs().any(seats)));
+        let epochs = (0..).zip(committees).skip(asked.place.min(FIRST_ITEM) as usize);
+        let epochs = epochs
+            .filter(|(slot, it)| concerned[*slot as usize] && seats(&it.live().epoch))
+            .map(|(slot, it)| (slot, Line::epoch(&it.live().epoch)));
+
+        let first = Serial(asked.place.saturating_sub(FIRST_ITEM));
+        let is_candidate = |it: &Decision| {
+            concerned[it.slot.0 as usize] && it.serial >= first && it.outcome == Outcome::Open
+        };
+        let decisions = self.decisions.serials_where(is_candidate).into_iter().filter_map(|serial| {
+            let decision = &self.decisions[self.decisions.find(serial)?];
+            let awaited = (0..).zip(self.captured_by(decision).members()).filter(|(seat, it)| {
+                let mark = Mark { seat: *seat, choice: Choice::Approve };
+                keys.contains(&it.key) && decision.check_mark(mark, it.weight) == Ok(Novelty::New)
+            });
+            let to = Vec::from_iter(awaited.map(|(_, member)| member.key));
+            (!to.is_empty()).then(|| (FIRST_ITEM + serial.0, self.invitation(decision, to)))
+        });
+        let proposals = self.saved.proposals.range(first..).filter_map(|(serial, proposal)| {
+            Some((FIRST_ITEM + serial.0, Line::proposal(proposal, |key| keys.contains(key))?))
+        });
+
+        let (mut standing, mut weight) = (Vec::new(), 0);
+        for (place, line) in epochs.chain(decisions).chain(proposals) {
+            if weight >= PAGE_WEIGHT {
+                return (standing, Some(place));
+            }
+            weight += line.weight();
+            standing.push((place, line));
+        }
+        (standing, None)
+    }
+}
+
+impl Page {
+    pub fn finish(&self, cache: &mut Cache, archive: &impl ArchiveReader) -> Answer {
+        let (from, next) = self.places;
+        let mut reply = Notices { news: Vec::new(), cursor: self.cursor, standing: Vec::new(), place: next };
+        let mut bytes = 0;
+        let mut tell = |Line { what, to }: &Line| {
+            if bytes > PAGE_BYTES {
+                return Ok(None);
+            }
+            let notice = match what {
+                What::Told(notice) => notice.clone(),
+                What::Decision(decision, captured) => {
+                    let open = cache.evidence.open_of(decision, captured, archive)?;
+                    bytes += open.body.payload.0.len();
+                    let Decision { id, epoch, opened_ms, .. } = **decision;
+                    let epoch_hash = captured.hash();
+                    Notice::Decision(Box::new(Invitation { id, open, epoch, epoch_hash, opened_ms }))
+                }
+            };
+            Ok::<_, quorate_protocol::Failure>(Some(Addressed { notice, to: to.clone() }))
+        };
+        for (before, line) in &self.news {
+            let Some(addressed) = tell(line)? else {
+                (reply.cursor, reply.place) = (*before, from);
+                return Ok(Reply::Notices(Box::new(reply)));
+            };
+            reply.news.push(addressed);
+        }
+        for (place, line) in &self.standing {
+            let Some(addressed) = tell(line)? else {
+                reply.place = Some(*place);
+                break;
+            };
+            reply.standing.push(addressed);
+        }
+        Ok(Reply::Notices(Box::new(reply)))
+    }
+}

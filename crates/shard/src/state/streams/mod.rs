@@ -1,0 +1,99 @@
+//! The pages that inboxes and feeds are made of.
+//!
+//! The state chooses the decisions of a page. A reader then adds their payloads and signatures from
+//! the log, through a [`Cache`] that all the pages of a shard share.
+
+mod continuity;
+mod feed;
+mod inbox;
+mod runs;
+
+pub(super) use continuity::Continuity;
+
+use super::certificate::Evidence;
+use super::lookup::Search;
+use super::{Answering, ArchiveReader, Lookup, ShardState, Slot};
+use foldhash::HashMap;
+use quorate_protocol::{Answer, Epoch, EpochNumber, Failure, Name, Unknown};
+use runs::Runs;
+use std::sync::{Arc, Mutex};
+
+/// A page ends with the decision that takes it past this many bytes of payloads and signatures.
+const PAGE_BYTES: usize = 1 << 20;
+
+/// What readers have lately taken from the disk. All of it is committed, so none can go stale.
+#[derive(Default)]
+pub(super) struct Cache {
+    evidence: Evidence,
+    runs: Runs,
+    /// Epochs that have left the state.
+    epochs: HashMap<(Name, EpochNumber), Arc<Epoch>>,
+}
+
+impl Cache {
+    /// Epoch `number` of the committee that `known` is an epoch of.
+    fn epoch(
+        &mut self,
+        known: &Arc<Epoch>,
+        number: EpochNumber,
+        archive: &impl ArchiveReader,
+    ) -> Result<Arc<Epoch>, Failure> {
+        let committee = known.committee();
+        if let Some(found) = Some(known).filter(|it| it.number() == number).or(self.epochs.get(&(committee, number))) {
+            return Ok(found.clone());
+        }
+        let link = archive.links(committee, number, number)?.pop().ok_or(Unknown::Busy)?;
+        self.epochs.insert((committee, number), link.epoch().clone());
+        Ok(link.epoch().clone())
+    }
+}
+
+/// A page that a reader has yet to finish.
+pub(super) struct Unfinished {
+    cache: Arc<Mutex<Cache>>,
+    page: Page,
+}
+
+enum Page {
+    Feed(feed::Page),
+    Inbox(inbox::Page),
+}
+
+impl Unfinished {
+    pub fn needs_archive(&self) -> bool {
+        matches!(&self.page, Page::Feed(page) if page.needs_archive())
+    }
+
+    pub fn finish(&self, archive: &impl ArchiveReader) -> Answer {
+        let cache = &mut self.cache.lock().expect("no holder of this lock panics");
+        match &self.page {
+            Page::Feed(page) => page.finish(cache, archive),
+            Page::Inbox(page) => page.finish(cache, archive),
+        }
+    }
+}
+
+impl ShardState {
+    /// A page concerns no one committee, so what a lookup knows of one is left blank.
+    fn hand_to_reader(&self, page: Page, reveals: u64) -> Answering {
+        let generation_position = self.saved.recovery.position;
+        Answering::Lookup(Box::new(Lookup {
+            committee: Name::fleet(),
+            slot: Slot(0),
+            live: 0,
+            recall: self.recall(),
+            search: Search::Stream(Unfinished { cache: self.cache.clone(), page }),
+            reveals: reveals.max(generation_position),
+            generation_position,
+        }))
+    }
+
+    /// Frees what no page has used since the last call. False if a reader is at work.
+    pub fn sweep_cache(&self) -> bool {
+        let Ok(mut cache) = self.cache.try_lock() else { return false };
+        cache.evidence.sweep();
+        cache.runs.sweep();
+        cache.epochs = HashMap::default();
+        true
+    }
+}
