@@ -4,7 +4,7 @@ use prost::Message;
 use std::{env, error::Error, fs, path::Path};
 
 /// Rare and large cases, kept out of line so that a vote and its reply stay small.
-const BOXED: [&str; 11] = [
+const BOXED: &[&str] = &[
     "Request.kind.open",
     "Request.kind.propose",
     "Request.kind.found",
@@ -16,6 +16,7 @@ const BOXED: [&str; 11] = [
     "Reply.kind.certificate",
     "Reply.kind.network",
     "Reply.kind.fleet",
+    "Request.kind.outcomes",
 ];
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -25,7 +26,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let builder = tonic_prost_build::configure()
         .build_transport(false)
         .bytes(".")
-        .extern_path(".quorate.v1.TaggedRequest", "crate::pb::TaggedRequest");
+        .extern_path(".quorate.v1.TaggedRequest", "crate::pb::TaggedRequest")
+        .extern_path(".quorate.v1.NoticeBatch", "crate::pb::NoticeBatch");
     BOXED
         .iter()
         .fold(builder, |builder, field| builder.boxed(format!(".quorate.v1.{field}")))

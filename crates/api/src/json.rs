@@ -80,6 +80,7 @@ pub enum ReplyBody {
     Fleet(Box<FleetView>),
     Ordered(Ordered),
     Roster(Box<RosterHistory>),
+    Outcomes(Box<stream::Outcomes>),
 }
 
 impl From<Reply> for ReplyBody {
@@ -97,6 +98,8 @@ impl From<Reply> for ReplyBody {
             Reply::Committees(page) => Self::Committees(page),
             Reply::Network(view) => Self::Network(view),
             Reply::Fleet(view) => Self::Fleet(view),
+            Reply::Outcomes(page) => Self::Outcomes(page),
+            Reply::Notices(_) => unreachable!("no route asks for notices"),
             Reply::Roster(history) => Self::Roster(history),
             Reply::Ordered { roster_version } => Self::Ordered(Ordered { roster_version }),
         }

@@ -1,6 +1,6 @@
 //! The messages and the service of `proto/quorate/v1/quorate.proto`.
 //!
-//! One message is declared by hand, with the same encoding as in that file but another Rust type.
+//! Two messages are declared by hand, with the same encoding as in that file but other Rust types.
 
 #![allow(clippy::large_enum_variant, reason = "the cases that matter are boxed in build.rs")]
 
@@ -18,4 +18,11 @@ pub struct TaggedRequest {
     pub tag: u32,
     #[prost(bytes = "bytes", tag = "2")]
     pub request: Bytes,
+}
+
+/// Leaves each notice encoded, so that a node encodes it once for all its streams.
+#[derive(Clone, PartialEq, Eq, Hash, prost::Message)]
+pub struct NoticeBatch {
+    #[prost(bytes = "bytes", repeated, tag = "1")]
+    pub notices: Vec<Bytes>,
 }

@@ -1,6 +1,6 @@
 //! The handle, and one method for each request.
 
-use crate::dispatch::{self, Job, Sink};
+use crate::dispatch::{self, Dialer, Job, Sink};
 use crate::roster::Knowledge;
 use crate::{ClusterFile, ConfigError, Options};
 use quorate_protocol::fleet::{RosterHistory, SignedOrder};
@@ -35,8 +35,9 @@ pub struct Client {
     jobs: mpsc::UnboundedSender<Vec<Job>>,
     pub(crate) knowledge: Arc<Knowledge>,
     roster_version: Arc<AtomicU64>,
-    deadline: Duration,
-    via: Option<NodeId>,
+    pub(crate) dialer: Dialer,
+    pub(crate) deadline: Duration,
+    pub(crate) via: Option<NodeId>,
     resends: bool,
 }
 
@@ -78,8 +79,16 @@ impl Client {
     ) -> Result<Self, ConfigError> {
         let (knowledge, roster_version) = (Knowledge::new(file.trust()), Arc::default());
         let history = history.filter(|history| knowledge.learn(history.clone()).is_ok());
+        let dialer = Dialer::new(file)?;
         Ok(Self {
-            jobs: dispatch::spawn(file, history.as_ref(), options, Arc::clone(&roster_version))?,
+            jobs: dispatch::spawn(
+                dialer.clone(),
+                file,
+                history.as_ref(),
+                options,
+                Arc::clone(&roster_version),
+            ),
+            dialer,
             knowledge: Arc::new(knowledge),
             roster_version,
             deadline: options.deadline,
@@ -135,9 +144,18 @@ impl Client {
 
     /// If the client gave up, `served_by` is the last node that it tried.
     pub async fn call(&self, request: Request) -> Response {
+        self.start(request).await
+    }
+
+    /// Sends it now, and not when the future is first polled.
+    pub(crate) fn start(&self, request: Request) -> impl Future<Output = Response> + use<> {
         let (sender, finished) = oneshot::channel();
         self.dispatch(vec![self.job(request, None, Sink::Caller(sender), Instant::now())]);
-        finished.await.unwrap_or_else(|_| Response { answer: Err(runtime_gone()), served_by: 0 })
+        async {
+            finished
+                .await
+                .unwrap_or_else(|_| Response { answer: Err(runtime_gone()), served_by: 0 })
+        }
     }
 
     /// Shows a restored fleet the epochs that its backup lacked.

@@ -33,6 +33,7 @@ mod request;
 mod safeguards;
 mod signed;
 pub mod stored;
+pub mod stream;
 mod succession;
 
 pub use admission::{Verified, admit};

@@ -2,6 +2,7 @@
 
 use crate::fleet::{Node, RosterHistory};
 use crate::proof::{Certificate, Chain};
+use crate::stream::{Notices, Outcomes};
 use crate::{
     Choice, Cursor, Epoch, EpochNumber, Failure, Generation, Id, JointTally, Limits, Millis, Name,
     NodeId, Proposal, ShardId, Signed, Subject, Weight,
@@ -39,6 +40,8 @@ pub enum Reply {
         roster_version: u64,
     },
     Roster(Box<RosterHistory>),
+    Outcomes(Box<Outcomes>),
+    Notices(Box<Notices>),
 }
 
 /// Where a decision or proposal stands. Every value but `Open` is final.

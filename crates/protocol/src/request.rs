@@ -2,6 +2,7 @@
 
 use crate::fleet::SignedOrder;
 use crate::proof::Chain;
+use crate::stream::{FeedQuery, Subscription};
 use crate::{
     EpochNumber, Generation, Id, Link, Name, Open, Proposal, ShardId, Signed, Subject, Vote,
 };
@@ -46,6 +47,10 @@ pub enum Request {
     Fleet,
     /// `Roster`: the signed orders that made the roster, as far as this node knows them.
     Roster,
+    /// `Outcomes`: the next page of a shard's feed, as soon as it holds any or `wait_ms` have passed.
+    Outcomes(Box<FeedQuery>),
+    /// `Notices`. Only a node asks this.
+    Notices(Box<Subscription>),
     /// `Committee`. After a restore, shows epochs that the backup lacked.
     Prove(Arc<Chain>),
 }
@@ -104,7 +109,12 @@ impl Request {
             Self::Prove(chain) => chain.links.first().map(|link| link.epoch().committee()),
             Self::Order(signed) => (!signed.order.is_detached()).then(Name::fleet),
             Self::Pending { topic, .. } | Self::Events { topic, .. } => topic.committee(),
-            Self::Committees { .. } | Self::Network | Self::Fleet | Self::Roster => None,
+            Self::Outcomes(query) => query.selection.committee,
+            Self::Notices(_)
+            | Self::Committees { .. }
+            | Self::Network
+            | Self::Fleet
+            | Self::Roster => None,
         }
     }
 
@@ -112,6 +122,10 @@ impl Request {
         match self {
             Self::Pending { topic: Topic::Inbox { shard, .. }, .. }
             | Self::Events { topic: Topic::Inbox { shard, .. }, .. } => Route::Shard(*shard),
+            Self::Outcomes(query) if query.selection.committee.is_none() => {
+                Route::Shard(query.shard)
+            }
+            Self::Notices(asked) => Route::Shard(asked.shard),
             _ => self.committee().map_or(Route::AnyNode, |name| Route::Shard(name.shard(shards))),
         }
     }
@@ -144,6 +158,8 @@ impl Request {
     pub fn wait_ms(&self) -> u32 {
         match self {
             Self::Item { wait_ms, .. } | Self::Events { wait_ms, .. } => *wait_ms,
+            Self::Outcomes(query) => query.wait_ms,
+            Self::Notices(asked) => asked.wait_ms,
             _ => 0,
         }
     }

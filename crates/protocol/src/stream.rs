@@ -145,7 +145,16 @@ impl Ending {
     pub fn into_certificate(self, epoch: Arc<Epoch>) -> Option<Certificate> {
         let Proof { open, approvals, rejections, withdrawal, receipt } = self.proof?;
         let (opened_ms, outcome) = (self.opened_ms, self.tally.outcome);
-        Some(Certificate { open, epoch, opened_ms, outcome, approvals, rejections, withdrawal, receipt })
+        Some(Certificate {
+            open,
+            epoch,
+            opened_ms,
+            outcome,
+            approvals,
+            rejections,
+            withdrawal,
+            receipt,
+        })
     }
 }
 

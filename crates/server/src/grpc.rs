@@ -2,6 +2,7 @@
 
 use crate::body::{self, Unread};
 use crate::credential::Grant;
+use crate::inbox::{Form, Inboxes};
 use crate::intake::Intake;
 use crate::responder::Session;
 use crate::room::Room;
@@ -13,7 +14,7 @@ use quorate_api::pb::quorate_server::{Quorate, QuorateServer, SERVICE_NAME};
 use quorate_api::{
     MAX_BATCH_REQUESTS, MAX_MESSAGE_BYTES, Wire, code, decode_request, grpc_code, pb,
 };
-use quorate_protocol::{Request, Response};
+use quorate_protocol::{Failure, Request, Response, Unknown};
 use std::task::{Context, Poll};
 use std::{pin::Pin, sync::Arc, time::Duration, vec};
 use tonic::metadata::MetadataValue;
@@ -36,13 +37,13 @@ const FRAME_HEAD_BYTES: usize = 5;
 
 type Rpc<T> = Result<tonic::Response<T>, Status>;
 
-pub(crate) fn routes(intake: &Arc<Intake>, streams: Arc<Room>) -> Routes {
+pub(crate) fn routes(intake: &Arc<Intake>, inboxes: Arc<Inboxes>, streams: Arc<Room>) -> Routes {
     let reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(pb::DESCRIPTORS)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
-    let service = QuorateServer::new(Service { intake: intake.clone(), streams });
+    let service = QuorateServer::new(Service { intake: intake.clone(), inboxes, streams });
     let health = HealthServer::new(Health(intake.clone()));
     Routes::new(service.max_decoding_message_size(MAX_MESSAGE_BYTES))
         .add_service(health.max_decoding_message_size(MAX_HEALTH_BYTES))
@@ -92,6 +93,7 @@ fn too_many_streams() -> Status {
 
 struct Service {
     intake: Arc<Intake>,
+    inboxes: Arc<Inboxes>,
     streams: Arc<Room>,
 }
 
@@ -109,6 +111,22 @@ impl Quorate for Service {
         trailers
             .insert_bin("quorate-response-bin", MetadataValue::from_bytes(&wire.encode_to_vec()));
         Err(status)
+    }
+
+    type InboxStream = stream::BoxStream<'static, Result<pb::NoticeBatch, Status>>;
+
+    async fn inbox(&self, request: tonic::Request<pb::InboxQuery>) -> Rpc<Self::InboxStream> {
+        let status = |failure: Failure| Status::new(grpc_code(&failure), failure.to_string());
+        let grant = grant_of(request.extensions());
+        let pb::InboxQuery { keys, shards } = request.into_inner();
+        let keys = Wire::from_wire(keys);
+        let keys = keys.map_err(|why| Status::invalid_argument(format!("keys: {why}")))?;
+        let batches =
+            self.inboxes.follow(&grant, keys, shards, Form::Protobuf).await.map_err(status)?;
+        let wire = move |batch: Result<_, Unknown>| {
+            batch.map(|notices| pb::NoticeBatch { notices }).map_err(|why| status(why.into()))
+        };
+        Ok(batches.map(wire).boxed().into())
     }
 
     type ExchangeStream = Exchange;

@@ -20,6 +20,7 @@ mod crew;
 mod fair;
 mod grpc;
 mod http;
+mod inbox;
 mod intake;
 mod limits;
 mod listener;

@@ -98,6 +98,8 @@ impl Class {
             Request::Chain { .. }
             | Request::Pending { .. }
             | Request::History { .. }
+            | Request::Outcomes(_)
+            | Request::Notices(_)
             | Request::Committees { .. } => Self::Waiting,
             _ if request.is_governance() => Self::Governance,
             _ if request.wait_ms() > 0 => Self::Waiting,
@@ -150,7 +152,8 @@ pub(crate) fn weight(request: &Request) -> u32 {
         | Request::Pending { limit, .. }
         | Request::History { limit, .. }
         | Request::Committees { limit, .. } => *limit as usize,
-        Request::Events { .. } => 1,
+        Request::Events { .. } | Request::Notices(_) => 1,
+        Request::Outcomes(_) => LARGE_REPLY,
         Request::Certificate { .. } | Request::Network | Request::Fleet | Request::Roster => {
             LARGE_REPLY
         }
@@ -180,6 +183,13 @@ pub(crate) fn footprint(answer: &Answer) -> usize {
         Ok(Reply::Items(page)) => {
             page.decisions.iter().map(decision).chain(page.proposals.iter().map(proposal)).sum()
         }
+        Ok(Reply::Outcomes(page)) => {
+            let proofs = page.endings.iter().filter_map(|ending| ending.proof.as_ref());
+            let each = proofs
+                .map(|it| 3 + it.approvals.len() + it.open.body.payload.0.len() / ENTRY_BYTES);
+            page.endings.len() + each.sum::<usize>()
+        }
+        Ok(Reply::Notices(page)) => 4 * (page.news.len() + page.standing.len()),
         Ok(Reply::Events(page)) => page.events.len(),
         Ok(Reply::Committees(page)) => page.epochs.iter().map(epoch).sum(),
         Ok(Reply::Network(view)) => view.nodes.len() + view.shards.len(),

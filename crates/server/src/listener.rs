@@ -3,6 +3,7 @@
 use crate::access::{Credentials, Denial, MIN_TOKEN_CHARS};
 use crate::account::Pool;
 use crate::credential::Grant;
+use crate::inbox::Inboxes;
 use crate::intake::Intake;
 use crate::meter::{Meter, Metered};
 use crate::metrics::Gauges;
@@ -123,12 +124,13 @@ impl Server {
             streams: Room::new(Pool::Streams, Yields::LongestIdle, options.limits.streams),
             denied: AtomicU64::default(),
         });
+        let inboxes = Inboxes::new(intake.clone(), crew.clone(), gauges.streams.clone());
         let front = Front {
             credentials,
             protocols: protocols(crew.clone()),
             crew,
-            grpc: grpc::routes(&intake, gauges.streams.clone()),
-            http: http::router(intake, gauges.clone()),
+            grpc: grpc::routes(&intake, inboxes.clone(), gauges.streams.clone()),
+            http: http::router(intake, inboxes, gauges.clone()),
             gauges,
             responder: options.responder,
         };

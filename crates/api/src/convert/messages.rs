@@ -6,6 +6,7 @@ use quorate_crypto::Hash;
 use quorate_protocol::fleet::{Charter, Node, Order, RosterHistory, RosterReceipt, SignedOrder};
 use quorate_protocol::proof::{Certificate, Chain, TimeReceipt};
 use quorate_protocol::reply::*;
+use quorate_protocol::stream::*;
 use quorate_protocol::*;
 
 /// Converts one field, naming it if it is malformed.
@@ -56,10 +57,10 @@ macro_rules! structs {
 }
 
 /// An enum as a message with one `oneof kind`. Cases before the `;` wrap a value; each after it
-/// has a nested message of its own name.
+/// has a nested message of its own name. The one after `not` passes only between nodes.
 macro_rules! oneofs {
     ($($type:ident in $module:ident {
-        $($wrapper:ident),*; $($case:ident { $($field:ident),* })*
+        $($wrapper:ident),*; $($case:ident { $($field:ident),* })* $(, not $inside:ident)?
     })*) => {$(
         impl Wire<pb::$type> for $type {
             #[inline]
@@ -70,6 +71,7 @@ macro_rules! oneofs {
                     $(Self::$case { $($field),* } => {
                         Kind::$case(pb::$module::$case { $($field: $field.to_wire()),* })
                     })*
+                    $(Self::$inside(_) => return pb::$type { kind: None },)?
                 };
                 pb::$type { kind: Some(kind) }
             }
@@ -170,12 +172,18 @@ structs! {
         entries_to_copy
     }
     NodeReport { node, version, disk_low, witness_sure, lacks, damaged, replicas }
+    FeedQuery { shard, selection, after, from_now, wait_ms }
+    Selection { committee, prefix, proofs }
+    Outcomes { shard, gap, endings, bookmark, newest }
+    Ending { number, committee, id, tally, opened_ms, proof }
+    Proof { open, approvals, rejections, withdrawal, receipt }
+    Invitation { id, open, epoch, epoch_hash, opened_ms }
     FleetView { network, reports, down, order_epoch }
 }
 
 oneofs! {
     Request in request {
-        Vote, Open, Propose, Found, Order, Prove;
+        Vote, Open, Propose, Found, Order, Prove, Outcomes;
         Committee { committee }
         Chain { committee, from, limit, times }
         Item { committee, subject, id, wait_ms }
@@ -186,7 +194,8 @@ oneofs! {
         Committees { key, after, limit }
         Network {}
         Fleet {}
-        Roster {}
+        Roster {},
+        not Notices
     }
     Topic in topic {
         Committee;
@@ -204,8 +213,13 @@ oneofs! {
     }
     Reply in reply {
         Voted, Opened, Committee, Decision, Proposal, Chain, Certificate, Items, Events, Committees,
-        Network, Fleet, Roster;
-        Ordered { roster_version }
+        Network, Fleet, Roster, Outcomes;
+        Ordered { roster_version },
+        not Notices
+    }
+    Notice in notice {
+        Epoch, Decision, Proposal;
+        CaughtUp {}
     }
     Change in change {;
         EpochActivated {}

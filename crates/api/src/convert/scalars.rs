@@ -3,6 +3,7 @@
 use super::{Malformed, Wire};
 use bytes::Bytes;
 use quorate_crypto::{Hash, PublicKey, Signature};
+use quorate_protocol::stream::Bookmark;
 use quorate_protocol::{Id, Name, Nonce, Payload};
 use std::sync::Arc;
 
@@ -68,6 +69,15 @@ impl Wire<Bytes> for Payload {
 impl Wire<String> for Name {
     fn to_wire(&self) -> String {
         self.as_str().into()
+    }
+    fn from_wire(wire: String) -> Result<Self, Malformed> {
+        wire.parse().map_err(Malformed::new)
+    }
+}
+
+impl Wire<String> for Bookmark {
+    fn to_wire(&self) -> String {
+        self.to_string()
     }
     fn from_wire(wire: String) -> Result<Self, Malformed> {
         wire.parse().map_err(Malformed::new)

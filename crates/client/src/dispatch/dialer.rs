@@ -1,10 +1,12 @@
 //! Opens streams to nodes, and carries their batches.
 
-use crate::{ClusterFile, ConfigError};
+use crate::{ClusterFile, ConfigError, NodeEntry};
 use futures_util::stream;
 use hyper_util::rt::TokioIo;
 use quorate_api::NETWORK_HEADER;
-use quorate_api::pb::{RequestBatch, ResponseBatch, quorate_client::QuorateClient};
+use quorate_api::pb::{
+    InboxQuery, NoticeBatch, RequestBatch, ResponseBatch, quorate_client::QuorateClient,
+};
 use quorate_protocol::NodeId;
 use rustls::{ClientConfig, RootCertStore, crypto::ring, pki_types::ServerName};
 use std::{convert::Infallible, error::Error, sync::Arc, time::Duration};
@@ -13,7 +15,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio_rustls::TlsConnector;
 use tonic::metadata::MetadataMap;
 use tonic::transport::{Channel, Endpoint, Uri};
-use tonic::{Code, Extensions, Status};
+use tonic::{Code, Extensions, Status, Streaming};
 use tower::{BoxError, service_fn};
 
 /// The largest batch of responses. A node ends a batch long before, unless one page is this large.
@@ -46,7 +48,7 @@ pub(super) enum Extent {
 }
 
 #[derive(Clone)]
-pub(super) struct Dialer {
+pub(crate) struct Dialer {
     file: Arc<ClusterFile>,
 }
 
@@ -65,8 +67,28 @@ impl Dialer {
         }
     }
 
+    pub fn listed(&self) -> &[NodeEntry] {
+        &self.file.nodes
+    }
+
+    /// Opens an inbox on a connection of its own.
+    pub async fn inbox(
+        &self,
+        address: &str,
+        query: InboxQuery,
+    ) -> Result<Streaming<NoticeBatch>, BoxError> {
+        let call = tonic::Request::from_parts(metadata(&self.file)?, Extensions::new(), query);
+        Ok(self.connect(address).await?.inbox(call).await?.into_inner())
+    }
+
+    /// The token and the authorities are read for each stream, so that a running client follows a change of them.
+    async fn connect(&self, address: &str) -> Result<QuorateClient<Channel>, BoxError> {
+        let channel = connect(address, self.file.read_authorities()?.map(connector)).await?;
+        Ok(QuorateClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES))
+    }
+
     /// Runs one stream until it breaks.
-    pub async fn run(
+    pub(super) async fn run(
         self,
         (node, serial): (NodeId, u64),
         address: String,
@@ -93,10 +115,8 @@ impl Dialer {
         extent: &mut Extent,
         deliver: impl Fn(ResponseBatch),
     ) -> Result<Infallible, BoxError> {
-        // Both files are read for each stream, so that a running client follows a change of them.
         let metadata = metadata(&self.file)?;
-        let channel = connect(address, self.file.read_authorities()?.map(connector)).await?;
-        let mut client = QuorateClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
+        let mut client = self.connect(address).await?;
         let requests = stream::poll_fn(move |cx| batches.poll_recv(cx));
         let call = tonic::Request::from_parts(metadata, Extensions::new(), requests);
         *extent = Extent::Open;

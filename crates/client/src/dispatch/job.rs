@@ -136,9 +136,12 @@ impl Job {
     /// A read that is sent late or again waits only for what is left of its time.
     pub fn shorten_wait(&mut self, now: Instant) {
         let State { request, waits_until, .. } = &mut *self.0;
-        if let Request::Item { wait_ms, .. } | Request::Events { wait_ms, .. } = request {
-            *wait_ms = (*waits_until - now).as_millis() as u32;
-        }
+        let wait_ms = match request {
+            Request::Item { wait_ms, .. } | Request::Events { wait_ms, .. } => wait_ms,
+            Request::Outcomes(query) => &mut query.wait_ms,
+            _ => return,
+        };
+        *wait_ms = (*waits_until - now).as_millis() as u32;
     }
 
     pub fn give_up(self) {

@@ -18,10 +18,10 @@ mod link;
 mod routes;
 mod vigil;
 
-use crate::{ClusterFile, ConfigError, Options};
+use crate::{ClusterFile, Options};
 use backlog::Backlog;
 use bytes::BytesMut;
-use dialer::{Broken, Dialer, Extent, News};
+use dialer::{Broken, Extent, News};
 use doubts::Doubts;
 use foldhash::HashMap;
 use link::Link;
@@ -37,6 +37,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep_until};
 use vigil::Condition;
 
+pub(crate) use dialer::Dialer;
 pub(crate) use job::{Job, Sink};
 
 /// How often links are looked over.
@@ -60,14 +61,15 @@ const ENCODING_BYTES: usize = 64 << 10;
 
 /// The task ends when every sender is gone and every job is finished.
 pub(crate) fn spawn(
+    dialer: Dialer,
     file: &ClusterFile,
     remembered: Option<&RosterHistory>,
     options: Options,
     roster_version: Arc<AtomicU64>,
-) -> Result<UnboundedSender<Vec<Job>>, ConfigError> {
+) -> UnboundedSender<Vec<Job>> {
     let ((jobs, submitted), (news, arrived)) = (unbounded_channel(), unbounded_channel());
     let dispatcher = Dispatcher {
-        dialer: Dialer::new(file)?,
+        dialer,
         routes: Routes::new(file, remembered, options.spread_above_per_s),
         roster_version,
         doubts: Doubts::new(options.max_pending),
@@ -88,7 +90,7 @@ pub(crate) fn spawn(
         tags_in_use: 0,
     };
     tokio::spawn(dispatcher.run(submitted, arrived));
-    Ok(jobs)
+    jobs
 }
 
 struct Dispatcher {
@@ -288,8 +290,8 @@ impl Dispatcher {
         };
         match (&answer, job.shard) {
             (Ok(Reply::Network(_)), _) => self.map_doubted = false,
-            // Only a leader does a write. A read or a refusal may come from any node.
-            (Ok(_), Some(shard)) if job.is_signed() => {
+            // Only a leader does a write, or gives a feed. Another read or a refusal may come from any node.
+            (Ok(reply), Some(shard)) if job.is_signed() || matches!(reply, Reply::Outcomes(_)) => {
                 self.map_doubted |= !self.routes.learn_leader(shard, served_by);
             }
             _ => {}

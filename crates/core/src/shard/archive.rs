@@ -5,12 +5,13 @@ use crate::host::Host;
 use crate::stop::unless_damaged;
 use crate::{Stop, format};
 use bytes::Bytes;
+use foldhash::HashMap;
 use quorate_consensus::{Entry, Payload};
 use quorate_crypto::{Hash, SecretKey};
 use quorate_protocol::proof::Receipt;
 use quorate_protocol::stored::Unreadable;
 use quorate_protocol::{EpochNumber, Failure, Id, Link, Millis, Name, Refusal, Unknown};
-use quorate_shard::state::{ArchiveReader, LogIndex, Slot};
+use quorate_shard::state::{ArchiveReader, LogIndex, Slot, VisitRun};
 use quorate_shard::{Checkpoint, Checkpointed, Read, ReadDone};
 use quorate_store::{Error, Key, Run, Snapshot, Store};
 use quorate_witness::Chain;
@@ -18,6 +19,10 @@ use std::{cell::OnceCell, sync::Arc};
 
 pub(super) fn key(slot: Slot, id: &Id) -> Key {
     quorate_store::key(slot.0, id.stamp(), &id.hash().0)
+}
+
+fn slot_in(key: &Key) -> Slot {
+    Slot(u32::from_be_bytes(*key.first_chunk().expect("a key starts with a slot")))
 }
 
 fn id_in(key: &Key) -> Id {
@@ -77,8 +82,8 @@ pub(crate) struct LookedUp {
 impl Lookup {
     pub fn new(host: &Host, group: Group, instance: u64, read: Box<Read>) -> Result<Self, Stop> {
         let view = host.witness.view(group.shard, read.witnessed).map_err(Stop::from);
-        let chain = match unless_damaged(view)? {
-            Some(Some(view)) => Ok(view.chain(&read.committee())),
+        let chains = match unless_damaged(view)? {
+            Some(Some(view)) => Ok(read.committees().into_iter().map(|it| (it, view.chain(&it))).collect()),
             Some(None) => Err(Unknown::WaitingForWitnesses { shard: group.shard }),
             None => Err(Unknown::Busy),
         };
@@ -88,7 +93,7 @@ impl Lookup {
         let stored = Stored {
             log: if lost_until.is_some() { log.taken_as_whole() } else { log },
             lost_until,
-            chain,
+chains,
             key: host.settings.key.clone(),
             fault: OnceCell::new(),
         };
@@ -105,7 +110,7 @@ impl Lookup {
 struct Stored {
     log: Snapshot,
     lost_until: Option<Millis>,
-    chain: Result<Chain, Unknown>,
+    chains: Result<HashMap<Name, Chain>, Unknown>,
     key: SecretKey,
     fault: OnceCell<Stop>,
 }
@@ -139,13 +144,25 @@ impl ArchiveReader for Stored {
         Ok(records.into_iter().map(|(key, record)| (id_in(&key), record)).collect())
     }
 
+    fn runs_after(&self, after: LogIndex, visit: &mut VisitRun<'_>) -> Result<(), Failure> {
+        self.check(self.log.runs_after(
+            after,
+            |index, run| {
+                visit(
+                    index,
+                    &mut run.records().map(|(key, record)| (slot_in(key), id_in(key), record)),
+                )
+            },
+        ))
+    }
+
     fn links(
         &self,
-        _: Name,
+committee: Name,
         first: EpochNumber,
         last: EpochNumber,
     ) -> Result<Vec<Arc<Link>>, Failure> {
-        self.check(self.chain.as_ref().map_err(Unknown::clone)?.links(first, last))
+        self.check(self.chains.as_ref().map_err(Unknown::clone)?[&committee].links(first, last))
     }
 
     fn entry(&self, index: LogIndex) -> Result<Bytes, Failure> {

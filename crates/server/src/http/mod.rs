@@ -4,11 +4,13 @@ mod backup;
 mod batch;
 mod body;
 mod console;
+mod inbox;
 mod problem;
 mod routes;
 mod table;
 
 use crate::credential::Grant;
+use crate::inbox::Inboxes;
 use crate::intake::Intake;
 use crate::metrics::{self, Gauges};
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
@@ -23,18 +25,20 @@ pub(crate) use problem::denial;
 
 struct Shared {
     intake: Arc<Intake>,
+    inboxes: Arc<Inboxes>,
     gauges: Arc<Gauges>,
 }
 
 type App = State<Arc<Shared>>;
 type Caller = Extension<Arc<Grant>>;
 
-pub(crate) fn router(intake: Arc<Intake>, gauges: Arc<Gauges>) -> Router {
+pub(crate) fn router(intake: Arc<Intake>, inboxes: Arc<Inboxes>, gauges: Arc<Gauges>) -> Router {
     routes::table()
         .into_router()
         .merge(console::router())
         .route("/openapi.json", get(async || json(StatusCode::OK, &*DESCRIPTION)))
         .route("/backup", axum::routing::post(backup::backup))
+        .route("/v1/inbox", get(inbox::follow))
         .route("/healthz", get(async || "up\n"))
         .route("/readyz", get(readiness))
         .route("/metrics", get(metrics_page))
@@ -42,7 +46,7 @@ pub(crate) fn router(intake: Arc<Intake>, gauges: Arc<Gauges>) -> Router {
         .method_not_allowed_fallback(async || {
             Problem::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", ROUTES_HINT)
         })
-        .with_state(Arc::new(Shared { intake, gauges }))
+        .with_state(Arc::new(Shared { intake, inboxes, gauges }))
 }
 
 static DESCRIPTION: LazyLock<serde_json::Value> = LazyLock::new(|| routes::table().describe());

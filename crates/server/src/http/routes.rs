@@ -6,13 +6,14 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::*;
+use quorate_protocol::stream::{Bookmark, FeedQuery, Outcomes, Selection};
 use quorate_protocol::*;
 use schemars::JsonSchema;
 use serde::Deserialize;
 use std::num::NonZeroU64;
 
 pub(super) fn table() -> Table {
-    [committees, decisions, proposals, lists, fleet]
+    [committees, decisions, proposals, lists, outcomes, fleet]
         .iter()
         .fold(Table::default(), |all, add| add(all))
 }
@@ -123,6 +124,18 @@ fn lists(table: Table) -> Table {
         )
 }
 
+fn outcomes(table: Table) -> Table {
+    let feed =
+        Route("listOutcomes", "/v1/outcomes/{shard}", "Wait for the next outcomes of one shard");
+    table.get::<_, Outcomes>(feed, |page: FeedPage| {
+        let FeedPage { shard, committee, prefix, proofs, after, from_now, wait_ms } = page;
+        let selection = Selection { committee, prefix, proofs };
+        Request::Outcomes(
+            FeedQuery { shard, selection, after, from_now, wait_ms: wait_ms.0 }.into(),
+        )
+    })
+}
+
 fn fleet(table: Table) -> Table {
     let order = Route("order", "/v1/orders", "Submit an order of the fleet committee");
     let network = Route("getNetwork", "/v1/network", "Read the limits, roster and map of shards");
@@ -196,6 +209,18 @@ parameters! {
     }
     ItemsPage { committee: Name, after: Option<Id>, #[serde(default)] limit: Limit }
     InboxPage { key: PublicKey, shard: ShardId, after: Option<Id>, #[serde(default)] limit: Limit }
+    FeedPage {
+        /// With `committee`, this is only given back in the reply.
+        shard: ShardId,
+        committee: Option<Name>,
+        /// Only committees whose names start with this.
+        prefix: Option<Name>,
+        #[serde(default)] proofs: bool,
+        /// If absent, it starts with the oldest that is kept, or with `from_now` after the newest.
+        after: Option<Bookmark>,
+        #[serde(default)] from_now: bool,
+        #[serde(default)] wait_ms: WaitMs,
+    }
     Watch {
         committee: Name,
         #[serde(default)] generation: Generation,

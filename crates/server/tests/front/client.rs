@@ -163,10 +163,11 @@ async fn a_hot_shard_is_spread_over_its_replicas() {
     (0..3).for_each(|id| cluster.script(id, |_| Some(counted(0))));
     let options = Options { spread_above_per_s: 10_000, ..patient() };
     let (sender, mut answers) = cluster.client_with(options).await.bulk();
-    sender.submit(votes(6000));
-    gather(&mut answers, 6000).await;
+    // They fit the first window, so all are routed in one turn, and no tick ages the loads between.
+    sender.submit(votes(4000));
+    gather(&mut answers, 4000).await;
     let seen = cluster.seen();
-    assert!(seen[0] <= 3001 && seen.iter().all(|count| *count >= 1400), "{seen:?}");
+    assert!(seen[0] <= 2001 && seen.iter().all(|count| *count >= 950), "{seen:?}");
 }
 
 #[tokio::test]

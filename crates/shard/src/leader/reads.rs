@@ -45,9 +45,9 @@ impl Basis {
 }
 
 impl Read {
-    /// The one committee whose links it reads.
-    pub fn committee(&self) -> Name {
-        self.lookup.committee()
+    /// The committees whose links it may read.
+    pub fn committees(&self) -> Vec<Name> {
+        self.lookup.committees()
     }
 
     /// For a host whose replica has gone: the request starts again.
@@ -93,8 +93,10 @@ impl Reads {
 
     /// What a checkpoint has taken is neither in memory nor in the store until it is encoded.
     pub fn hand_out(&mut self, shard: &Replicated, out: &mut Output) {
+        let may_go = |read: &Read| shard.checkpoints.are_stored() || !read.lookup.needs_archive();
         while self.out < MAX_OUT
-            && let Some(read) = self.waiting.pop_front_if(|_| shard.checkpoints.are_stored())
+            && let Some(read) =
+                self.waiting.iter().position(may_go).and_then(|at| self.waiting.remove(at))
         {
             self.out += 1;
             out.effects.push(Effect::Read(Box::new(read)));

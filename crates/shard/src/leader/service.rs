@@ -9,7 +9,7 @@ use super::gate::Gate;
 use super::internal::InternalCommands;
 use super::queue::{Queue, why_late};
 use super::reads::{Basis, ReadDone, Reads};
-use super::waiters::Waiters;
+use super::waiters::{Quiet, Waiters};
 use crate::replicated::{Barrier, Replicated};
 use crate::state::{Answering, Answers, Command, Draft, Gated, Prepared};
 use crate::{Context, Fault, Output, Pending};
@@ -129,13 +129,8 @@ impl Service {
 
     /// Answers the waiters that have news, and the requests whose barrier has passed.
     fn release(&mut self, cx: &Context<'_>, shard: &Replicated, out: &mut Output) {
-        for (pending, quiet_until) in self.waiters.wake(cx.clock(), &shard.state) {
-            if let Request::Events { topic, .. } = &*pending.request {
-                let gated = shard.state.answer_events(topic, Some(quiet_until));
-                self.reply(pending, gated, out);
-            } else {
-                self.answer(cx, shard, pending, out);
-            }
+        for (pending, quiet) in self.waiters.wake(cx.clock(), &shard.state) {
+            self.answer_from(cx, shard, pending, Some(quiet), out);
         }
         while let Some(sealed) = self.sealed.pop_front_if(|it| shard.has_passed(it.barrier)) {
             sealed.into_requests().for_each(|pending| self.answer(cx, shard, pending, out));
@@ -143,8 +138,26 @@ impl Service {
     }
 
     fn answer(&mut self, cx: &Context<'_>, shard: &Replicated, pending: Pending, out: &mut Output) {
+        self.answer_from(cx, shard, pending, None, out);
+    }
+
+    /// `quiet` is a place before which nothing concerns a read that has waited.
+    fn answer_from(
+        &mut self,
+        cx: &Context<'_>,
+        shard: &Replicated,
+        pending: Pending,
+        quiet: Option<Quiet>,
+        out: &mut Output,
+    ) {
+        let moved_on = quiet.and_then(|quiet| quiet.move_on(&pending.request));
+        let request = moved_on.as_ref().unwrap_or(&pending.request);
         let clocks = if pending.request.is_write() { shard.clocks(cx) } else { Default::default() };
-        match shard.state.answer(&pending.request, clocks) {
+        let answering = match request {
+            Request::Outcomes(query) => shard.state.answer_feed(query, pending.request.scope()),
+            _ => shard.state.answer(request, clocks),
+        };
+        match answering {
             Answering::Done(gated)
                 if self.waiters.would_wait(cx.clock(), &pending, &gated.answer) =>
             {

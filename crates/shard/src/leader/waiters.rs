@@ -5,30 +5,44 @@ use crate::state::ShardState;
 use foldhash::{HashMap, HashMapExt};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Change, Outcome};
-use quorate_protocol::{Answer, Cursor, Id, Name, Reply, Request, Topic};
+use quorate_protocol::stream::{Bookmark, FeedQuery, Subscription};
+use quorate_protocol::{Answer, Cursor, Id, Name, Reply, Request, Subject, Topic};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Waiting reads on one shard. Past this, a read is answered with how things stand.
 const MAX_WAITERS: usize = 100_000;
+/// How often the cache behind inboxes and feeds drops what they no longer use.
+const SWEEP_MS: u64 = 1000;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Interest {
     Item(Id),
     Committee(Name),
     Key(PublicKey),
+    /// A decision opens in this committee, or in any.
+    Open(Option<Name>),
+    /// An epoch or a proposal.
+    Governance,
+    /// An outcome is numbered in this committee, or in any.
+    Outcome(Option<Name>),
 }
 
 impl Interest {
-    fn of(request: &Request) -> Option<Self> {
+    /// Empty for a request that never waits.
+    fn of(request: &Request) -> Vec<Self> {
         match request {
-            Request::Item { id, .. } => Some(Self::Item(*id)),
-            Request::Events { topic: Topic::Committee(name), after: Some(_), .. } => {
-                Some(Self::Committee(*name))
+            Request::Item { id, .. } => vec![Self::Item(*id)],
+            Request::Events { topic, after: Some(_), .. } => vec![match *topic {
+                Topic::Committee(name) => Self::Committee(name),
+                Topic::Inbox { key, .. } => Self::Key(key),
+            }],
+            Request::Outcomes(query) => vec![Self::Outcome(query.selection.committee)],
+            Request::Notices(asked) => {
+                let listed = asked.committees.iter().flatten().map(|name| Self::Open(Some(*name)));
+                let all = asked.committees.is_none().then_some(Self::Open(None));
+                listed.chain(all).chain([Self::Governance]).collect()
             }
-            Request::Events { topic: Topic::Inbox { key, .. }, after: Some(_), .. } => {
-                Some(Self::Key(*key))
-            }
-            _ => None,
+            _ => Vec::new(),
         }
     }
 }
@@ -36,18 +50,46 @@ impl Interest {
 /// A waiter's deadline, and a number that tells it from others.
 type Place = (u64, u64);
 
-pub(super) struct Waiters {
-    by_deadline: BTreeMap<Place, (Pending, Interest)>,
-    by_interest: HashMap<Interest, BTreeSet<Place>>,
-    /// Waiters on keys make each event cost a lookup per member, so they are counted.
-    on_keys: usize,
-    count: u64,
-    /// No event up to here concerns any waiter.
-    seen: Cursor,
+/// A place in the events and in the outcomes, before which nothing concerns a waiter.
+#[derive(Clone, Copy)]
+pub(super) struct Quiet {
+    events: Cursor,
+    outcomes: Bookmark,
 }
 
-/// A read whose wait is over, and a cursor before which nothing concerns it.
-pub(super) type Woken = (Pending, Cursor);
+impl Quiet {
+    fn of(state: &ShardState) -> Self {
+        Self { events: state.cursor(), outcomes: state.bookmark() }
+    }
+
+    /// The same read from here, since what it first named may have left memory while it waited.
+    pub fn move_on(self, request: &Request) -> Option<Request> {
+        Some(match *request {
+            Request::Events { topic, wait_ms, .. } => {
+                Request::Events { topic, after: Some(self.events), wait_ms }
+            }
+            Request::Outcomes(ref query) => {
+                Request::Outcomes(FeedQuery { after: Some(self.outcomes), ..*query.clone() }.into())
+            }
+            Request::Notices(ref asked) => {
+                Request::Notices(Subscription { after: Some(self.events), ..*asked.clone() }.into())
+            }
+            _ => return None,
+        })
+    }
+}
+
+pub(super) struct Waiters {
+    by_deadline: BTreeMap<Place, (Pending, Vec<Interest>)>,
+    by_interest: HashMap<Interest, BTreeSet<Place>>,
+    /// Waiters on keys make each event cost a lookup per member, and those on outcomes a second
+    /// pass, so they are counted.
+    on_keys: usize,
+    on_outcomes: usize,
+    count: u64,
+    seen: Quiet,
+    sweep_at: u64,
+}
 
 impl Waiters {
     pub fn new(state: &ShardState) -> Self {
@@ -55,8 +97,10 @@ impl Waiters {
             by_deadline: BTreeMap::new(),
             by_interest: HashMap::new(),
             on_keys: 0,
+            on_outcomes: 0,
             count: 0,
-            seen: state.cursor(),
+            seen: Quiet::of(state),
+            sweep_at: 0,
         }
     }
 
@@ -71,49 +115,78 @@ impl Waiters {
             Ok(Reply::Decision(decision)) => decision.tally.outcome != Outcome::Open,
             Ok(Reply::Proposal(proposal)) => proposal.outcome != Outcome::Open,
             Ok(Reply::Events(events)) => !events.events.is_empty(),
+            Ok(Reply::Outcomes(page)) => {
+                !page.endings.is_empty() || page.gap.is_some() || !page.is_caught_up()
+            }
+            Ok(Reply::Notices(page)) => !page.news.is_empty(),
             _ => true,
         };
         request.wait_ms() > 0
             && now < caller.waits_until()
             && self.by_deadline.len() < MAX_WAITERS
-            && Interest::of(request).is_some()
             && !is_news()
+            && !Interest::of(request).is_empty()
     }
 
     /// The state must be as the last call of [`Waiters::wake`] saw it.
     pub fn park(&mut self, pending: Pending) {
-        let interest = Interest::of(&pending.request).expect("only such requests would wait");
+        let interests = Interest::of(&pending.request);
         let place = (pending.caller.waits_until(), self.count);
         self.count += 1;
-        self.on_keys += usize::from(matches!(interest, Interest::Key(_)));
-        self.by_interest.entry(interest).or_default().insert(place);
-        self.by_deadline.insert(place, (pending, interest));
+        for interest in &interests {
+            self.counter_of(interest).into_iter().for_each(|count| *count += 1);
+            self.by_interest.entry(*interest).or_default().insert(place);
+        }
+        self.by_deadline.insert(place, (pending, interests));
+    }
+
+    fn counter_of(&mut self, interest: &Interest) -> Option<&mut usize> {
+        match interest {
+            Interest::Key(_) => Some(&mut self.on_keys),
+            Interest::Outcome(_) => Some(&mut self.on_outcomes),
+            _ => None,
+        }
     }
 
     /// Removes the waiters that have news, or whose time is up.
-    pub fn wake(&mut self, now: u64, state: &ShardState) -> Vec<Woken> {
-        let mut before = std::mem::replace(&mut self.seen, state.cursor());
+    pub fn wake(&mut self, now: u64, state: &ShardState) -> Vec<(Pending, Quiet)> {
+        if now >= self.sweep_at && state.sweep_cache() {
+            self.sweep_at = now + SWEEP_MS;
+        }
+        let mut before = std::mem::replace(&mut self.seen, Quiet::of(state));
         let mut woken = Vec::new();
         if self.by_deadline.is_empty() {
             return woken;
         }
-        let Ok(events) = state.events_after(before) else {
+        let (Ok(events), Some(ended)) = (
+            state.events_after(before.events),
+            state.committees_ended_after(before.outcomes.number),
+        ) else {
             return self.drain().map(|pending| (pending, before)).collect();
         };
         for (cursor, event) in events {
-            let item = if let Change::Item { id, .. } = event.change {
-                Some(Interest::Item(id))
-            } else {
-                None
+            let committee = event.epoch.committee();
+            let (item, kind) = match event.change {
+                Change::Item { id, outcome, .. } if outcome != Outcome::Open => {
+                    (Some(id), [None; 2])
+                }
+                Change::Item { subject: Subject::Decision, .. } => {
+                    (None, [None, Some(committee)].map(|of| Some(Interest::Open(of))))
+                }
+                _ => (None, [Some(Interest::Governance), None]),
             };
             let keys = event.keys().take(if self.on_keys > 0 { usize::MAX } else { 0 });
-            let committee = Interest::Committee(event.epoch.committee());
-            for interest in keys.map(|key| Interest::Key(*key)).chain(item).chain([committee]) {
-                for place in self.by_interest.remove(&interest).unwrap_or_default() {
-                    woken.push((self.remove(place), before));
-                }
+            let interests = keys.map(|key| Interest::Key(*key)).chain(item.map(Interest::Item));
+            for interest in
+                interests.chain(kind.into_iter().flatten()).chain([Interest::Committee(committee)])
+            {
+                self.take(interest, before, &mut woken);
             }
-            before = cursor;
+            before.events = cursor;
+        }
+        for committee in ended.take(if self.on_outcomes > 0 { usize::MAX } else { 0 }) {
+            self.take(Interest::Outcome(None), before, &mut woken);
+            self.take(Interest::Outcome(Some(committee)), before, &mut woken);
         }
         while let Some(&place) =
             self.by_deadline.keys().next().filter(|(deadline, _)| *deadline <= now)
@@ -123,23 +196,28 @@ impl Waiters {
         woken
     }
 
+    fn take(&mut self, interest: Interest, quiet: Quiet, woken: &mut Vec<(Pending, Quiet)>) {
+        for place in self.by_interest.remove(&interest).unwrap_or_default() {
+            woken.push((self.remove(place), quiet));
+        }
+    }
+
     fn remove(&mut self, place: Place) -> Pending {
-        let (pending, interest) =
+        let (pending, interests) =
             self.by_deadline.remove(&place).expect("both tables list each waiter");
-        self.on_keys -= usize::from(matches!(interest, Interest::Key(_)));
-        if self
-            .by_interest
-            .get_mut(&interest)
-            .is_some_and(|places| places.remove(&place) && places.is_empty())
-        {
-            self.by_interest.remove(&interest);
+        for interest in &interests {
+            self.counter_of(interest).into_iter().for_each(|count| *count -= 1);
+            let places = self.by_interest.get_mut(interest);
+            if places.is_some_and(|places| places.remove(&place) && places.is_empty()) {
+                self.by_interest.remove(interest);
+            }
         }
         pending
     }
 
     pub fn drain(&mut self) -> impl Iterator<Item = Pending> + use<> {
         self.by_interest.clear();
-        self.on_keys = 0;
+        (self.on_keys, self.on_outcomes) = (0, 0);
         std::mem::take(&mut self.by_deadline).into_values().map(|(pending, _)| pending)
     }
 }

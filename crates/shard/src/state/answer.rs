@@ -87,6 +87,10 @@ impl ShardState {
             Request::Events { ref topic, after, .. } => {
                 Ok(Answering::Done(self.answer_events(topic, after)))
             }
+            Request::Outcomes(ref query) => {
+                Ok(self.answer_feed(query, &quorate_protocol::Prefixes::ALL))
+            }
+            Request::Notices(ref asked) => self.answer_subscription(asked),
             Request::Committees { .. } | Request::Network | Request::Fleet | Request::Roster => {
                 Err(Refusal::invalid("no shard answers this request"))
             }

@@ -107,14 +107,8 @@ pub(super) struct OpenEvidence<'a> {
 }
 
 impl Batch {
-    /// `evidence` is what followed this batch in its entry.
-    pub fn signature_of(&self, decision: Serial, mark: Mark, evidence: &[u8]) -> Option<Signature> {
-        let nth = self.votes.iter().position(|it| (it.decision, it.mark) == (decision, mark))?;
-        evidence.as_chunks().0.get(nth).copied().map(Signature)
-    }
-
-    pub fn evidence_of<'a>(&self, id: &Id, evidence: &'a [u8]) -> Option<OpenEvidence<'a>> {
-        let mut rest = evidence.get(self.votes.len() * SIGNATURE_BYTES..)?;
+    /// `rest` is what followed the votes' signatures in this batch's entry.
+    pub fn evidence_of<'a>(&self, id: &Id, mut rest: &'a [u8]) -> Option<OpenEvidence<'a>> {
         for open in &self.opens {
             let (signature, after_signature) = rest.split_first_chunk()?;
             let (nonce, after_nonce) = after_signature.split_first_chunk()?;

@@ -37,7 +37,12 @@ struct Kept {
 enum Entry {
     V1(BatchV1),
     /// The batch has lost its votes to `votes`, which is sorted, and gives the place of each signature.
-    V2 { batch: Batch, votes: Vec<(u64, u32)>, signatures: Bytes, opens: Bytes },
+    V2 {
+        batch: Batch,
+        votes: Vec<(u64, u32)>,
+        signatures: Bytes,
+        opens: Bytes,
+    },
 }
 
 fn vote_key(decision: Serial, mark: Mark) -> u64 {
@@ -51,10 +56,12 @@ impl Entry {
             Logged::V1(batch) => Self::V1(batch),
             Logged::V2(mut batch, evidence) => {
                 let effects = std::mem::take(&mut batch.votes).into_iter();
-                let mut votes = Vec::from_iter(effects.map(|it| vote_key(it.decision, it.mark)).zip(0..));
+                let mut votes =
+                    Vec::from_iter(effects.map(|it| vote_key(it.decision, it.mark)).zip(0..));
                 votes.sort_unstable();
                 let mut opens = data.slice_ref(evidence);
-                let signatures = opens.split_to(opens.len().min(votes.len() * size_of::<Signature>()));
+                let signatures =
+                    opens.split_to(opens.len().min(votes.len() * size_of::<Signature>()));
                 Self::V2 { batch, votes, signatures, opens }
             }
         };
@@ -162,7 +169,8 @@ impl Evidence {
             }
         }
         let Decision { opened_ms, outcome, .. } = *decision;
-        let receipt = archive.receipt(&Certificate::receipt_message(&open.body, captured, opened_ms, outcome));
+        let receipt = archive
+            .receipt(&Certificate::receipt_message(&open.body, captured, opened_ms, outcome));
         Ok(Proof { open, approvals, rejections, withdrawal, receipt })
     }
 }
@@ -176,6 +184,15 @@ impl Decision {
         let Proof { open, approvals, rejections, withdrawal, receipt } =
             Evidence::default().proof_of(self, captured, archive)?;
         let (epoch, opened_ms, outcome) = (captured.clone(), self.opened_ms, self.outcome);
-        Ok(Certificate { open, epoch, opened_ms, outcome, approvals, rejections, withdrawal, receipt })
+        Ok(Certificate {
+            open,
+            epoch,
+            opened_ms,
+            outcome,
+            approvals,
+            rejections,
+            withdrawal,
+            receipt,
+        })
     }
 }

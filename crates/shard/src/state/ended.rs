@@ -102,6 +102,18 @@ impl Ended {
         full.chain([Arc::new(self.filling.clone())]).collect()
     }
 
+    /// The outcomes after `after`, if they are all in memory.
+    pub fn rows_after(
+        &self,
+        after: OutcomeNumber,
+    ) -> Option<impl Iterator<Item = (OutcomeNumber, Row<'_>)>> {
+        let later = self.full.range(self.full.partition_point(|block| block.last() <= after)..);
+        let mut blocks = later.map(|block| &**block).chain([&self.filling]).peekable();
+        let is_whole = blocks.peek()?.after <= after;
+        is_whole
+            .then(|| blocks.flat_map(Block::rows).skip_while(move |(number, _)| *number <= after))
+    }
+
     /// Notes that a checkpoint takes the outcomes up to `last`.
     pub fn archive(&mut self, last: OutcomeNumber) {
         self.archived = last.clamp(self.archived, self.last());

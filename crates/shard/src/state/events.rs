@@ -10,12 +10,16 @@ use quorate_protocol::reply::{Change, Event, Events, Outcome};
 use quorate_protocol::{Cursor, Epoch, EpochNumber, Id, MAX_PAGE, Refusal, Subject, Topic};
 use std::{collections::VecDeque, sync::Arc};
 
-/// Events kept by each replica of a shard.
-const KEPT_EVENTS: usize = 1 << 16;
+/// The most events that a replica keeps. At each checkpoint, those from before the previous one go,
+/// down to the least.
+const MOST_KEPT: usize = 1 << 15;
+const LEAST_KEPT: usize = 1 << 12;
 
 #[derive(Default)]
 pub(super) struct EventRing {
     records: VecDeque<EventRecord>,
+    /// The number of events at the last checkpoint.
+    checkpointed: u64,
     /// Epochs that the state has let go, each with the number of events at that time.
     freed_epochs: HashMap<(Slot, EpochNumber), (u64, Arc<Epoch>)>,
 }
@@ -41,6 +45,10 @@ impl EventRing {
     }
 
     pub fn forget_unused_epochs(&mut self, events: u64) {
+        let recent = events.saturating_sub(std::mem::replace(&mut self.checkpointed, events));
+        let kept = LEAST_KEPT.max(recent as usize);
+        self.records.drain(..self.records.len().saturating_sub(kept));
+        self.records.shrink_to(2 * kept);
         let dropped = events - self.records.len() as u64;
         self.freed_epochs.retain(|_, (last_event, _)| *last_event > dropped);
     }
@@ -94,7 +102,7 @@ impl ShardState {
     }
 
     fn record_event(&mut self, record: EventRecord) {
-        if self.events.records.len() == KEPT_EVENTS {
+        if self.events.records.len() == MOST_KEPT {
             self.events.records.pop_front();
         }
         self.events.records.push_back(record);

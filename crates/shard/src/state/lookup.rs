@@ -7,6 +7,7 @@ use super::answer::{about_decision, about_proposal};
 use super::decision::Decision;
 use super::lists::HistoryPage;
 use super::retention::Recall;
+use super::streams::Unfinished;
 use super::{Gated, LogIndex, ProposalState, Slot};
 use bytes::Bytes;
 use quorate_protocol::proof::{Chain, Receipt};
@@ -19,6 +20,10 @@ use std::sync::Arc;
 
 /// An id does not say which epoch its proposal made, so only the newest links are searched for it.
 const WINNERS_SEARCHED: usize = 64;
+
+/// Takes a checkpoint's index, and its records with their keys.
+pub type VisitRun<'a> = dyn FnMut(LogIndex, &mut dyn Iterator<Item = (Slot, Id, &[u8])>) -> std::ops::ControlFlow<()>
+    + 'a;
 
 /// The node's disk, as a [`Lookup`] reads it. It must hold what every checkpoint before the lookup
 /// archived, and may hold more. One that is still copying its history fails, and never says that
@@ -33,6 +38,8 @@ pub trait ArchiveReader {
         after: Option<&Id>,
         limit: usize,
     ) -> Result<Vec<(Id, Vec<u8>)>, Failure>;
+    /// Visits the records of each checkpoint after the entry `after`, oldest first, with its index.
+    fn runs_after(&self, after: LogIndex, visit: &mut VisitRun<'_>) -> Result<(), Failure>;
     /// Those of the links `first..=last` that have passed the gate.
     fn links(
         &self,
@@ -105,11 +112,20 @@ pub(super) enum Search {
         at_the_gate: Vec<Arc<Link>>,
     },
     History(HistoryPage),
+    Stream(Unfinished),
 }
 
 impl Lookup {
-    pub(crate) fn committee(&self) -> Name {
-        self.committee
+    pub(crate) fn committees(&self) -> Vec<Name> {
+        match &self.search {
+            Search::Stream(page) => page.committees(),
+            _ => vec![self.committee],
+        }
+    }
+
+    /// Whether it must wait until the store has what checkpoints have taken.
+    pub fn needs_archive(&self) -> bool {
+        !matches!(&self.search, Search::Stream(page) if !page.needs_archive())
     }
 
     /// Finishes the answer to the request for which this was made.
@@ -141,6 +157,7 @@ impl Lookup {
                     Chain::page(*from, *limit, *times, self.live, link, |it| archive.receipt(it));
                 chain.map(|chain| Reply::Chain(Box::new(chain)))
             }
+            Search::Stream(page) => page.finish(archive),
             Search::History(page) => page.finish(self.slot, &self.recall, &mut links),
         };
         Gated { answer, reveals }

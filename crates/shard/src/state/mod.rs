@@ -41,6 +41,7 @@ mod restore;
 mod retention;
 mod stored;
 mod time_lock;
+mod streams;
 mod v1;
 mod votes;
 mod warm;
@@ -53,7 +54,7 @@ pub use counts::OutcomeCounts;
 pub use ended::OutcomeNumber;
 pub use events::EventView;
 pub use ledger::Ledger;
-pub use lookup::{ArchiveReader, Lookup};
+pub use lookup::{ArchiveReader, Lookup, VisitRun};
 pub use recovery::MAX_TIME_AHEAD_MS;
 pub use retention::PARTS_OF_RETENTION;
 pub use stored::{FORMAT, commands_in};
@@ -83,7 +84,7 @@ use recovery::{Recovery, Times};
 use retention::Retention;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use stored::Logged;
 
 /// A place in the shard's log.
@@ -122,6 +123,7 @@ pub struct ShardState {
     deadlines: Deadlines,
     next_step_ms: Option<Millis>,
     events: EventRing,
+    cache: Arc<Mutex<streams::Cache>>,
     /// What has ended since the replica last took these.
     pub(crate) outcome_counts: OutcomeCounts,
 }
@@ -202,6 +204,7 @@ impl ShardState {
             deadlines: Deadlines::default(),
             next_step_ms: None,
             events: EventRing::default(),
+            cache: Arc::default(),
             outcome_counts: OutcomeCounts::default(),
         }
     }
@@ -210,6 +213,7 @@ impl ShardState {
     pub fn set_indexed(&mut self, is_wanted: bool) {
         self.decisions.set_indexed(is_wanted);
         self.ended.set_indexed(is_wanted);
+        self.cache = Arc::default();
     }
 
     /// Adds to `draft` what would carry out `request`, unless it is a read, a retry or refused.
@@ -263,6 +267,7 @@ impl ShardState {
     /// Applies a leader's first entry. After an election by every replica, the log may be older
     /// than what was reported.
     pub fn apply_election(&mut self, entry: EntryId, unanimous: bool) {
+        self.note_election(entry.term, unanimous);
         self.saved.ledger.enter(entry);
         if unanimous {
             self.saved.ledger.require_sweep();

@@ -15,6 +15,7 @@ use super::committee::Pinned;
 use super::decision::Decision;
 use super::ended::Ended;
 use super::ids::Spent;
+use super::streams::Continuity;
 use super::{Adoption, Clocks, Salvage, Salvaged, Serial, ShardState};
 use quorate_protocol::ledger::{Ballot, Record};
 use quorate_protocol::reply::{Gap, GapCause, Outcome};
@@ -42,6 +43,7 @@ pub(super) struct Recovery {
     pub doubted_decisions: Serial,
     pub doubted_proposals: Serial,
     pub gaps: Vec<Gap>,
+    pub continuity: Continuity,
     /// The pieces of a salvage that have come ahead of the adoption with this ballot.
     pub staged: Option<(Ballot, Salvaged)>,
 }
@@ -120,6 +122,7 @@ impl ShardState {
             self.saved.recovery.add_gap(0, self.saved.time_ms, GapCause::Loss);
             self.begin_generation(times);
         }
+        self.saved.recovery.continuity.note_adoption();
         self.saved.ledger.adopt(ballot, placement);
         if self.saved.roster.is_some() && self.slot_of(Name::fleet()).is_err() {
             let slot = self.slot_for(Name::fleet());
@@ -197,7 +200,8 @@ impl ShardState {
         self.saved.roster = salvage.roster;
         self.saved.recovery.used.extend(salvage.generations);
         let decisions = Arena::holding(Vec::new(), self.decisions.next_serial());
-        self.reindex(decisions, Ended::after(self.ended.last()));
+        let skipped = self.note_salvage();
+        self.reindex(decisions, Ended::after(skipped));
     }
 
     /// A fleet that was rolled back may lack epochs that this log holds as witnessed. Their links are
@@ -257,6 +261,7 @@ impl ShardState {
     /// Put the copy back, and it would serve under 5 again, with no trace of the first 5's decisions.
     /// So the number comes from the clock, which the copy does not hold.
     fn begin_generation(&mut self, Times { clocks, .. }: Times) {
+        self.note_end_of_generation(clocks.likely_ms);
         let saved = &mut self.saved;
         saved.recovery.used.extend([0, saved.generation]);
         let mut candidates =

@@ -10,6 +10,7 @@ use quorate_protocol::*;
 use quorate_shard::state::{
     Adoption, Answering, ArchiveReader, Clocks, Command, Draft, FORMAT, LogIndex, ShardState, Slot,
     Snapshot,
+    VisitRun,
 };
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -68,6 +69,10 @@ impl ArchiveReader for Disk {
             .take(limit)
             .map(|((_, stamp, hash), it)| (Id::from_parts(*hash, *stamp), it.clone()))
             .collect())
+    }
+
+    fn runs_after(&self, _: LogIndex, _: &mut VisitRun<'_>) -> Result<(), Failure> {
+        unimplemented!("the feed is tested on a real store")
     }
 
     fn links(

@@ -89,11 +89,28 @@ pub(in crate::state) struct Row<'a> {
 
 impl<'a> Row<'a> {
     pub fn encode(decision: &Decision, outcome_number: OutcomeNumber, to: &mut Vec<u8>) {
-        to.extend_from_slice(&decision.id.0);
-        to.extend_from_slice(&decision.slot.0.to_le_bytes());
+        Self::write(decision.slot, &decision.id, to, |to| {
+            encode_record(decision, outcome_number, to)
+        });
+    }
+
+    /// Makes a row of a record from the archive.
+    pub fn wrap(slot: Slot, id: &Id, record: &[u8], to: &mut Vec<u8>) {
+        Self::write(slot, id, to, |to| to.extend_from_slice(record));
+    }
+
+    /// None for a proposal, and for a decision that the rules of version 1 archived.
+    pub fn outcome_number_in(record: &[u8]) -> Option<OutcomeNumber> {
+        let [DECISION, body @ ..] = record else { return None };
+        postcard::from_bytes(body).ok().filter(|number| *number > 0)
+    }
+
+    fn write(slot: Slot, id: &Id, to: &mut Vec<u8>, record: impl FnOnce(&mut Vec<u8>)) {
+        to.extend_from_slice(&id.0);
+        to.extend_from_slice(&slot.0.to_le_bytes());
         to.extend_from_slice(&[0; 2]);
         let start = to.len();
-        encode_record(decision, outcome_number, to);
+        record(to);
         let length = u16::try_from(to.len() - start).expect("a thousand votes take under 13 KB");
         to[start - 2..start].copy_from_slice(&length.to_le_bytes());
     }

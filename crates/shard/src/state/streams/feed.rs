@@ -6,7 +6,7 @@ use crate::state::stored::Row;
 use crate::state::{Answering, ArchiveReader, LogIndex, OutcomeNumber, ShardState, Slot};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes};
-use quorate_protocol::{Answer, Endorsement, Epoch, Failure, Name, Refusal, Reply};
+use quorate_protocol::{Answer, Endorsement, Epoch, Failure, Name, Prefixes, Refusal, Reply};
 use std::sync::Arc;
 
 /// A few milliseconds of a reader's time, so that one who catches up does not hold up the inboxes.
@@ -62,8 +62,8 @@ fn choose<'a>(
 }
 
 impl ShardState {
-    /// `may_read` says which committees the caller may hear of.
-    pub(in crate::state) fn answer_feed(&self, query: &FeedQuery, may_read: impl Fn(&Name) -> bool) -> Answering {
+    /// The next page of the feed, cut down to the committees in `scope`.
+    pub fn answer_feed(&self, query: &FeedQuery, scope: &Prefixes) -> Answering {
         let head = self.bookmark();
         let (mut number, mut gap) = match query.after {
             Some(bookmark) => self.resume(bookmark),
@@ -75,7 +75,7 @@ impl ShardState {
         let wanted = |slot: Slot| {
             let live = &self.saved.committees.get(slot.0 as usize)?.epochs.last()?.epoch;
             let name = live.committee();
-            (query.selection.covers(&name) && may_read(&name)).then(|| live.clone())
+            (query.selection.covers(&name) && scope.covers(&name)).then(|| live.clone())
         };
         let source = match self.ended.rows_after(number) {
             Some(rows) => {
@@ -89,7 +89,7 @@ impl ShardState {
             None => Source::Archive {
                 wanted: (0..self.saved.committees.len() as u32).map(Slot).map(wanted).collect(),
                 last: self.ended.archived(),
-                newest: self.saved.ledger.entry.index,
+                newest: self.saved.ledger.marks.as_ref().map_or(0, |it| it.entry.index),
             },
         };
         let (shard, bookmark) = (query.shard, Bookmark { number, ..head });
@@ -108,7 +108,10 @@ impl ShardState {
     }
 
     /// The committees of the outcomes after `number`, unless those have left memory.
-    pub fn committees_ended_after(&self, number: OutcomeNumber) -> Option<impl Iterator<Item = Name>> {
+    pub fn committees_ended_after(
+        &self,
+        number: OutcomeNumber,
+    ) -> Option<impl Iterator<Item = Name>> {
         let rows = self.ended.rows_after(number)?;
         Some(rows.map(|(_, row)| self.committee(row.slot()).live().epoch.committee()))
     }
@@ -118,13 +121,33 @@ impl Chosen {
     fn ending(&self) -> Ending {
         let Self { number, ref decision, ref epoch } = *self;
         let (committee, tally) = (epoch.committee(), decision.tally());
-        Ending { number, committee, id: decision.id, tally, opened_ms: decision.opened_ms, proof: None }
+        Ending {
+            number,
+            committee,
+            id: decision.id,
+            tally,
+            opened_ms: decision.opened_ms,
+            proof: None,
+        }
     }
 }
 
 impl Page {
     pub fn needs_archive(&self) -> bool {
         matches!(self.source, Source::Archive { .. })
+    }
+
+    pub fn committees(&self) -> Vec<Name> {
+        match &self.source {
+            Source::Memory(chosen) => {
+                let lacking = chosen.iter().filter(|it| it.epoch.number() != it.decision.epoch);
+                lacking.map(|it| it.epoch.committee()).collect()
+            }
+            Source::Archive { wanted, .. } => {
+                let rotated = wanted.iter().flatten().filter(|live| self.proofs && live.number() > 1);
+                rotated.map(|live| live.committee()).collect()
+            }
+        }
     }
 
     pub fn finish(&self, cache: &mut Cache, archive: &impl ArchiveReader) -> Answer {
@@ -138,8 +161,11 @@ impl Page {
                 let kept_after = run.map_or(*last, |run| run.first() - 1);
                 if kept_after > *passed {
                     *passed = kept_after;
-                    let is_told = !self.is_first && reply.gap != Some(GapCause::Loss);
-                    reply.gap = if is_told { Some(GapCause::Retention) } else { reply.gap };
+                    if archive.lost_until().is_some() {
+                        reply.gap = Some(GapCause::Loss);
+                    } else if !self.is_first && reply.gap != Some(GapCause::Loss) {
+                        reply.gap = Some(GapCause::Retention);
+                    }
                 }
                 let rows = run.map(|run| run.rows_from(*passed + 1)).into_iter().flatten();
                 let wanted = |slot: Slot| wanted.get(slot.0 as usize)?.clone();
@@ -157,7 +183,7 @@ impl Page {
             if self.proofs {
                 let captured = cache.epoch(&each.epoch, each.decision.epoch, archive)?;
                 ending.proof = match cache.evidence.proof_of(&each.decision, &captured, archive) {
-                    Err(Failure::Refused(Refusal::PastRetention)) => None,
+                    Err(Failure::Refused(Refusal::PastRetention | Refusal::Interrupted)) => None,
                     proof => Some(proof?),
                 };
             }

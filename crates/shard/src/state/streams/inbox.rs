@@ -63,7 +63,10 @@ impl Line {
 }
 
 impl ShardState {
-    pub(in crate::state) fn answer_subscription(&self, asked: &Subscription) -> Result<Answering, Refusal> {
+    pub(in crate::state) fn answer_subscription(
+        &self,
+        asked: &Subscription,
+    ) -> Result<Answering, Refusal> {
         let (news, cursor) = self.news(asked)?;
         let from = (!asked.joining.is_empty()).then_some(asked.place);
         let (standing, next) = match from {
@@ -106,7 +109,9 @@ impl ShardState {
                     weight += if is_listed() { 0 } else { PAGE_WEIGHT };
                     Some(Line::epoch(event.epoch))
                 }
-                Change::Item { subject: Subject::Decision, id, outcome: Outcome::Open } if is_listed() => {
+                Change::Item { subject: Subject::Decision, id, outcome: Outcome::Open }
+                    if is_listed() =>
+                {
                     let open = self.decisions.by_id(&id).filter(|it| it.outcome == Outcome::Open);
                     open.map(|decision| self.invitation(decision, Vec::new()))
                 }
@@ -140,15 +145,18 @@ impl ShardState {
         let is_candidate = |it: &Decision| {
             concerned[it.slot.0 as usize] && it.serial >= first && it.outcome == Outcome::Open
         };
-        let decisions = self.decisions.serials_where(is_candidate).into_iter().filter_map(|serial| {
-            let decision = &self.decisions[self.decisions.find(serial)?];
-            let awaited = (0..).zip(self.captured_by(decision).members()).filter(|(seat, it)| {
-                let mark = Mark { seat: *seat, choice: Choice::Approve };
-                keys.contains(&it.key) && decision.check_mark(mark, it.weight) == Ok(Novelty::New)
+        let decisions =
+            self.decisions.serials_where(is_candidate).into_iter().filter_map(|serial| {
+                let decision = &self.decisions[self.decisions.find(serial)?];
+                let awaited =
+                    (0..).zip(self.captured_by(decision).members()).filter(|(seat, it)| {
+                        let mark = Mark { seat: *seat, choice: Choice::Approve };
+                        keys.contains(&it.key)
+                            && decision.check_mark(mark, it.weight) == Ok(Novelty::New)
+                    });
+                let to = Vec::from_iter(awaited.map(|(_, member)| member.key));
+                (!to.is_empty()).then(|| (FIRST_ITEM + serial.0, self.invitation(decision, to)))
             });
-            let to = Vec::from_iter(awaited.map(|(_, member)| member.key));
-            (!to.is_empty()).then(|| (FIRST_ITEM + serial.0, self.invitation(decision, to)))
-        });
         let proposals = self.saved.proposals.range(first..).filter_map(|(serial, proposal)| {
             Some((FIRST_ITEM + serial.0, Line::proposal(proposal, |key| keys.contains(key))?))
         });
@@ -168,7 +176,8 @@ impl ShardState {
 impl Page {
     pub fn finish(&self, cache: &mut Cache, archive: &impl ArchiveReader) -> Answer {
         let (from, next) = self.places;
-        let mut reply = Notices { news: Vec::new(), cursor: self.cursor, standing: Vec::new(), place: next };
+        let mut reply =
+            Notices { news: Vec::new(), cursor: self.cursor, standing: Vec::new(), place: next };
         let mut bytes = 0;
         let mut tell = |Line { what, to }: &Line| {
             if bytes > PAGE_BYTES {
@@ -181,7 +190,13 @@ impl Page {
                     bytes += open.body.payload.0.len();
                     let Decision { id, epoch, opened_ms, .. } = **decision;
                     let epoch_hash = captured.hash();
-                    Notice::Decision(Box::new(Invitation { id, open, epoch, epoch_hash, opened_ms }))
+                    Notice::Decision(Box::new(Invitation {
+                        id,
+                        open,
+                        epoch,
+                        epoch_hash,
+                        opened_ms,
+                    }))
                 }
             };
             Ok::<_, quorate_protocol::Failure>(Some(Addressed { notice, to: to.clone() }))

@@ -39,7 +39,9 @@ impl Cache {
         archive: &impl ArchiveReader,
     ) -> Result<Arc<Epoch>, Failure> {
         let committee = known.committee();
-        if let Some(found) = Some(known).filter(|it| it.number() == number).or(self.epochs.get(&(committee, number))) {
+        if let Some(found) =
+            Some(known).filter(|it| it.number() == number).or(self.epochs.get(&(committee, number)))
+        {
             return Ok(found.clone());
         }
         let link = archive.links(committee, number, number)?.pop().ok_or(Unknown::Busy)?;
@@ -62,6 +64,14 @@ enum Page {
 impl Unfinished {
     pub fn needs_archive(&self) -> bool {
         matches!(&self.page, Page::Feed(page) if page.needs_archive())
+    }
+
+    /// Those whose old epochs it may need.
+    pub fn committees(&self) -> Vec<Name> {
+        match &self.page {
+            Page::Feed(page) => page.committees(),
+            Page::Inbox(_) => Vec::new(),
+        }
     }
 
     pub fn finish(&self, archive: &impl ArchiveReader) -> Answer {

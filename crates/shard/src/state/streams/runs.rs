@@ -33,10 +33,14 @@ impl Run {
     }
 
     /// The rows from `number` on, for as long as their numbers are consecutive.
-    pub fn rows_from(&self, number: OutcomeNumber) -> impl Iterator<Item = (OutcomeNumber, Row<'_>)> {
+    pub fn rows_from(
+        &self,
+        number: OutcomeNumber,
+    ) -> impl Iterator<Item = (OutcomeNumber, Row<'_>)> {
         let starts = &self.starts[self.place_of(number).unwrap_or(self.starts.len())..];
         let consecutive = starts.iter().zip(number..).take_while(|((each, _), due)| each == due);
-        consecutive.filter_map(|(&(number, at), _)| Some((number, Row::all_in(&self.rows[at..]).next()?)))
+        consecutive
+            .filter_map(|(&(number, at), _)| Some((number, Row::all_in(&self.rows[at..]).next()?)))
     }
 }
 

@@ -1,0 +1,88 @@
+//! Following the outcomes of decisions, from a position that can be saved.
+
+use crate::Client;
+use crate::client::ask;
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use quorate_protocol::stream::{Bookmark, FeedQuery, Outcomes, Selection};
+use quorate_protocol::{Failure, Reply, Request, ShardId};
+use std::collections::BTreeMap;
+
+const WAIT_MS: u32 = 20_000;
+
+/// A bookmark for each shard that has given one. Save it only once the pages before it are dealt with.
+pub type Bookmarks = BTreeMap<ShardId, Bookmark>;
+
+/// Which outcomes a [`Feed`] gives, and from where.
+#[derive(Debug, Clone)]
+pub struct FeedOptions {
+    pub selection: Selection,
+    pub after: Bookmarks,
+    /// A shard with no bookmark starts after its newest outcome, and not with its oldest.
+    pub from_now: bool,
+    /// Consumer `part.0` of `part.1`, counted from 0. Each takes whole shards.
+    pub part: (u32, u32),
+}
+
+impl FeedOptions {
+    pub fn new(selection: Selection) -> Self {
+        Self { selection, after: Bookmarks::new(), from_now: false, part: (0, 1) }
+    }
+}
+
+/// The pages of every shard that can hold a wanted outcome. A committee's come in order.
+///
+/// Each shard's next page is fetched while the caller deals with the last.
+pub struct Feed {
+    client: Client,
+    shards: Vec<ShardId>,
+    asked: FuturesUnordered<BoxFuture<'static, (FeedQuery, Result<Outcomes, Failure>)>>,
+}
+
+impl Client {
+    /// One page of one shard's feed.
+    pub async fn outcomes(&self, query: FeedQuery) -> Result<Outcomes, Failure> {
+        ask!(self, Request::Outcomes(Box::new(query)), Reply::Outcomes(page) => *page)
+    }
+
+    /// Each shard's first page comes at once, even if it is empty.
+    pub async fn feed(&self, options: FeedOptions) -> Result<Feed, Failure> {
+        let FeedOptions { selection, after, from_now, part: (part, parts) } = options;
+        let all = selection.shards(self.network().await?.shards.len() as u32);
+        let shards = Vec::from_iter(all.filter(|shard| shard % parts.max(1) == part));
+        let feed = Feed { client: self.clone(), shards, asked: FuturesUnordered::new() };
+        for &shard in &feed.shards {
+            let (selection, after) = (selection.clone(), after.get(&shard).copied());
+            feed.ask(FeedQuery { shard, selection, after, from_now, wait_ms: 0 });
+        }
+        Ok(feed)
+    }
+}
+
+impl Feed {
+    pub fn shards(&self) -> &[ShardId] {
+        &self.shards
+    }
+
+    fn ask(&self, query: FeedQuery) {
+        let response = self.client.start(Request::Outcomes(query.clone().into()));
+        let page = async move {
+            crate::client::of_kind!(response.await.answer?, Reply::Outcomes(page) => *page)
+        };
+        self.asked.push(page.map(|page| (query, page)).boxed());
+    }
+
+    /// The next page of any shard. Look at its `gap`. After a failure the feed goes on where it was,
+    /// and dropping the future loses nothing.
+    pub async fn next(&mut self) -> Result<Outcomes, Failure> {
+        let Some((mut query, page)) = self.asked.next().await else {
+            return std::future::pending().await;
+        };
+        if let Ok(page) = &page {
+            (query.after, query.wait_ms) =
+                (Some(page.bookmark), if page.is_caught_up() { WAIT_MS } else { 0 });
+        }
+        self.ask(query);
+        page
+    }
+}

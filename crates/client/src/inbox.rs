@@ -1,0 +1,110 @@
+//! Following what some keys can vote on, over one stream to any node.
+
+use crate::Client;
+use prost::Message;
+use quorate_api::{Wire, pb};
+use quorate_crypto::PublicKey;
+use quorate_protocol::stream::Notice;
+use quorate_protocol::{Failure, NodeId, Refusal, ShardId, Unknown};
+use rand::seq::SliceRandom;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+use tonic::{Code, Status, Streaming};
+use tower::BoxError;
+
+/// A node sends something each second.
+const SILENCE: Duration = Duration::from_millis(2500);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+
+/// It begins with what is waiting, and does so again whenever it has to move to another node. So a
+/// notice may come twice, and none is missed while its item is open.
+pub struct InboxStream {
+    client: Client,
+    query: pb::InboxQuery,
+    /// The nodes to try next, the last first.
+    nodes: Vec<(NodeId, String)>,
+    open: Option<Streaming<pb::NoticeBatch>>,
+    connections: u64,
+}
+
+impl Client {
+    /// Connects when it is first read.
+    pub fn follow_inbox(&self, keys: &[PublicKey]) -> InboxStream {
+        let query =
+            pb::InboxQuery { keys: keys.iter().map(Wire::to_wire).collect(), shards: Vec::new() };
+        InboxStream { client: self.clone(), query, nodes: Vec::new(), open: None, connections: 0 }
+    }
+}
+
+impl InboxStream {
+    /// Follows only these shards. With none it follows all.
+    pub fn on_shards(mut self, shards: Vec<ShardId>) -> Self {
+        self.query.shards = shards;
+        self
+    }
+
+    /// How many times it has begun. Epochs that it told of before the last may be out of date.
+    pub fn connections(&self) -> u64 {
+        self.connections
+    }
+
+    /// The next notices. At least once a second, a node that has none says so with an empty batch.
+    ///
+    /// It fails if no node has served it for the client's deadline, and can then be read again.
+    pub async fn next(&mut self) -> Result<Vec<Notice>, Failure> {
+        let (give_up_at, mut pause) = (Instant::now() + self.client.deadline, FIRST_PAUSE);
+        loop {
+            let why = match timeout(SILENCE, self.read()).await {
+                Ok(Ok(notices)) => return Ok(notices),
+                Ok(Err(why)) => why,
+                Err(_) => "the node is silent".into(),
+            };
+            self.open = None;
+            let reason =
+                why.downcast_ref::<Status>().map_or(why.to_string(), |it| it.message().into());
+            match why.downcast_ref::<Status>().map(Status::code) {
+                Some(Code::InvalidArgument) => return Err(Refusal::Invalid { reason }.into()),
+                // While a token is being changed, other nodes may take it.
+                Some(Code::Unauthenticated | Code::PermissionDenied) if self.nodes.is_empty() => {
+                    return Err(Refusal::Unauthenticated { reason }.into());
+                }
+                _ if Instant::now() >= give_up_at => {
+                    return Err(Unknown::Disconnected { reason }.into());
+                }
+                _ => sleep(pause).await,
+            }
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+    }
+
+    async fn read(&mut self) -> Result<Vec<Notice>, BoxError> {
+        if self.open.is_none() {
+            if self.nodes.is_empty() {
+                self.nodes = self.candidates().await;
+            }
+            let (_, address) = self.nodes.pop().ok_or("no node is known")?;
+            self.open = Some(self.client.dialer.inbox(&address, self.query.clone()).await?);
+            self.connections += 1;
+        }
+        let batch = self.open.as_mut().expect("it was just opened").message().await?;
+        let decode = |notice| Ok(Notice::from_wire(pb::Notice::decode(notice)?)?);
+        batch.ok_or("the node ended the stream")?.notices.into_iter().map(decode).collect()
+    }
+
+    /// The roster in random order, or the cluster file's nodes if no map comes.
+    async fn candidates(&self) -> Vec<(NodeId, String)> {
+        let listed = self.client.dialer.listed();
+        let mut nodes = match self.client.with_deadline(SILENCE / 2).network().await {
+            // The file may reach a node by a tunnel.
+            Ok(map) => Vec::from_iter(map.nodes.into_iter().map(|node| {
+                let known = listed.iter().find(|it| it.id == node.id);
+                (node.id, known.map_or(node.client_address, |it| it.address.clone()))
+            })),
+            Err(_) => listed.iter().map(|it| (it.id, it.address.clone())).collect(),
+        };
+        nodes.shuffle(&mut rand::rng());
+        nodes.sort_by_key(|(id, _)| Some(*id) == self.client.via);
+        nodes
+    }
+}

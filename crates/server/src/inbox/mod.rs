@@ -1,0 +1,160 @@
+//! Inbox streams. The node subscribes once to each shard, and hands the notices on to its streams.
+//!
+//! A stream has no cursor. It begins with what is waiting for its keys, so one that breaks is simply
+//! opened again, on any node. A notice is encoded once, however many streams get it.
+
+mod mailboxes;
+mod subscriber;
+
+pub(crate) use mailboxes::Form;
+
+use crate::Crew;
+use crate::account::Account;
+use crate::credential::{Credential, Grant};
+use crate::intake::Intake;
+use crate::room::Room;
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt, stream};
+use mailboxes::{Mailboxes, Reach, StreamId};
+use quorate_crypto::PublicKey;
+use quorate_protocol::stream::MAX_INBOX_KEYS;
+use quorate_protocol::{Failure, Refusal, Reply, Request, ShardId, Unknown};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use subscriber::Subscriber;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+/// Notices wait this long for others to share their write, which costs far more than they do.
+const LINGER: Duration = Duration::from_millis(2);
+/// How often quiet streams are looked over.
+const TICK: Duration = Duration::from_millis(50);
+
+pub(crate) struct Inboxes {
+    intake: Arc<Intake>,
+    crew: Crew,
+    places: Arc<Room>,
+    /// The node's own, for its subscriptions.
+    grant: Arc<Grant>,
+    state: Mutex<State>,
+    has_mail: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    mailboxes: Mailboxes,
+    /// By shard. Empty until the first stream.
+    subscribers: Vec<Subscriber>,
+    has_courier: bool,
+}
+
+/// Closes its mailbox when the client has gone.
+struct Subscription(Arc<Inboxes>, StreamId);
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        self.0.lock().mailboxes.close(self.1);
+    }
+}
+
+impl Inboxes {
+    pub fn new(intake: Arc<Intake>, crew: Crew, places: Arc<Room>) -> Arc<Self> {
+        let account = Account::new("inboxes".parse().expect("a valid name"), Arc::default());
+        let grant = Grant::new(Credential::full(Vec::new()), account);
+        Arc::new(Self {
+            intake,
+            crew,
+            places,
+            grant,
+            state: Mutex::default(),
+            has_mail: Notify::new(),
+        })
+    }
+
+    /// Batches of encoded notices. An empty one is a sign of life, and a failure is the last.
+    /// No `shards` means all.
+    pub async fn follow(
+        self: &Arc<Self>,
+        grant: &Arc<Grant>,
+        mut keys: Vec<PublicKey>,
+        mut shards: Vec<ShardId>,
+        form: Form,
+    ) -> Result<impl Stream<Item = Result<Vec<Bytes>, Unknown>> + use<>, Failure> {
+        if !(1..=MAX_INBOX_KEYS).contains(&keys.len()) {
+            return Err(Refusal::invalid(format!("give from 1 to {MAX_INBOX_KEYS} keys")).into());
+        }
+        keys.sort_unstable();
+        keys.dedup();
+        let Reply::Network(map) = self.intake.call(grant, Ok(Request::Network)).await.answer?
+        else {
+            unreachable!("that is the reply to this request");
+        };
+        let all = 0..map.shards.len() as ShardId;
+        if let Some(shard) = shards.iter().find(|shard| !all.contains(shard)) {
+            return Err(Refusal::invalid(format!("there is no shard {shard}")).into());
+        }
+        shards.sort_unstable();
+        shards.dedup();
+        let followed = if shards.is_empty() { all.collect() } else { shards.clone() };
+        let place = self.places.enter(Some(grant.account.clone()));
+        let job = place.begin_job();
+        if !place.grow(1) {
+            return Err(Unknown::Busy.into());
+        }
+        let mut state = self.lock();
+        let State { mailboxes, subscribers, has_courier } = &mut *state;
+        let id = mailboxes.open(
+            keys,
+            Reach { scope: grant.terms.read.clone(), shards },
+            form,
+            &followed,
+        )?;
+        subscribers.resize_with(map.shards.len(), Subscriber::default);
+        for shard in followed {
+            if subscribers[shard as usize].enlist(id) {
+                self.crew.spawn(self.clone().subscribe(shard));
+            }
+        }
+        if !std::mem::replace(has_courier, true) {
+            self.crew.spawn(self.clone().deliver());
+        }
+        let subscription = Subscription(self.clone(), id);
+        let batches = stream::poll_fn(move |cx| {
+            let Subscription(inboxes, id) = &subscription;
+            inboxes.lock().mailboxes.poll(*id, cx)
+        });
+        Ok(batches.take_until(async move { (place.evicted().await, job).0 }))
+    }
+
+    /// Wakes the streams that have mail or are due a sign of life, for as long as there are any.
+    async fn deliver(self: Arc<Self>) {
+        let mut tick_at = Instant::now();
+        loop {
+            if timeout(TICK, self.has_mail.notified()).await.is_ok() {
+                sleep(LINGER).await;
+            }
+            let (now, is_stopping) = (Instant::now(), self.intake.responder.is_stopping());
+            let mut state = self.lock();
+            if now >= tick_at {
+                tick_at = now + TICK;
+                state.mailboxes.tick(now);
+                // A client does better on another node.
+                if is_stopping || state.subscribers.iter().all(Subscriber::is_idle_or_failing) {
+                    state.mailboxes.end_all("the node is stopping, or reaches no shard");
+                }
+            }
+            let wakers = state.mailboxes.take_wakers();
+            state.has_courier = !state.mailboxes.is_empty();
+            let is_done = !state.has_courier;
+            drop(state);
+            wakers.into_iter().for_each(std::task::Waker::wake);
+            if is_done {
+                return;
+            }
+        }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of this lock panics")
+    }
+}
