@@ -9,8 +9,7 @@ use quorate_protocol::reply::{Outcome, Tally};
 use quorate_protocol::*;
 use quorate_shard::state::{
     Adoption, Answering, ArchiveReader, Clocks, Command, Draft, FORMAT, LogIndex, ShardState, Slot,
-    Snapshot,
-    VisitRun,
+    Snapshot, VisitRun,
 };
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
