@@ -83,7 +83,9 @@ impl Lookup {
     pub fn new(host: &Host, group: Group, instance: u64, read: Box<Read>) -> Result<Self, Stop> {
         let view = host.witness.view(group.shard, read.witnessed).map_err(Stop::from);
         let chains = match unless_damaged(view)? {
-            Some(Some(view)) => Ok(read.committees().into_iter().map(|it| (it, view.chain(&it))).collect()),
+            Some(Some(view)) => {
+                Ok(read.committees().into_iter().map(|it| (it, view.chain(&it))).collect())
+            }
             Some(None) => Err(Unknown::WaitingForWitnesses { shard: group.shard }),
             None => Err(Unknown::Busy),
         };
@@ -93,7 +95,7 @@ impl Lookup {
         let stored = Stored {
             log: if lost_until.is_some() { log.taken_as_whole() } else { log },
             lost_until,
-chains,
+            chains,
             key: host.settings.key.clone(),
             fault: OnceCell::new(),
         };
@@ -145,20 +147,14 @@ impl ArchiveReader for Stored {
     }
 
     fn runs_after(&self, after: LogIndex, visit: &mut VisitRun<'_>) -> Result<(), Failure> {
-        self.check(self.log.runs_after(
-            after,
-            |index, run| {
-                visit(
-                    index,
-                    &mut run.records().map(|(key, record)| (slot_in(key), id_in(key), record)),
-                )
-            },
-        ))
+        self.check(self.log.runs_after(after, |index, run| {
+            visit(index, &mut run.records().map(|(key, record)| (slot_in(key), id_in(key), record)))
+        }))
     }
 
     fn links(
         &self,
-committee: Name,
+        committee: Name,
         first: EpochNumber,
         last: EpochNumber,
     ) -> Result<Vec<Arc<Link>>, Failure> {

@@ -144,7 +144,8 @@ impl Page {
                 lacking.map(|it| it.epoch.committee()).collect()
             }
             Source::Archive { wanted, .. } => {
-                let rotated = wanted.iter().flatten().filter(|live| self.proofs && live.number() > 1);
+                let rotated =
+                    wanted.iter().flatten().filter(|live| self.proofs && live.number() > 1);
                 rotated.map(|live| live.committee()).collect()
             }
         }
