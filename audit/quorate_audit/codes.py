@@ -29,6 +29,7 @@ CODES = {
     "proposal_ended": _CONFLICT,
     "decision_ended": _CONFLICT,
     "already_voted": _CONFLICT,
+    "already_approved": _CONFLICT,
     "wrong_epoch": _CONFLICT,
     "too_late": _CONFLICT,
     "wrong_parent": _CONFLICT_FOR_NOW,

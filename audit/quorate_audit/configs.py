@@ -21,6 +21,22 @@ def genesis(network: str, committee: str, keys: Keyring, rng: Random) -> Json:
     }
 
 
+def locked(network: str, committee: str, keys: Keyring, delay_ms: int) -> Json:
+    """A genesis of four equal members, with a time lock and two guardians."""
+    epoch = genesis(network, committee, keys, Random(committee))
+    members = [member | {"weight": 1} for member in epoch["config"]["members"]]
+    guardians = [{"name": f"guardian{number}", "key": keys.new_key()} for number in range(2)]
+    recovery = {"guardians": guardians, "threshold": 2, "delay_ms": delay_ms + 1000}
+    safeguards = {"rotation_delay_ms": delay_ms, "veto_threshold": 2, "recovery": recovery}
+    epoch["config"] |= {
+        "members": members,
+        "threshold": 2,
+        "rotation_threshold": 3,
+        "safeguards": safeguards,
+    }
+    return epoch
+
+
 def successor(parent: Json, keys: Keyring, rng: Random, frozen: bool) -> Json:
     """Replaces one or two members, and redraws the weights and thresholds."""
     old = parent["config"]["members"]

@@ -1,6 +1,6 @@
 """The faults for each shape of cluster, in order."""
 
-from . import clocks, errands, faults, rollbacks
+from . import clocks, errands, faults, locks, rollbacks
 from .cluster import Shape
 
 PLANS: dict[Shape, list[faults.Fault]] = {
@@ -56,6 +56,11 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         rollbacks.restore_fleet_past_rotations,
     ],
     Shape("wipe", nodes=5): [rollbacks.wipe_fleet],
+    Shape("locks", nodes=5, clocks=True): [
+        locks.kill_during_locks,
+        locks.restore_past_vetoes,
+        locks.hasten_locks,
+    ],
     Shape("tls", nodes=7, replicas=3, heal_after_s=3, tls=True): [
         faults.replace_token,
         faults.outstay_healing,

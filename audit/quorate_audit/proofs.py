@@ -6,10 +6,27 @@ from .signing import is_valid
 from .wire import Json
 
 
-def approves_rotation(parent: Json, proposed: Json, approvers: set[str]) -> bool:
-    return wire.added(parent, proposed) <= approvers and all(
-        wire.weight(epoch, approvers) >= epoch["config"]["rotation_threshold"]
-        for epoch in (parent, proposed)
+def approves_rotation(
+    parent: Json, proposed: Json, approvers: set[str], proposer: str = ""
+) -> bool:
+    def has_quorum(epoch: Json) -> bool:
+        return bool(wire.weight(epoch, approvers) >= epoch["config"]["rotation_threshold"])
+
+    if proposer in wire.guardians(parent):
+        needed = parent["config"]["safeguards"]["recovery"]["threshold"]
+        old_side = len(approvers.intersection(wire.guardians(parent))) >= needed
+    else:
+        old_side = has_quorum(parent)
+    return old_side and has_quorum(proposed) and wire.added(parent, proposed) <= approvers
+
+
+def delay_ms(parent: Json, proposal: Json) -> int:
+    old, new = parent["config"], proposal["next"]["config"]
+    if proposal["proposer"] in wire.guardians(parent):
+        return int(old["safeguards"]["recovery"]["delay_ms"])
+    only_freezes = not old["frozen"] and new == old | {"frozen": True}
+    return (
+        0 if only_freezes or not old.get("safeguards") else old["safeguards"]["rotation_delay_ms"]
     )
 
 
@@ -49,7 +66,7 @@ def link_is_valid(link: Json, parent: Json | None, trust: Trust) -> bool:
         founders = link["genesis"]["founders"]
         return (
             epoch["number"] == 1
-            and sorted(founder["key"] for founder in founders) == sorted(wire.weights(epoch))
+            and sorted(founder["key"] for founder in founders) == sorted(wire.holders(epoch))
             and _all_sign(founders, wire.message("found", wire.epoch_hash(epoch)))
         )
     proposal, approvals = link["rotation"]["proposal"], link["rotation"]["approvals"]
@@ -59,11 +76,37 @@ def link_is_valid(link: Json, parent: Json | None, trust: Trust) -> bool:
         and epoch["genesis"] == wire.genesis_hash(parent)
         and epoch["number"] == parent["number"] + 1
         and epoch["parent"] == wire.epoch_hash(parent)
-        and wire.weight(parent, {proposer}) > 0
+        and (wire.weight(parent, {proposer}) > 0 or proposer in wire.guardians(parent))
         and is_valid(proposer, proposal["signature"], wire.message("propose", item))
         and _all_sign(approvals, wire.vote_message("proposal", epoch["parent"], item, "approve"))
-        and approves_rotation(parent, epoch, signers(approvals))
+        and approves_rotation(parent, epoch, signers(approvals), proposer)
+        and _waited(link["rotation"], parent)
     )
+
+
+def _waited(rotation: Json, parent: Json) -> bool:
+    body, wait = rotation["proposal"]["body"], rotation.get("wait")
+    delay = delay_ms(parent, body)
+    if not (wait and delay):
+        return not (wait or delay)
+    veto = wire.vote_message("proposal", wire.epoch_hash(parent), wire.proposal_id(body), "veto")
+    needed = parent["config"]["safeguards"]["veto_threshold"]
+    return bool(
+        rotation["activated_ms"] >= wait["approved_ms"] + delay
+        and _all_sign(wait["vetoes"], veto)
+        and wire.weight(parent, signers(wait["vetoes"])) < needed
+    )
+
+
+def times_are_valid(chain: Json, trust: Trust) -> bool:
+    """For a chain from epoch 1, all of whose links have times."""
+    links, covered = chain["links"], 0
+    for each in chain.get("time_receipts", []):
+        message = wire.time_receipt_message(links[covered : each["last"]])
+        if each["first"] != covered + 1 or not _is_receipt(each["receipt"], message, trust):
+            return False
+        covered = each["last"]
+    return covered == len(links)
 
 
 def chain_receipt_is_valid(chain: Json, trust: Trust) -> bool:

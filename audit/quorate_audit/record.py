@@ -13,6 +13,8 @@ VERSION = 2
 WRITES = ("found", "open", "propose", "vote")
 NAME_PREFIX = "audit-"
 """Tells the recorded committees from the fleet's and the bench's, and sorts before both."""
+LOCKED_PREFIX = "locked-"
+"""Of the committees with time locks, which only L judges."""
 _WALL_AT_ZERO = time.time() - time.monotonic()
 
 

@@ -48,7 +48,7 @@ class Keyring:
 
     def found(self, epoch: Json) -> Json:
         message = wire.message("found", wire.epoch_hash(epoch))
-        founders = [self.endorse(key, message) for key in wire.weights(epoch)]
+        founders = [self.endorse(key, message) for key in wire.holders(epoch)]
         return {"genesis": {"epoch": epoch, "founders": founders}}
 
     def open(self, epoch: Json, opener: str, generation: int, life_ms: int = LONG_LIFE_MS) -> Json:

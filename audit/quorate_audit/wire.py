@@ -9,7 +9,7 @@ Json = Any
 ZERO_HASH = "00" * 32
 _ALGORITHMS = {"ed25519": b"\x01", "p256": b"\x02"}
 _SUBJECTS = {"decision": 1, "proposal": 2}
-_CHOICES = {"approve": 1, "reject": 2, "withdraw": 3}
+_CHOICES = {"approve": 1, "reject": 2, "withdraw": 3, "veto": 4}
 _OUTCOMES = {
     "open": 0,
     "approved": 1,
@@ -43,6 +43,21 @@ def _member(member: Json) -> bytes:
     return name + _key(member["key"]) + _u64(member["weight"]) + _u64(member["may_open"])
 
 
+def _list(items: list[bytes]) -> bytes:
+    return _u64(len(items)) + b"".join(items)
+
+
+def _safeguards(safeguards: Json) -> bytes:
+    recoveries = []
+    if recovery := safeguards.get("recovery"):
+        named = [
+            _sized(each["name"].encode()) + _key(each["key"]) for each in recovery["guardians"]
+        ]
+        recoveries = [_list(named) + _u64(recovery["threshold"]) + _u64(recovery["delay_ms"])]
+    lock = _u64(safeguards["rotation_delay_ms"]) + _u64(safeguards["veto_threshold"])
+    return lock + _list(recoveries)
+
+
 def _terms(terms: Json) -> bytes:
     times = _u64(terms["submit_by_ms"]) + _u64(terms["deadline_ms"])
     return _u64(terms["generation"]) + bytes.fromhex(terms["nonce"]) + times
@@ -58,7 +73,7 @@ def generation_of(item_id: str) -> int:
 
 
 def epoch_hash(epoch: Json) -> str:
-    config = epoch["config"]
+    config, safeguards = epoch["config"], epoch["config"].get("safeguards")
     fields = [
         _tag("epoch"),
         bytes.fromhex(epoch["network"]),
@@ -66,9 +81,10 @@ def epoch_hash(epoch: Json) -> str:
         bytes.fromhex(epoch["genesis"]),
         _u64(epoch["number"]),
         bytes.fromhex(epoch["parent"]),
-        _u64(len(config["members"])),
-        *map(_member, config["members"]),
-        *(_u64(config[field]) for field in _CONFIG_NUMBERS),
+        _list(list(map(_member, config["members"]))),
+        *(_u64(config[field]) for field in _CONFIG_NUMBERS[:-1]),
+        _u64(config["frozen"] + (2 if safeguards else 0)),
+        _safeguards(safeguards) if safeguards else b"",
     ]
     return sha256(b"".join(fields)).hexdigest()
 
@@ -110,7 +126,16 @@ def weight(epoch: Json, keys: set[str]) -> int:
 
 
 def added(parent: Json, proposed: Json) -> set[str]:
-    return weights(proposed).keys() - weights(parent).keys()
+    return set(holders(proposed)) - set(holders(parent))
+
+
+def guardians(epoch: Json) -> list[str]:
+    recovery = (epoch["config"].get("safeguards") or {}).get("recovery")
+    return [each["key"] for each in recovery["guardians"]] if recovery else []
+
+
+def holders(epoch: Json) -> list[str]:
+    return [*weights(epoch), *guardians(epoch)]
 
 
 def author(body: Json) -> str:
@@ -148,6 +173,21 @@ def vote_message(subject: str, judge_hash: str, item_id: str, choice: str) -> by
 def decision_receipt_message(judge_hash: str, item_id: str, opened_ms: int, outcome: str) -> bytes:
     named = message("decision-receipt", judge_hash + item_id)
     return named + _u64(opened_ms) + _u64(_OUTCOMES[outcome])
+
+
+def time_receipt_message(links: list[Json]) -> bytes:
+    times = []
+    for link in links:
+        [fields] = link.values()
+        activated = [_u64(fields["activated_ms"])] if fields.get("activated_ms") else []
+        waits = [
+            _u64(wait["approved_ms"]) + _list([_key(veto["key"]) for veto in wait["vetoes"]])
+            for wait in filter(None, [fields.get("wait")])
+        ]
+        times.append(
+            bytes.fromhex(epoch_hash(epoch_of_link(link))) + _list(activated) + _list(waits)
+        )
+    return _tag("time-receipt") + sha256(_tag("times") + _list(times)).digest()
 
 
 def shard_of(committee: str, shards: int) -> int:

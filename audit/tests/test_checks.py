@@ -9,7 +9,7 @@ import pytest
 from quorate_audit import checks, report, wire
 from quorate_audit.checks.history import History, Item
 from quorate_audit.checks.rules import Findings, Rule
-from quorate_audit.record import Call, Errand, Record, Retention, Upset, Watch
+from quorate_audit.record import LOCKED_PREFIX, Call, Errand, Record, Retention, Upset, Watch
 from quorate_audit.wire import Json
 
 SAMPLE = Path(__file__).with_name("sample.jsonl.gz")
@@ -32,7 +32,8 @@ def broken_rules(record: Record) -> set[Rule]:
 
 
 def done(history: History, kind: str) -> list[Call]:
-    return [call for call in history.record.calls if call.done and call.kind == kind]
+    calls = (call for call in history.record.calls if not call.committee.startswith(LOCKED_PREFIX))
+    return [call for call in calls if call.done and call.kind == kind]
 
 
 def ended(history: History, outcome: str) -> Item:
@@ -536,6 +537,32 @@ def approval_is_forged(history: History) -> None:
 @breaks(Rule.SERVICE)
 def fleet_does_not_recover(history: History) -> None:
     history.record.waits[-1].happened = False
+
+
+def locked(record: Record, kind: str, outcome: str | None = None) -> list[Call]:
+    calls = (call for call in record.calls if call.committee.startswith(LOCKED_PREFIX))
+    return [c for c in calls if c.done and c.kind == kind and c.reply.get("outcome") == outcome]
+
+
+@breaks(Rule.LOCK_DELAY)
+def lock_opens_early(history: History) -> None:
+    locked(history.record, "proposal", "open")[0].reply["outcome"] = "executed"
+
+
+@breaks(Rule.LOCK_END)
+def vetoed_proposal_executes(history: History) -> None:
+    locked(history.record, "proposal", "vetoed")[-1].reply["outcome"] = "executed"
+
+
+@breaks(Rule.LOCK_END)
+def too_few_veto(history: History) -> None:
+    locked(history.record, "proposal", "executed")[-1].reply["outcome"] = "vetoed"
+
+
+@breaks(Rule.LOCK_PROOF)
+def wait_is_backdated(history: History) -> None:
+    chain = next(call.reply for call in locked(history.record, "chain") if call.reply["live"] > 1)
+    chain["links"][1]["rotation"]["wait"]["approved_ms"] -= 1
 
 
 def test_the_true_record_breaks_nothing() -> None:

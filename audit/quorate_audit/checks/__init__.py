@@ -2,13 +2,16 @@
 
 from dataclasses import replace
 
-from ..record import Call, Record
-from . import decisions, durability, epochs, finality, inboxes, refusals, replies, watches
+from ..record import LOCKED_PREFIX, Call, Record
+from . import decisions, durability, epochs, finality, inboxes, locks, refusals, replies, watches
 from .history import History
 from .rules import Findings, Rule
 
 
 def check(record: Record, findings: Findings) -> None:
+    locks.check(record, findings)
+    unlocked = [call for call in record.calls if not call.committee.startswith(LOCKED_PREFIX)]
+    record = replace(record, calls=unlocked)
     history = History(record)
     finality.check(history, findings)
     if any(upset.forked for upset in record.upsets):

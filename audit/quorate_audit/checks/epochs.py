@@ -91,10 +91,11 @@ def _is_justified(history: History, item: Item, claim: ItemClaim) -> bool:
 def _check_proposal(history: History, findings: Findings, item: Item, link: Call | None) -> None:
     proposed = item.body["next"]
     on_chain = history.epoch(item.committee, proposed["number"])
+    won = history.chains[item.committee][proposed["number"]].call if on_chain == proposed else None
     for claim in item.claims:
         if claim.outcome == "executed":
             findings.expect(Rule.PROPOSAL_FATE, on_chain == proposed, claim.call)
-        elif claim.is_ending and not (link and history.may_be_undone(claim.call, link)):
+        elif claim.is_ending and not (won and history.may_be_undone(claim.call, won)):
             findings.expect(Rule.PROPOSAL_FATE, on_chain != proposed and not link, claim.call, link)
         if claim.exists:
             findings.expect(Rule.PROPOSAL_END, _is_justified(history, item, claim), claim.call)
