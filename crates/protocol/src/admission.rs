@@ -1,4 +1,4 @@
-//! The check made once, on the node where a request enters and off the shard's thread.
+//! The check made once, on the node where a request enters.
 //!
 //! It needs no state: each signature is checked against the key that the request itself names. The
 //! shard then looks for that very key in the epoch, so no cached membership can go stale here.
@@ -8,42 +8,77 @@ use crate::{
     MAX_PAYLOAD_BYTES, MAX_WAIT_MS, Prefixes, Refusal, Request, Subject, Terms, Vote,
 };
 use quorate_crypto::{BulkVerifier, Claim, PublicKey, Signature};
-use serde::{Deserialize, Serialize};
-use std::fmt::Display;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::fmt::{self, Display};
 use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 /// A well-formed request whose signatures are valid. Only [`admit`] makes one, here or on a peer.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Verified(Box<(Request, Option<Prefixes>)>);
+#[derive(Clone)]
+pub struct Verified(Place);
+
+#[derive(Clone)]
+enum Place {
+    /// Votes stay in the batch that they came in, which spares each an allocation and a cache miss.
+    /// Nothing else does, since a read that waits would keep the whole batch in memory.
+    InBatch(Arc<Vec<Request>>, usize),
+    Alone(Box<(Request, Option<Prefixes>)>),
+}
 
 impl Verified {
     pub fn into_request(self) -> Request {
-        self.0.0
+        match self.0 {
+            Place::InBatch(batch, at) => batch[at].clone(),
+            Place::Alone(alone) => alone.0,
+        }
     }
 
     /// Cuts what a list or an inbox shows down to these committees.
-    pub fn within(mut self, scope: Prefixes) -> Self {
-        self.0.1 = Some(scope);
-        self
+    pub fn within(self, scope: Prefixes) -> Self {
+        Self(Place::Alone(Box::new((self.into_request(), Some(scope)))))
     }
 
     /// The committees that the answer may show, if the request names none.
     pub fn scope(&self) -> &Prefixes {
-        self.0.1.as_ref().unwrap_or(&Prefixes::ALL)
+        self.narrowed().unwrap_or(&Prefixes::ALL)
+    }
+
+    fn narrowed(&self) -> Option<&Prefixes> {
+        if let Place::Alone(alone) = &self.0 { alone.1.as_ref() } else { None }
     }
 }
 
 impl Deref for Verified {
     type Target = Request;
     fn deref(&self) -> &Request {
-        &self.0.0
+        match &self.0 {
+            Place::InBatch(batch, at) => &batch[*at],
+            Place::Alone(alone) => &alone.0,
+        }
+    }
+}
+
+impl fmt::Debug for Verified {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Verified").field(&**self).field(&self.narrowed()).finish()
+    }
+}
+
+impl Serialize for Verified {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        (&**self, self.narrowed()).serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Verified {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Box::deserialize(from).map(|alone| Self(Place::Alone(alone)))
     }
 }
 
 /// Judges each request alone, though all their signatures go to the verifier in one call.
 pub fn admit(
-    requests: Vec<Request>,
+    mut requests: Vec<Request>,
     verifier: &BulkVerifier,
 ) -> impl ExactSizeIterator<Item = Result<Verified, Refusal>> + use<> {
     let mut verdicts: Vec<_> =
@@ -66,10 +101,18 @@ pub fn admit(
             verdicts[*at] = Err(Refusal::BadSignature);
         }
     }
-    requests
-        .into_iter()
-        .zip(verdicts)
-        .map(|(request, verdict)| verdict.map(|()| Verified(Box::new((request, None)))))
+    let take_out = |request: &mut Request| {
+        let is_vote = matches!(request, Request::Vote(_));
+        (!is_vote).then(|| Box::new((std::mem::replace(request, Request::Network), None)))
+    };
+    let alone = Vec::from_iter(requests.iter_mut().map(take_out));
+    requests.shrink_to(2 * requests.len());
+    let batch = Arc::new(requests);
+    verdicts.into_iter().zip(alone).enumerate().map(move |(at, (verdict, alone))| {
+        verdict.map(|()| {
+            Verified(alone.map_or_else(|| Place::InBatch(batch.clone(), at), Place::Alone))
+        })
+    })
 }
 
 /// The single signer of a request, whose message is appended to `messages`.

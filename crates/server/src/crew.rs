@@ -225,6 +225,6 @@ pub(crate) async fn let_others_run() {
     .await
 }
 
-fn thread_cpu() -> Duration {
+pub(crate) fn thread_cpu() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

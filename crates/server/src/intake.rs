@@ -6,7 +6,7 @@
 //! threads, and then a single stream can use them all.
 
 use crate::credential::Grant;
-use crate::crew::{Crew, let_others_run};
+use crate::crew::{Crew, let_others_run, thread_cpu};
 use crate::fair::Turns;
 use crate::limits::{Class, effort, weight};
 use crate::pace::Pace;
@@ -24,6 +24,8 @@ use tokio::task::spawn_blocking;
 const SLICE_EFFORT: usize = 128;
 /// A slice with this much effort would keep the connections' thread for too long.
 const HEAVY_EFFORT: usize = 8 * SLICE_EFFORT;
+/// A slice that starts with this many requests at hand gets room for all that it may take.
+const MANY: usize = 4;
 /// Each further thread is called for this much waiting work.
 const SPILL_AFTER: Duration = Duration::from_millis(1);
 /// The weight of one slice in the estimate of what effort costs.
@@ -57,7 +59,7 @@ struct Queues {
     has_checker: bool,
     /// Other threads that are draining the queues.
     helpers: usize,
-    /// What a full slice has lately taken.
+    /// The CPU time that a full slice has lately taken.
     slice_time: Duration,
 }
 
@@ -101,8 +103,8 @@ impl Queue {
             _ => &mut self.others,
         };
         if lane.back().is_none_or(|last| last.effort >= SLICE_EFFORT) {
-            let room =
-                if is_heavy || class == Class::Governance { 1 } else { SLICE_EFFORT.min(more + 1) };
+            let is_one_of_many = !is_heavy && class != Class::Governance && more >= MANY;
+            let room = if is_one_of_many { SLICE_EFFORT } else { 1 };
             let (tickets, requests) = (Vec::with_capacity(room), Vec::with_capacity(room));
             lane.push_back(Slice { tickets, requests, scopes: Vec::new(), effort: 0, since: now });
         }
@@ -124,7 +126,7 @@ impl Queue {
     /// The backlog is both the work that waits and how long it has waited.
     fn helpers_wanted(&self, slice_time: Duration, now: Instant) -> usize {
         let work = slice_time * self.len().saturating_sub(1) as u32;
-        (work.max(self.delay(now) / 2).div_duration_f32(SPILL_AFTER) as usize).min(self.len())
+        (work.max(self.delay(now) / 8).div_duration_f32(SPILL_AFTER) as usize).min(self.len())
             + usize::from(!self.heavy.is_empty())
     }
 
@@ -260,7 +262,7 @@ impl Intake {
     }
 
     fn check(&self, Slice { tickets, requests, scopes, effort, since, .. }: Slice) {
-        let began = Instant::now();
+        let began = (effort >= SLICE_EFFORT).then(thread_cpu);
         let (mut verified, mut refused) = (Vec::with_capacity(tickets.len()), Vec::new());
         let mut scopes = scopes.into_iter().peekable();
         let verdicts = admit(requests, &self.verifier).enumerate();
@@ -271,8 +273,9 @@ impl Intake {
                 (Err(refusal), _) => refused.push((ticket, self.refuse(refusal))),
             }
         }
-        if effort >= SLICE_EFFORT {
-            let took = began.elapsed().mul_f32(SLICE_EFFORT as f32 / effort as f32);
+        if let Some(began) = began {
+            let took =
+                thread_cpu().saturating_sub(began).mul_f32(SLICE_EFFORT as f32 / effort as f32);
             let mut queues = self.queues();
             queues.slice_time =
                 queues.slice_time.mul_f32(1.0 - SMOOTHING) + took.mul_f32(SMOOTHING);

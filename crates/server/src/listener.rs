@@ -238,7 +238,6 @@ impl Front {
     ) -> ConnectionResult {
         socket.set_nodelay(true)?;
         let mut socket = TimeoutStream::new(socket);
-        socket.set_read_timeout(Some(IDLE_TIMEOUT));
         socket.set_write_timeout(Some(IDLE_TIMEOUT));
         let socket = Box::pin(socket);
         let Some(tls) = self.credentials.access().tls.clone() else {
