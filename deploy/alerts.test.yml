@@ -159,3 +159,14 @@ tests:
           - { labels: '{alertname="QuorateCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="QuorateRequestsUnanswered"}', value: 1 }
           - { labels: '{alertname="QuorateMixedReleases"}', value: 1 }
+
+  - name: no replica has a shard's history
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x10 }
+      - { series: 'quorate_histories_lost{instance="a"}', values: 1x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="QuorateHistoryLost"}', value: 1 }

@@ -81,6 +81,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reaches no good copy of a damaged record. Wipe no disk, and start any node that is down."
 
+      - alert: QuorateHistoryLost
+        expr: quorate_histories_lost > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} finds no copy of a shard's older decisions. Keep every backup and audit export."
+
       - alert: QuorateFrequentElections
         expr: delta(quorate_elections_won[10m]) / quorate_replicas > 1
         for: 10m

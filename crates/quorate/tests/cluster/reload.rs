@@ -4,6 +4,7 @@ use crate::harness::{BINARY, Network, fleet_file, run, until};
 use quorate_client::{Client, ClusterFile, Options};
 use quorate_cluster::LocalCluster;
 use std::fs;
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 impl Network {
@@ -12,6 +13,28 @@ impl Network {
         let before = self.log(0).matches(outcome).count();
         run("kill", &["-HUP", &self.cluster.pid(0).unwrap().to_string()], self.dir.path());
         until(outcome, || self.log(0).matches(outcome).count() > before);
+    }
+}
+
+/// A running `quorate signer`, which approves all that the committee `auto` opens.
+struct Signer(Child);
+
+impl Signer {
+    fn start(network: &Network) -> Self {
+        let signer = Command::new(BINARY)
+            .args(["signer", "--key", "auto.key", "--", "echo", "approve"])
+            .envs([("QUORATE_HOME", "home"), ("QUORATE_CLUSTER", "copy/cluster.toml")])
+            .current_dir(network.dir.path())
+            .stdin(Stdio::null())
+            .stdout(Stdio::null())
+            .spawn();
+        Self(signer.unwrap())
+    }
+}
+
+impl Drop for Signer {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
     }
 }
 
@@ -30,6 +53,19 @@ fn the_token_and_the_authority_are_replaced_under_load_and_no_request_fails() {
     network.heal();
     let (pid, mut committees) = (network.cluster.pid(0), network.found_committees());
 
+    let quorate =
+        |line: &str| network.quorate(&format!("{line} --cluster copy/cluster.toml --yes"));
+    quorate("key generate auto.key");
+    quorate("committee found auto auto.pub --threshold 1 --key auto.key");
+    let _signer = Signer::start(&network);
+    let assert_signer_votes = || {
+        let opened = quorate("decision open auto pay --key auto.key --json");
+        let id = serde_json::from_str::<serde_json::Value>(&opened).unwrap()["id"].take();
+        let show = format!("decision show auto {}", id.as_str().unwrap());
+        until("the signer approves", || quorate(&show).contains("approved"));
+    };
+    assert_signer_votes();
+
     // Clients read the same files as the node, and present the first token.
     let put = |name: &str, from: &[&str]| {
         let read = |out| fs::read_to_string(root.join(out).join("machines/127.0.0.1").join(name));
@@ -46,6 +82,7 @@ fn the_token_and_the_authority_are_replaced_under_load_and_no_request_fails() {
             step.iter().for_each(|(name, from)| put(name, from));
             network.reload("reloaded the tokens");
         });
+        assert_signer_votes();
     }
 
     let mut stale = ClusterFile::load(network.cluster.cluster_file()).unwrap();
@@ -60,6 +97,12 @@ fn the_token_and_the_authority_are_replaced_under_load_and_no_request_fails() {
     network.reload("the old credentials stay");
     network.work(&mut committees);
     assert_eq!(network.cluster.pid(0), pid);
+
+    // The signer's next connection needs the new authority.
+    put("server.key", &["new"]);
+    network.kill([0]);
+    network.heal();
+    assert_signer_votes();
 }
 
 #[test]
