@@ -95,6 +95,8 @@ pub(crate) struct LogDisk {
     pub lost_histories: BTreeMap<GroupId, Millis>,
     pub spare_bytes_per_leader: usize,
     pub is_low: bool,
+    /// It has less than twice its reserve.
+    pub is_tight: bool,
     retry_at: u64,
     /// The last durable batch, and when it was last seen that nothing waited or that a batch was added.
     progress: (u64, u64),
@@ -109,7 +111,7 @@ impl LogDisk {
             slack: Slack::new(),
             lost_histories: BTreeMap::new(),
             spare_bytes_per_leader: 0,
-            is_low: false,
+            is_low: false, is_tight: false,
             retry_at: 0,
             progress: (u64::MAX, 0),
             unsynced_for_ms: 0,
@@ -163,6 +165,7 @@ impl LogDisk {
         let (free, was_low) = (self.store.free_bytes()?, self.is_low);
         self.is_low =
             free < reserve_bytes || now < self.retry_at + FULL_RETRY_MS && self.retry_at > 0;
+        self.is_tight = free / 2 < reserve_bytes;
         if self.is_low && !was_low {
             tracing::warn!(free, "the disk is nearly full");
         }

@@ -7,7 +7,7 @@ use crate::{Now, Settings};
 use quorate_crypto::Hash;
 use quorate_protocol::proof::Receipt;
 use quorate_protocol::{Answer, NodeId, Response, ShardId};
-pub(crate) use quorate_shard::{Caller, Origin, Pending};
+pub(crate) use quorate_shard::{Caller, Origin, Pending, Spare};
 use quorate_shard::{Context, Peers};
 use quorate_store::Health;
 use quorate_witness::Witness;
@@ -42,6 +42,8 @@ pub(crate) struct Host {
     /// Whether any of its replicas is.
     pub is_catching_up: bool,
     pub has_lost_data: bool,
+    /// What its shards' states held at the last tick.
+    pub state_bytes: u64,
 }
 
 impl Host {
@@ -64,6 +66,7 @@ impl Host {
             roster_is_current: self.witness.is_sure(self.fleet_shard),
             written_off: self.witness.written_off(),
             disk_is_low: self.disk.is_low,
+            spare: self.spare(),
             is_handing_over: self.handing_over,
             lacks_a_base: self.lacks_a_base,
             has_lost_data: self.has_lost_data,
@@ -112,10 +115,16 @@ impl Host {
         self.disk.store.health().and(self.witness.store().health())
     }
 
+    fn spare(&self) -> Spare {
+        let free = self.settings.tuning.state_bytes.saturating_sub(self.state_bytes);
+        Spare { memory_kib: (free >> 10) as u32, disk_is_tight: self.disk.is_tight }
+    }
+
     pub fn vitals(&self) -> Vitals {
         Vitals {
             wall_ms: self.now.wall_ms,
             disk_low: self.disk.is_low,
+            spare: self.spare(),
             has_lost_data: self.has_lost_data,
             catching_up: self.is_catching_up,
             stopping: self.handing_over || self.lacks_a_base,

@@ -22,7 +22,7 @@ pub(crate) fn network(host: &Host, shards: &Shards, losses: &Losses) -> NetworkV
     };
     NetworkView {
         network: host.network,
-        limits: charter.limits,
+        limits: roster.limits(charter),
         retention_ms: roster.retention_ms(),
         replicas: charter.replicas,
         roster_version: roster.version(),

@@ -5,6 +5,7 @@ use crate::host::Host;
 use crate::router::Shards;
 use crate::shard::Shard;
 use quorate_protocol::NodeId;
+use quorate_protocol::reply::NearLimit;
 use quorate_store::Health;
 
 /// Gauges. Each counts this node's replicas only.
@@ -38,6 +39,10 @@ pub struct Metrics {
     /// Decisions and proposals in memory, open or not.
     pub resident_items: usize,
     pub resident_epochs: usize,
+    /// What the replicas' states hold, and may.
+    pub state_bytes: u64,
+    pub state_budget_bytes: u64,
+    pub near_limits: Vec<NearLimit>,
     /// Answers that wait for the fleet to witness an epoch.
     pub held_at_gate: usize,
     /// Requests that wait for another node.
@@ -51,6 +56,14 @@ pub struct Metrics {
     pub network_shards: u32,
     /// The lowest number that its roster has not given out.
     pub next_node: NodeId,
+}
+
+/// In the shards led here, the nearest first.
+pub(crate) fn near_limits(shards: &Shards) -> Vec<NearLimit> {
+    let led = shards.values().filter(|shard| shard.leads());
+    let mut near = Vec::from_iter(led.flat_map(|shard| shard.state().near_limits()));
+    near.sort_by_key(|it| std::cmp::Reverse(it.used.saturating_mul(100) / it.limit.max(1)));
+    near
 }
 
 impl Metrics {
@@ -75,6 +88,9 @@ impl Metrics {
             open_items: sum(|shard| shard.state().open_items()),
             resident_items: sum(|shard| shard.state().resident_items()),
             resident_epochs: sum(|shard| shard.state().resident_epochs()),
+            state_bytes: host.state_bytes,
+            state_budget_bytes: host.settings.tuning.state_bytes,
+            near_limits: near_limits(shards),
             held_at_gate: sum(|shard| shard.held()),
             forwarded,
             unwritten_bytes: host.disk.store.unwritten_bytes(),

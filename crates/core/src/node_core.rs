@@ -97,6 +97,7 @@ impl Core {
             charter: charter.clone(),
             first_roster,
             verifier,
+            state_bytes: tuning.state_bytes,
             checkpoint_bytes: tuning.checkpoint_bytes,
             checkpoint_ms: tuning.checkpoint_ms,
             heal_after_ms: tuning.heal_after_ms,
@@ -121,6 +122,7 @@ impl Core {
                 returned: Vec::new(),
                 may_seal: true,
                 elections_won: 0,
+                state_bytes: 0,
                 outcomes: Default::default(),
                 handing_over: false,
                 lacks_a_base: false,
@@ -460,6 +462,7 @@ impl Core {
         repairs.tick(host, shards)?;
         self.housekeeping_at = (host.clock() + 1).next_multiple_of(HOUSEKEEPING_MS);
         host.disk.measure(host.clock(), host.settings.tuning.disk_reserve_bytes)?;
+        host.state_bytes = shards.values().map(|shard| shard.state().bytes()).sum();
         host.disk.store.set_retention(host.witness.roster().retention_ms());
         let is_copying = |shard: &&Shard| {
             shard.leads() && shard.raft().membership().is_some_and(|it| !it.learners.is_empty())
@@ -515,6 +518,7 @@ impl Core {
             self.relay_pace.next_deadline(),
             self.host.witness.next_deadline(),
             self.router.next_deadline(now),
+            self.fleet.next_deadline(),
         ];
         let due = self.shards.values().map(Shard::next_deadline).chain(timers).min();
         (due.filter(|_| !self.has_input).unwrap_or(now) * 1000).min(self.beat.next_deadline())

@@ -32,6 +32,8 @@ pub struct Tuning {
     pub checkpoint_ms: u64,
     /// With less free space than this, the node wants no new decisions.
     pub disk_reserve_bytes: u64,
+    /// Memory for the states of all the node's shards.
+    pub state_bytes: u64,
     /// How long a replica may be silent before it is replaced. Each shard adds up to as much again.
     pub heal_after_ms: u64,
     pub consensus: quorate_consensus::Limits,
@@ -48,6 +50,7 @@ impl Default for Tuning {
             checkpoint_bytes: 2 << 20,
             checkpoint_ms: 30_000,
             disk_reserve_bytes: 256 << 20,
+            state_bytes: 1 << 30,
             heal_after_ms: 60_000,
             consensus: quorate_consensus::Limits { entry_bytes: 15 << 20, ..Default::default() },
             spare_log_bytes: 256 << 20,

@@ -157,7 +157,7 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
         contacts: others.into_iter().collect(),
         stand_ins: Arc::new(config.stand_ins.as_deref().map_or(Ok(<_>::default()), read_json)?),
         seed: rand::random(),
-        tuning: tuning(config, args)?,
+        tuning: Tuning { state_bytes: budget.for_states(), ..tuning(config, args)? },
     };
     let peers =
         transport::Settings { id, key, network, contacts, dial: config.dial.clone(), known };

@@ -29,6 +29,10 @@ impl Budget {
         config.limits.unwrap_or_default().within(self.bytes / 2)
     }
 
+    pub fn for_states(self) -> u64 {
+        self.bytes / 4
+    }
+
     pub fn for_verifier(self, wanted: usize) -> usize {
         wanted.min((self.bytes / 16) as usize)
     }

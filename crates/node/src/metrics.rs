@@ -42,6 +42,11 @@ pub fn collect(
             Metric::new("quorate_outcomes_total", help, count as f64).labelled("outcome", outcome)
         },
     ));
+    samples.extend(report.replica.iter().flat_map(|it| &it.metrics.near_limits).map(|near| {
+        let help = "The part of a limit that a holder has lately used, if that is 0.8 or more.";
+        Metric::new("quorate_limit_used_ratio", help, near.used as f64 / near.limit.max(1) as f64)
+            .labelled("limit", format!("{} of {}", near.name, near.whose))
+    }));
     samples.extend(of_traffic(traffic));
     samples.extend(report.replica.iter().flat_map(|sample| of_replica(&sample.metrics)));
     samples
@@ -71,6 +76,8 @@ fn of_replica(it: &Metrics) -> Vec<Metric> {
         open_items = it.open_items, "Decisions and proposals that are open.";
         resident_items = it.resident_items, "Decisions and proposals in memory, open or not.";
         resident_epochs = it.resident_epochs, "Epochs that the replicas hold in memory.";
+        state_bytes = it.state_bytes, "Memory that the replicas' states hold.";
+        state_budget_bytes = it.state_budget_bytes, "Their part of the node's memory.";
         held_at_gate = it.held_at_gate, "Answers that wait for the fleet to witness an epoch.";
         forwarded_requests = it.forwarded, "Requests that wait for another node.";
         unwritten_bytes = it.unwritten_bytes, "Bytes of the log that wait for the disk.";

@@ -89,12 +89,8 @@ impl Refusal {
         Self::OrderRefused { reason: reason.to_string() }
     }
 
-    pub fn limit(name: &str, limit: impl Into<u64>) -> Self {
-        Self::limit_of(name, limit, "this committee or its shard")
-    }
-
     /// `whose` names who has used it up, such as "committee `vault`".
-    pub fn limit_of(name: &str, limit: impl Into<u64>, whose: impl ToString) -> Self {
+    pub fn limit(name: &str, limit: impl Into<u64>, whose: impl ToString) -> Self {
         Self::LimitReached { name: name.into(), limit: limit.into(), whose: whose.to_string() }
     }
 

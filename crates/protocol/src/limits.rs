@@ -1,6 +1,7 @@
 //! Every ceiling on what a client may ask for.
 
 use crate::Millis;
+use crate::canonical::Canonical;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +26,7 @@ pub const MIN_RETENTION_MS: Millis = 1000;
 /// The longest life of a decision in an epoch that does not choose one.
 pub const DEFAULT_MAX_LIFE_MS: Millis = 7 * DAY_MS;
 
-/// The ceilings that a network chooses when it is founded.
+/// The ceilings that a network chooses when it is founded, and that its fleet committee can change.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -35,12 +36,31 @@ pub struct Limits {
     pub open_per_member: u32,
     /// Proposals that one member may hold against one epoch.
     pub proposals_per_member: u32,
-    /// Decisions that a shard keeps in memory: open ones, and ended ones that could still be resubmitted.
+    /// Decisions that a shard keeps in memory: open ones, and ended ones that could still be
+    /// resubmitted for long. Its committees share this, and the largest is refused first.
     pub decisions_per_shard: u32,
     /// Committees founded on one shard in a minute.
     pub foundings_per_min: u32,
     /// Rotations of one committee in a minute.
     pub rotations_per_min: u32,
+}
+
+impl Limits {
+    /// Each with its name, in the order in which they are signed.
+    pub fn named(&self) -> [(&'static str, u64); 6] {
+        [
+            ("max_life_ms", self.max_life_ms),
+            ("open_per_member", self.open_per_member.into()),
+            ("proposals_per_member", self.proposals_per_member.into()),
+            ("decisions_per_shard", self.decisions_per_shard.into()),
+            ("foundings_per_min", self.foundings_per_min.into()),
+            ("rotations_per_min", self.rotations_per_min.into()),
+        ]
+    }
+
+    pub(crate) fn write(&self, to: Canonical) -> Canonical {
+        self.named().into_iter().fold(to, |to, (_, value)| to.number(value))
+    }
 }
 
 impl Default for Limits {

@@ -279,6 +279,19 @@ pub struct NodeReport {
     /// Damaged records that await repair.
     pub damaged: u32,
     pub replicas: Vec<ReplicaReport>,
+    /// In the shards that it leads, the nearest first. Only the first few are given.
+    #[serde(default)]
+    pub near_limits: Vec<NearLimit>,
+}
+
+/// A committee, or a member of it, that has lately used four fifths or more of a limit.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct NearLimit {
+    pub name: String,
+    pub committee: Name,
+    pub whose: String,
+    pub used: u64,
+    pub limit: u64,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

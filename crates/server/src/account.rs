@@ -108,16 +108,18 @@ impl Account {
         const SECOND: Duration = Duration::from_secs(1);
         const DAY: Duration = Duration::from_secs(24 * 60 * 60);
         let rates = || self.rates.lock().expect("no holder of this lock panics");
-        if request.is_governance() {
+        let founds = match request {
+            Request::Prove(chain) => chain.links.first().is_some_and(|it| it.epoch().number() == 1),
+            other => matches!(other, Request::Found(_)),
+        };
+        if request.is_governance() && !founds {
             let fits = |most| rates().governance.take(most, SECOND);
             return self.within("requests_per_s", quota.requests_per_s, fits);
         }
         self.check_memory(quota, 0)?;
         let fits = |most| rates().requests.take(most, SECOND);
         self.within("requests_per_s", quota.requests_per_s, fits)?;
-        let foundings = quota
-            .foundings_per_day
-            .filter(|_| matches!(request, Request::Found(_) | Request::Prove(_)));
+        let foundings = quota.foundings_per_day.filter(|_| founds);
         self.within("foundings_per_day", foundings, |most| rates().foundings.take(most, DAY))
     }
 
@@ -139,7 +141,7 @@ impl Account {
     ) -> Result<(), Refusal> {
         let Some(limit) = limit.filter(|limit| !fits(*limit)) else { return Ok(()) };
         self.over_quota.fetch_add(1, Relaxed);
-        Err(Refusal::limit_of(name, limit.get(), self))
+        Err(Refusal::limit(name, limit.get(), self))
     }
 }
 

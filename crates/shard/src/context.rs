@@ -1,7 +1,7 @@
 //! What a replica is told of its node: settings that never change, and how things stand right now.
 
-use crate::Peers;
-use crate::state::ShardState;
+use crate::state::{Room, ShardState};
+use crate::{Peers, Spare};
 use quorate_crypto::{BulkVerifier, SecretKey};
 use quorate_protocol::fleet::{Charter, Roster};
 use quorate_protocol::{Millis, NodeId, ShardId};
@@ -20,6 +20,8 @@ pub struct Settings {
     pub first_roster: Arc<Roster>,
     /// Checks the signatures of rotations.
     pub verifier: Arc<BulkVerifier>,
+    /// Memory for the states of all the node's shards.
+    pub state_bytes: u64,
     /// The least that a shard logs between two checkpoints.
     pub checkpoint_bytes: u64,
     /// The longest that ended items wait for a checkpoint to move them out of memory.
@@ -71,6 +73,8 @@ pub struct Context<'a> {
     pub written_off: &'a BTreeSet<NodeId>,
     /// Its disk is nearly full.
     pub disk_is_low: bool,
+    /// See [`Spare`].
+    pub spare: Spare,
     /// It is about to stop, as planned.
     pub is_handing_over: bool,
     /// A base is damaged that no peer has. Only another leader can refill a follower then.
@@ -95,6 +99,27 @@ impl Context<'_> {
 
     pub(crate) fn admits_loss(&self, node: NodeId) -> bool {
         if node == self.id() { self.has_lost_data } else { self.peers.has_lost_data(node) }
+    }
+
+    /// What the nodes of these voters have left.
+    pub(crate) fn room(&self, voters: impl ExactSizeIterator<Item = NodeId> + Clone) -> Room {
+        let spare = |node| {
+            if node == self.id() { Some(self.spare) } else { self.peers.spare(self.clock(), node) }
+        };
+        let least_kib = voters.clone().filter_map(spare).map(|it| it.memory_kib).min();
+        let charter = &self.settings.charter;
+        let hosted = (charter.shards * charter.replicas).div_ceil(self.roster.nodes().len() as u32);
+        // So many that no quorum is without one.
+        let too_many = voters.len().saturating_sub(1) / 2;
+        Room {
+            free_bytes: u64::from(least_kib.unwrap_or(self.spare.memory_kib)) << 10,
+            share_bytes: self.settings.state_bytes / u64::from(hosted),
+            disk_tight: voters
+                .clone()
+                .filter(|it| spare(*it).is_some_and(|it| it.disk_is_tight))
+                .nth(too_many),
+            disk_low: voters.filter(|node| self.has_low_disk(*node)).nth(too_many),
+        }
     }
 
     pub(crate) fn has_low_disk(&self, node: NodeId) -> bool {

@@ -48,6 +48,6 @@ pub use fault::Fault;
 pub use group::Group;
 pub use leader::{Read, ReadDone, Witnessing};
 pub use output::{Effect, Output};
-pub use peers::{Peers, Vitals};
+pub use peers::{Peers, Spare, Vitals};
 pub use pending::{Caller, Origin, Pending, Ticket};
 pub use replica::Replica;

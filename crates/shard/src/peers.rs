@@ -17,12 +17,23 @@ pub struct Vitals {
     pub wall_ms: Millis,
     /// Its disk is nearly full.
     pub disk_low: bool,
+    /// See [`Spare`].
+    pub spare: Spare,
     /// It has once lost its whole disk, and knows it.
     pub has_lost_data: bool,
     /// It wants to lead nothing.
     pub stopping: bool,
     /// Some of its replicas are far behind, so its disk and its loop are busy.
     pub catching_up: bool,
+}
+
+/// What a node has left for its shards.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Spare {
+    /// Of the memory for their states.
+    pub memory_kib: u32,
+    /// Its disk has less than twice its reserve.
+    pub disk_is_tight: bool,
 }
 
 /// The node keeps this, and shows it to its replicas. Times are by the monotonic clock.
@@ -67,6 +78,12 @@ impl Peers {
     /// Whether it said that its disk is nearly full.
     pub fn disk_is_low(&self, node: NodeId) -> bool {
         self.heard.get(&node).is_some_and(|heard| heard.vitals.disk_low)
+    }
+
+    /// Nothing, unless the node is alive.
+    pub(crate) fn spare(&self, now: u64, node: NodeId) -> Option<Spare> {
+        let heard = self.heard.get(&node).filter(|heard| now <= heard.at + DOWN_FOR_MS);
+        heard.map(|heard| heard.vitals.spare)
     }
 
     pub(crate) fn has_lost_data(&self, node: NodeId) -> bool {

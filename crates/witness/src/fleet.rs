@@ -179,7 +179,7 @@ impl Fleet {
                     *kept = Placement { lineage, voters: replicas.clone(), ..Placement::default() };
                 }
             }
-            Order::ChangeRoster { .. } | Order::SetRetention { .. } => {}
+            Order::ChangeRoster { .. } | Order::SetRetention { .. } | Order::SetLimits { .. } => {}
         }
         self.orders.insert(id_of(&signed), signed);
     }

@@ -171,7 +171,8 @@ structs! {
         shard, sure, leads, serving, term, applied, waiting_for, roster_version, moving,
         entries_to_copy
     }
-    NodeReport { node, version, disk_low, witness_sure, lacks, damaged, replicas }
+    NodeReport { node, version, disk_low, witness_sure, lacks, damaged, replicas, near_limits }
+    NearLimit { name, committee, whose, used, limit }
     FeedQuery { shard, selection, after, from_now, wait_ms }
     Selection { committee, prefix, proofs }
     Outcomes { shard, gap, endings, bookmark, newest }
@@ -210,6 +211,7 @@ oneofs! {
         WriteOff { nodes }
         Rebuild { shard, lineage, replicas }
         SetRetention { from_version, retention_ms }
+        SetLimits { from_version, limits }
     }
     Reply in reply {
         Voted, Opened, Committee, Decision, Proposal, Chain, Certificate, Items, Events, Committees,

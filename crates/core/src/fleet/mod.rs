@@ -17,12 +17,21 @@ use quorate_protocol::{
 };
 use quorate_witness::{MAX_STATUS_BYTES, Token};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 pub(crate) use orders::Losses;
 
 /// Requests that wait for the witnesses.
 const MAX_WAITING: usize = 20_000;
+
+/// Holders near a limit that a node names in its status. Each takes under 300 bytes.
+const MOST_NEAR_LIMITS: usize = 4;
+
+/// Pages are read among the node's other work, so only this many seats' worth in a millisecond.
+const PAGE_SEATS_PER_MS: usize = 500;
+
+type Page = (Caller, Verified, Arc<[(ShardId, Option<Head>)]>);
 
 /// What a node tells a survey.
 #[derive(Serialize, Deserialize)]
@@ -42,6 +51,9 @@ pub(crate) struct Fleet {
     to_survey: Vec<Pending>,
     to_show_history: Vec<Caller>,
     asked: BTreeMap<Token, Vec<Pending>>,
+    /// Pages that the fleet has vouched for, and the time at which the next may be read.
+    pages: VecDeque<Page>,
+    next_page_at: u64,
     waiting: usize,
     surveying: Option<Token>,
     losses: Losses,
@@ -67,7 +79,7 @@ impl Fleet {
                 let reason = format!("node {} is not in the roster", host.id());
                 return host.reply(pending.caller, Err(Unknown::Disconnected { reason }.into()));
             }
-            _ if self.waiting >= MAX_WAITING => {
+            _ if self.waiting + self.pages.len() >= MAX_WAITING => {
                 return host.reply(pending.caller, Err(Unknown::Busy.into()));
             }
             Request::Fleet | Request::Order(_) => &mut self.to_survey,
@@ -83,6 +95,7 @@ impl Fleet {
             let answer = or_busy(history)?;
             self.to_show_history.drain(..).for_each(|to| host.reply(to, answer.clone()));
         }
+        self.read_pages(host)?;
         self.lookout.advance(host);
         for (shard, group) in std::mem::take(&mut self.to_refresh) {
             let shards = shard
@@ -92,6 +105,26 @@ impl Fleet {
         if !self.to_survey.is_empty() && self.surveying.is_none() {
             let token = *self.surveying.insert(host.witness.survey(host.clock()));
             self.asked.insert(token, std::mem::take(&mut self.to_survey));
+        }
+        Ok(())
+    }
+
+    pub fn next_deadline(&self) -> u64 {
+        if self.pages.is_empty() { u64::MAX } else { self.next_page_at }
+    }
+
+    fn read_pages(&mut self, host: &mut Host) -> Result<(), Stop> {
+        let (now, mut seats) = (host.clock(), 0);
+        while now >= self.next_page_at
+            && let Some((caller, request, heads)) = self.pages.pop_front()
+        {
+            let answer = match now < caller.until {
+                true => or_busy(reads::answer(host, &request, &heads))?,
+                false => Err(Unknown::Busy.into()),
+            };
+            seats += reads::seats_in(&answer);
+            self.next_page_at = now + (seats / PAGE_SEATS_PER_MS) as u64;
+            host.reply(caller, answer);
         }
         Ok(())
     }
@@ -108,11 +141,16 @@ impl Fleet {
         token: Token,
         heads: &[(ShardId, Option<Head>)],
     ) -> Result<(), Stop> {
+        let shared = Arc::from(heads);
         for (caller, request) in self.take(token) {
-            let answer = or_busy(reads::answer(host, &request, heads))?;
-            host.reply(caller, answer);
+            if let Request::Committee { .. } = *request {
+                let answer = or_busy(reads::answer(host, &request, heads))?;
+                host.reply(caller, answer);
+            } else {
+                self.pages.push_back((caller, request, Arc::clone(&shared)));
+            }
         }
-        Ok(())
+        self.read_pages(host)
     }
 
     pub fn handle_surveyed(
@@ -145,7 +183,11 @@ impl Fleet {
                     .map(|node| node.id)
                     .filter(|id| !statuses.contains_key(id))
                     .collect();
-                let reports = statuses.values().map(|status| status.report.clone()).collect();
+                let mut reports =
+                    Vec::from_iter(statuses.values().map(|status| status.report.clone()));
+                for report in &mut reports {
+                    report.near_limits.retain(|it| request.scope().covers(&it.committee));
+                }
                 let order_epoch = unless_damaged(orders::authority(host, &statuses))?.flatten();
                 Ok(Reply::Fleet(Box::new(FleetView { network, reports, down, order_epoch })))
             };
@@ -169,7 +211,10 @@ pub(crate) fn publish_status(host: &mut Host, shards: &Shards) -> Result<(), Sto
     let fleet_epoch = unless_damaged(held.map_err(Stop::from))?.map(|held| held.unwrap_or(1));
     // A replica's report is under 64 bytes, and the two lists of shards take up to 4 bytes a shard.
     // So this leaves out nothing below 750 shards on a node.
-    let room = MAX_STATUS_BYTES - 4 * host.settings.charter.shards as usize;
+    let mut near_limits = crate::metrics::near_limits(shards);
+    near_limits.truncate(MOST_NEAR_LIMITS);
+    let room =
+        MAX_STATUS_BYTES - 300 * near_limits.len() - 4 * host.settings.charter.shards as usize;
     let replicas = shards
         .values()
         .filter(|shard| shard.is_member(host.id()))
@@ -184,6 +229,7 @@ pub(crate) fn publish_status(host: &mut Host, shards: &Shards) -> Result<(), Sto
         lacks: readiness::lacks(host, shards),
         damaged: host.health().damaged,
         replicas,
+        near_limits,
     };
     let stuck = shards
         .iter()

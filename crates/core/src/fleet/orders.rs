@@ -134,7 +134,7 @@ fn check_truth(
                 Ok(())
             }
         }
-        Order::ChangeRoster { .. } | Order::SetRetention { .. } => {
+        Order::ChangeRoster { .. } | Order::SetRetention { .. } | Order::SetLimits { .. } => {
             refuse("a roster change is not detached".into())
         }
     }

@@ -8,14 +8,15 @@ use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::proof::Chain;
 use quorate_protocol::reply::{CommitteeView, Committees};
 use quorate_protocol::{
-    Answer, Link, MAX_PAGE_SEATS, Name, Refusal, Reply, Request, ShardId, Unknown,
+    Answer, Link, MAX_PAGE_SEATS, Name, Prefixes, Refusal, Reply, Request, ShardId, Unknown,
+    Verified,
 };
 use quorate_witness::View;
 use std::sync::Arc;
 
 pub(super) fn answer(
     host: &Host,
-    request: &Request,
+    request: &Verified,
     heads: &[(ShardId, Option<Head>)],
 ) -> Result<Answer, Stop> {
     let (mut views, mut unreachable) = (Vec::new(), Vec::new());
@@ -29,11 +30,12 @@ pub(super) fn answer(
     let Some(view) = views.first() else {
         return Ok(Err(Unknown::WaitingForWitnesses { shard: heads[0].0 }.into()));
     };
-    if let Request::Committees { key, after, limit } = request {
+    if let Request::Committees { key, after, limit } = &**request {
         return Ok(Ok(Reply::Committees(Box::new(list(
             &views,
             unreachable,
             key.as_ref(),
+            request.scope(),
             *after,
             *limit,
         )?))));
@@ -50,7 +52,7 @@ pub(super) fn answer(
             Refusal::NoSuchCommittee.into()
         }));
     };
-    let Request::Chain { from, limit, times, .. } = *request else {
+    let Request::Chain { from, limit, times, .. } = **request else {
         return Ok(Ok(Reply::Committee(CommitteeView { epoch, generation: view.generation() })));
     };
     let first = from.max(1);
@@ -60,6 +62,21 @@ pub(super) fn answer(
     let chain =
         Chain::page(first, limit, times, epoch.number(), link, |message| host.receipt(message));
     Ok(chain.map(|chain| Reply::Chain(Box::new(chain))))
+}
+
+/// What it cost to make, in members read.
+pub(super) fn seats_in(answer: &Answer) -> usize {
+    const FIXED: usize = 32;
+    FIXED
+        + match answer {
+            Ok(Reply::Committees(page)) => {
+                page.epochs.iter().map(|it| 8 + it.members().len()).sum()
+            }
+            Ok(Reply::Chain(chain)) => {
+                chain.links.iter().map(|it| 8 + 2 * it.epoch().members().len()).sum()
+            }
+            _ => 0,
+        }
 }
 
 /// This needs no majority: it proves itself, and a short one only leaves newer keys unknown.
@@ -93,6 +110,7 @@ fn list(
     views: &[View<'_>],
     unreachable: Vec<ShardId>,
     key: Option<&PublicKey>,
+    scope: &Prefixes,
     after: Option<Name>,
     limit: u32,
 ) -> Result<Committees, Stop> {
@@ -102,7 +120,11 @@ fn list(
             Some(key) => view.committees_with(key)?.into_iter().map(|(name, _)| name).collect(),
             None => view.committees().collect(),
         };
-        names.extend(held.into_iter().filter(|name| Some(*name) > after).map(|name| (name, view)));
+        names.extend(
+            held.into_iter()
+                .filter(|name| Some(*name) > after && scope.covers(name))
+                .map(|name| (name, view)),
+        );
     }
     names.sort_unstable_by_key(|(name, _)| *name);
     let (mut page, mut seats) = (Committees { epochs: Vec::new(), next: None, unreachable }, 0);

@@ -58,24 +58,11 @@ impl Charter {
     }
 
     pub fn network(&self) -> Hash {
-        let Limits {
-            max_life_ms,
-            open_per_member,
-            proposals_per_member,
-            decisions_per_shard,
-            foundings_per_min,
-            rotations_per_min,
-        } = self.limits;
         let head = Canonical::new("quorate/1/charter")
             .raw(&self.nonce.0)
             .number(self.shards)
-            .number(self.replicas)
-            .number(max_life_ms)
-            .number(open_per_member)
-            .number(proposals_per_member)
-            .number(decisions_per_shard)
-            .number(foundings_per_min)
-            .number(rotations_per_min);
+            .number(self.replicas);
+        let head = self.limits.write(head);
         let body = self.fleet.write(head).list(&self.nodes, |to, node| node.write(to));
         self.retention_ms.into_iter().fold(body, Canonical::number).hash()
     }

@@ -1,9 +1,9 @@
 //! What the fleet committee can tell the fleet.
 
-use super::roster::check_retention;
+use super::roster::{check_limits, check_retention};
 use super::{FleetError, MAX_NODES, Node};
 use crate::canonical::Canonical;
-use crate::{Endorsement, Epoch, Millis, NodeId, Refusal, ShardId};
+use crate::{Endorsement, Epoch, Limits, Millis, NodeId, Refusal, ShardId};
 use quorate_crypto::Hash;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ pub enum Order {
     /// Makes the next version of the roster, with the same nodes and this retention. With none,
     /// ended items are kept for ever.
     SetRetention { from_version: u64, retention_ms: Option<Millis> },
+    /// Makes the next version of the roster, with the same nodes and these limits.
+    SetLimits { from_version: u64, limits: Limits },
 }
 
 impl Order {
@@ -32,9 +34,9 @@ impl Order {
     /// The version of the roster that this order changes, unless it is detached.
     pub fn roster_version(&self) -> Option<u64> {
         match *self {
-            Self::ChangeRoster { from_version, .. } | Self::SetRetention { from_version, .. } => {
-                Some(from_version)
-            }
+            Self::ChangeRoster { from_version, .. }
+            | Self::SetRetention { from_version, .. }
+            | Self::SetLimits { from_version, .. } => Some(from_version),
             Self::WriteOff { .. } | Self::Rebuild { .. } => None,
         }
     }
@@ -44,6 +46,7 @@ impl Order {
             Self::ChangeRoster { put, remove, .. } => put.len() + remove.len(),
             Self::WriteOff { nodes } | Self::Rebuild { replicas: nodes, .. } => nodes.len(),
             Self::SetRetention { retention_ms, .. } => return check_retention(*retention_ms),
+            Self::SetLimits { limits, .. } => return check_limits(limits),
         };
         if (1..=MAX_NODES).contains(&named) { Ok(()) } else { Err(FleetError::OrderSize) }
     }
@@ -66,6 +69,9 @@ impl Order {
             }
             Self::SetRetention { from_version, retention_ms } => {
                 to.number(4u8).number(*from_version).number(retention_ms.unwrap_or(0))
+            }
+            Self::SetLimits { from_version, limits } => {
+                limits.write(to.number(5u8).number(*from_version))
             }
         }
     }

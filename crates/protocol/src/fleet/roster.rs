@@ -3,7 +3,7 @@
 use super::plan::Plan;
 use super::{Charter, Order};
 use crate::canonical::Canonical;
-use crate::{EpochError, MAX_EXACT_NUMBER, MIN_RETENTION_MS, Millis, NodeId, ShardId};
+use crate::{EpochError, Limits, MAX_EXACT_NUMBER, MIN_RETENTION_MS, Millis, NodeId, ShardId};
 use quorate_crypto::{Algorithm, Hash, PublicKey};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -80,11 +80,24 @@ pub enum FleetError {
     Committee(#[from] EpochError),
     #[error("a retention is from {MIN_RETENTION_MS} to {MAX_EXACT_NUMBER} ms, not {0}")]
     Retention(Millis),
+    #[error("the limit `{name}` must be from {least} to {MAX_EXACT_NUMBER}")]
+    Limit { name: &'static str, least: u64 },
 }
 
 pub(super) fn check_retention(retention_ms: Option<Millis>) -> Result<(), FleetError> {
     let wrong = retention_ms.filter(|ms| !(MIN_RETENTION_MS..=MAX_EXACT_NUMBER).contains(ms));
     wrong.map_or(Ok(()), |ms| Err(FleetError::Retention(ms)))
+}
+
+/// A limit of zero, or a life too short to vote in, would keep a member from being removed.
+pub(super) fn check_limits(limits: &Limits) -> Result<(), FleetError> {
+    limits.named().into_iter().try_for_each(|(name, value)| {
+        let least = if name == "max_life_ms" { 60_000 } else { 1 };
+        (least..=MAX_EXACT_NUMBER)
+            .contains(&value)
+            .then_some(())
+            .ok_or(FleetError::Limit { name, least })
+    })
 }
 
 /// A pure function of the charter and the orders since, so every node computes the same one.
@@ -98,6 +111,8 @@ pub struct Roster {
     pub(crate) replicas: u32,
     pub(crate) plan: Plan,
     pub(crate) retention_ms: Option<Millis>,
+    /// Absent until an order replaces the charter's.
+    pub(crate) limits: Option<Limits>,
 }
 
 impl Roster {
@@ -110,6 +125,7 @@ impl Roster {
             replicas: charter.replicas,
             plan,
             retention_ms: charter.retention_ms,
+            limits: None,
         };
         nothing.with_nodes(Vec::new(), charter.nodes.clone())
     }
@@ -126,6 +142,9 @@ impl Roster {
             }
             &Order::SetRetention { retention_ms, .. } => {
                 Ok(Self { changes, retention_ms, ..self.clone() })
+            }
+            &Order::SetLimits { limits, .. } => {
+                Ok(Self { changes, limits: Some(limits), ..self.clone() })
             }
             Order::WriteOff { .. } | Order::Rebuild { .. } => Ok(self.clone()),
         }
@@ -195,6 +214,10 @@ impl Roster {
     /// How long the network keeps ended items. With none, it keeps them for ever.
     pub fn retention_ms(&self) -> Option<Millis> {
         self.retention_ms
+    }
+
+    pub fn limits(&self, charter: &Charter) -> Limits {
+        self.limits.unwrap_or(charter.limits)
     }
 
     /// Names this version of the roster of `network`, and every order that led to it.

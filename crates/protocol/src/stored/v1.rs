@@ -25,6 +25,7 @@ layouts! {
     reply::Outcome => Outcome,
     fleet::Node => Node,
     fleet::Plan => Plan,
+    crate::Limits => Limits,
     fleet::Order => Order,
     fleet::SignedOrder => SignedOrder,
     fleet::RosterReceipt => RosterReceipt,
@@ -212,6 +213,12 @@ enum Order {
         from_version: u64,
         retention_ms: Option<u64>,
     },
+    /// Since version 2.
+    SetLimits {
+        from_version: u64,
+        #[serde(with = "V1")]
+        limits: crate::Limits,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -291,6 +298,19 @@ struct Roster {
     plan: fleet::Plan,
     #[serde(skip)]
     retention_ms: Option<u64>,
+    #[serde(skip)]
+    limits: Option<crate::Limits>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "crate::Limits")]
+struct Limits {
+    max_life_ms: u64,
+    open_per_member: u32,
+    proposals_per_member: u32,
+    decisions_per_shard: u32,
+    foundings_per_min: u32,
+    rotations_per_min: u32,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -51,4 +51,6 @@ struct Roster {
     #[serde(with = "V2")]
     plan: fleet::Plan,
     retention_ms: Option<u64>,
+    #[serde(with = "V2")]
+    limits: Option<crate::Limits>,
 }

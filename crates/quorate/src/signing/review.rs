@@ -107,6 +107,9 @@ pub fn order(order: &Order) -> String {
         Order::Rebuild { shard, lineage, replicas } => {
             format!("rebuild shard {shard} on {} (lineage {lineage})", numbered("node", replicas))
         }
+        Order::SetLimits { from_version, .. } => {
+            format!("set the limits, from roster version {from_version}")
+        }
         Order::SetRetention { from_version, retention_ms } => {
             let span = retention_ms.map_or("ever".into(), describe::life);
             format!("keep ended decisions for {span}, from roster version {from_version}")
@@ -134,6 +137,7 @@ fn consequences(order: &Order) -> String {
         Order::SetRetention { retention_ms: Some(_), .. } => {
             "Every node deletes what is older, with its signatures, for good.".into()
         }
+        Order::SetLimits { limits, .. } => table(limits.named().into_iter().map(|(name, it)| [name.into(), it.to_string()])),
         Order::SetRetention { .. } => "Nothing more is deleted.".into(),
     })
 }

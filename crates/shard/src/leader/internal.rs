@@ -60,6 +60,10 @@ impl InternalCommands {
             let lease_ms = LEASE_MS_PER_SHARD * u64::from(cx.settings.charter.shards);
             commands.push(Command::Mark { lease_ms });
         }
+        let limits = cx.roster.limits(&cx.settings.charter);
+        if limits != *state.limits() && is_roster_current(cx, shard) {
+            commands.push(Command::Limits(limits));
+        }
         let lived_ms = shard.lifetime.lived_since(state.age_ms());
         if let Some(retention_ms) = current_retention_ms(cx, shard)
             && lived_ms >= MAX_AGE_STEP_MS.min(retention_ms / PARTS_OF_RETENTION)
@@ -122,7 +126,9 @@ impl InternalCommands {
 /// The network's retention, unless this node may have an old one: a copy that was wiped starts
 /// from the charter's, which may be far shorter.
 fn current_retention_ms(cx: &Context<'_>, shard: &Replicated) -> Option<Millis> {
-    let is_current =
-        cx.roster_is_current && cx.roster.version() >= shard.state.ledger().roster_version();
-    cx.roster.retention_ms().filter(|_| is_current)
+    cx.roster.retention_ms().filter(|_| is_roster_current(cx, shard))
+}
+
+fn is_roster_current(cx: &Context<'_>, shard: &Replicated) -> bool {
+    cx.roster_is_current && cx.roster.version() >= shard.state.ledger().roster_version()
 }

@@ -19,6 +19,7 @@ mod queue;
 mod reads;
 mod rebalancer;
 mod service;
+mod turns;
 mod waiters;
 
 pub use reads::{Read, ReadDone};

@@ -1,36 +1,100 @@
 //! The requests that wait to be sealed.
+//!
+//! Votes, small opens and small reads are *light*, and go in the order they came. Any other is *heavy*:
+//! those take [`Turns`], and only [`HEAVY_WINDOW`] of their cost is behind barriers at once. So however
+//! many wait, a light request shares its sync and its step with a bounded amount of them.
 
+use super::turns::Turns;
+use crate::state::ShardState;
 use crate::{Context, Output, Pending};
-use quorate_protocol::fleet::Order;
-use quorate_protocol::{Request, Unknown};
+use foldhash::HashMap;
+use quorate_protocol::{Name, Request, Subject, Unknown};
 use std::collections::VecDeque;
 
-/// Past this, only governance is taken.
+/// Of each kind. Past it, the committee with most loses some.
 const MAX_QUEUED: usize = 50_000;
 /// An entry is closed at about this size.
 const FULL_ENTRY_BYTES: usize = 256 << 10;
+const LIGHT_PAYLOAD_BYTES: usize = 512;
+/// In the units of [`ShardState::cost`].
+const LIGHT_COST: usize = 4095;
+const HEAVY_WINDOW: usize = 512 << 10;
 
 #[derive(Default)]
-pub(super) struct Queue(VecDeque<Pending>);
+pub(super) struct Queue {
+    /// Heavy ones join these when their turn has come.
+    ready: VecDeque<Pending>,
+    /// Those whose cost only the state can tell.
+    unpriced: Vec<Pending>,
+    heavy: Turns<Pending>,
+    /// The cost of the heavy ones in `ready`, and of those behind barriers.
+    heavy_ready: usize,
+    heavy_sealed: usize,
+}
 
 impl Queue {
+    /// Whether there is nothing that could be sealed now.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.ready.is_empty()
+            && self.unpriced.is_empty()
+            && (self.heavy.is_empty() || !self.has_window())
+    }
+
+    pub fn has_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    fn has_window(&self) -> bool {
+        self.heavy_ready + self.heavy_sealed < HEAVY_WINDOW
     }
 
     pub fn push(&mut self, pending: Pending, out: &mut Output) {
-        if self.0.len() < MAX_QUEUED {
-            self.0.push_back(pending);
-        } else if pending.request.is_governance() && self.0.len() < 2 * MAX_QUEUED {
-            self.0.push_front(pending);
-        } else {
-            out.give_up(pending.caller, Unknown::Busy);
+        self.push_again(pending);
+        if self.ready.len() > MAX_QUEUED {
+            shed_largest(&mut self.ready, out);
+        } else if self.unpriced.len() > MAX_QUEUED {
+            let mut unpriced = std::mem::take(&mut self.unpriced).into();
+            shed_largest(&mut unpriced, out);
+            self.unpriced = unpriced.into();
         }
     }
 
     /// Takes back a request that was sealed and did not run.
     pub fn push_again(&mut self, pending: Pending) {
-        self.0.push_back(pending);
+        match &*pending.request {
+            Request::Vote(vote) if vote.subject == Subject::Decision => {
+                self.ready.push_back(pending)
+            }
+            Request::Open(open) if open.body.payload.0.len() <= LIGHT_PAYLOAD_BYTES => {
+                self.ready.push_back(pending)
+            }
+            _ => self.unpriced.push(pending),
+        }
+    }
+
+    /// Prices what has come, and lets in the heavy requests whose turn it is.
+    pub fn sort(&mut self, state: &ShardState, out: &mut Output) {
+        for pending in self.unpriced.drain(..) {
+            match state.cost(&pending.request) {
+                (..=LIGHT_COST, _) if !pending.request.is_write() => self.ready.push_back(pending),
+                (cost, payer) => self.heavy.push(payer, cost, pending),
+            }
+        }
+        while self.heavy.len() > MAX_QUEUED {
+            self.heavy
+                .shed(MAX_QUEUED / 8)
+                .into_iter()
+                .for_each(|it| out.give_up(it.caller, Unknown::Busy));
+        }
+        let mut due = Vec::new();
+        while self.has_window()
+            && let Some((cost, pending)) = self.heavy.pop()
+        {
+            self.heavy_ready += cost;
+            due.push(pending);
+        }
+        // They have waited their turn, and a backlog of votes must not hold up a rotation.
+        due.into_iter().rev().for_each(|pending| self.ready.push_front(pending));
     }
 
     /// The requests for the next entry.
@@ -38,28 +102,40 @@ impl Queue {
         let mut bytes = 0;
         let fits = |it: &&Pending| {
             let has_room = bytes < FULL_ENTRY_BYTES;
-            bytes += logged_bytes(&it.request);
+            bytes += light_bytes(&it.request);
             has_room
         };
-        self.0.range(..self.0.iter().take_while(fits).count()).map(|it| &*it.request)
+        self.ready.range(..self.ready.iter().take_while(fits).count()).map(|it| &*it.request)
     }
 
-    pub fn take(&mut self, count: usize) -> impl Iterator<Item = Pending> {
-        self.0.drain(..count)
+    /// Also returns the cost of the heavy ones, which [`Queue::release`] must be given.
+    pub fn take(&mut self, count: usize) -> (usize, impl Iterator<Item = Pending>) {
+        let cost = std::mem::take(&mut self.heavy_ready);
+        self.heavy_sealed += cost;
+        (cost, self.ready.drain(..count))
+    }
+
+    /// A barrier has passed.
+    pub fn release(&mut self, cost: usize) {
+        self.heavy_sealed -= cost;
     }
 
     pub fn drain(&mut self) -> impl Iterator<Item = Pending> {
-        self.0.drain(..)
+        let heavy = self.heavy.extract(|_| true);
+        self.ready.drain(..).chain(self.unpriced.drain(..)).chain(heavy)
     }
 
     pub fn refuse(&mut self, why: &Unknown, unwanted: impl Fn(&Pending) -> bool, out: &mut Output) {
-        self.0.retain(|pending| {
+        let mut keep = |pending: &Pending| {
             let refused = unwanted(pending);
             if refused {
                 out.give_up(pending.caller, why.clone());
             }
             !refused
-        });
+        };
+        self.ready.retain(&mut keep);
+        self.unpriced.retain(&mut keep);
+        self.heavy.extract(|pending| !keep(pending));
     }
 
     pub fn expire(&mut self, cx: &Context<'_>, out: &mut Output) {
@@ -67,25 +143,39 @@ impl Queue {
     }
 }
 
+/// Says `busy` to a quarter of the queue: the newest requests of the committees that have most.
+/// A committee's governance is counted apart from the rest of its requests.
+fn shed_largest(queue: &mut VecDeque<Pending>, out: &mut Output) {
+    let mut counts: HashMap<(bool, Option<Name>), usize> = HashMap::default();
+    let rank = |pending: &Pending| {
+        let count = counts
+            .entry((pending.request.is_governance(), pending.request.committee()))
+            .or_default();
+        *count += 1;
+        *count
+    };
+    let mut ranks = Vec::from_iter(queue.iter().map(rank).enumerate().map(|(at, rank)| (rank, at)));
+    let (mut at, in_order) = (0, ranks.clone());
+    let (_, &mut cut, _) = ranks.select_nth_unstable(queue.len() * 3 / 4);
+    queue.retain(|pending| {
+        let is_kept = in_order[at] < cut;
+        if !is_kept {
+            out.give_up(pending.caller, Unknown::Busy);
+        }
+        at += 1;
+        is_kept
+    });
+}
+
 pub(super) fn why_late(cx: &Context<'_>) -> Unknown {
     if cx.disk_is_low { Unknown::DiskFull { node: cx.id() } } else { Unknown::TimedOut }
 }
 
-/// Roughly what a request adds to an entry. A read is counted too, to bound the work of one barrier.
-fn logged_bytes(request: &Request) -> usize {
-    const SEAT_BYTES: usize = 220;
-    const NODE_BYTES: usize = 200;
+/// Roughly what a request adds to an entry, but for what the window bounds. A read is counted too,
+/// to bound the work of one barrier.
+fn light_bytes(request: &Request) -> usize {
     match request {
-        Request::Open(open) => 128 + open.body.payload.0.len(),
-        Request::Propose(proposal) => SEAT_BYTES * proposal.body.next.members().len(),
-        Request::Found(link) => SEAT_BYTES * link.epoch().members().len(),
-        Request::Prove(chain) => {
-            SEAT_BYTES * chain.links.iter().map(|it| it.epoch().members().len()).max().unwrap_or(0)
-        }
-        Request::Order(signed) => match &signed.order {
-            Order::ChangeRoster { put, .. } => NODE_BYTES * (put.len() + signed.approvals.len()),
-            _ => 0,
-        },
+        Request::Open(open) => 128 + open.body.payload.0.len().min(LIGHT_PAYLOAD_BYTES),
         _ => 70,
     }
 }

@@ -9,6 +9,7 @@ use super::gate::Gate;
 use super::internal::InternalCommands;
 use super::queue::{Queue, why_late};
 use super::reads::{Basis, ReadDone, Reads};
+use super::turns::Turns;
 use super::waiters::{Quiet, Waiters};
 use crate::replicated::{Barrier, Replicated};
 use crate::state::{Answering, Answers, Command, Draft, Gated, Prepared};
@@ -16,8 +17,12 @@ use crate::{Context, Fault, Output, Pending};
 use quorate_consensus::Index;
 use quorate_protocol::ledger::{Ballot, Head};
 use quorate_protocol::proof::Receipt;
-use quorate_protocol::{NodeId, Request, ShardId, Unknown};
+use quorate_protocol::{Request, ShardId, Unknown};
 use std::collections::VecDeque;
+
+/// In the units of [`crate::state::ShardState::cost`].
+const WOKEN_COST_PER_STEP: usize = 2 << 20;
+const LEAST_WOKEN_COST: usize = 512;
 
 pub(super) struct Service {
     ballot: Ballot,
@@ -25,6 +30,8 @@ pub(super) struct Service {
     sealed: VecDeque<Sealed>,
     reads: Reads,
     waiters: Waiters,
+    /// One event can wake any number, so they are answered in turns.
+    woken: Turns<(Pending, Quiet)>,
     gate: Gate,
     internal: InternalCommands,
     has_internal_due: bool,
@@ -34,6 +41,8 @@ pub(super) struct Service {
 
 struct Sealed {
     barrier: Barrier,
+    /// That of its heavy requests.
+    cost: usize,
     /// In the order of the entry's effects. One that has timed out leaves its place empty.
     votes: Vec<Option<Pending>>,
     opens: Vec<Option<Pending>>,
@@ -54,6 +63,7 @@ impl Service {
             sealed: VecDeque::new(),
             reads: Reads::default(),
             waiters: Waiters::new(&shard.state),
+            woken: Turns::default(),
             gate: Gate::new(witnessed),
             internal: InternalCommands::default(),
             has_internal_due: false,
@@ -70,7 +80,7 @@ impl Service {
     }
 
     pub fn next_deadline(&self) -> u64 {
-        self.wake_at
+        if self.woken.is_empty() { self.wake_at } else { 0 }
     }
 
     pub fn wants_to_seal(&self) -> bool {
@@ -114,14 +124,21 @@ impl Service {
         shard: &mut Replicated,
         out: &mut Output,
     ) -> Result<(), Fault> {
+        let room = shard
+            .raft
+            .membership()
+            .map(|it| cx.room(it.voters.iter().copied()))
+            .unwrap_or_default();
+        shard.state.set_room(room);
         self.release(cx, shard, out);
         self.reads.hand_out(shard, out);
         if !self.queue.is_empty()
-            && let Some(node) = short_of_room(cx, shard)
+            && let Some(node) = room.disk_low
         {
             let is_open = |it: &Pending| matches!(*it.request, Request::Open(_));
             self.queue.refuse(&Unknown::DiskFull { node }, is_open, out);
         }
+        self.queue.sort(&shard.state, out);
         while self.seal(cx, shard)? {}
         self.wake_at = self.internal.next_deadline(cx, shard, &self.gate);
         Ok(())
@@ -130,9 +147,19 @@ impl Service {
     /// Answers the waiters that have news, and the requests whose barrier has passed.
     fn release(&mut self, cx: &Context<'_>, shard: &Replicated, out: &mut Output) {
         for (pending, quiet) in self.waiters.wake(cx.clock(), &shard.state) {
+            let moved_on = quiet.move_on(&pending.request);
+            let (cost, payer) = shard.state.cost(moved_on.as_ref().unwrap_or(&pending.request));
+            self.woken.push(payer, cost.max(LEAST_WOKEN_COST), (pending, quiet));
+        }
+        let mut spent = 0;
+        while spent < WOKEN_COST_PER_STEP
+            && let Some((cost, (pending, quiet))) = self.woken.pop()
+        {
+            spent += cost;
             self.answer_from(cx, shard, pending, Some(quiet), out);
         }
         while let Some(sealed) = self.sealed.pop_front_if(|it| shard.has_passed(it.barrier)) {
+            self.queue.release(sealed.cost);
             sealed.into_requests().for_each(|pending| self.answer(cx, shard, pending, out));
         }
     }
@@ -153,11 +180,7 @@ impl Service {
         let moved_on = quiet.and_then(|quiet| quiet.move_on(&pending.request));
         let request = moved_on.as_ref().unwrap_or(&pending.request);
         let clocks = if pending.request.is_write() { shard.clocks(cx) } else { Default::default() };
-        let answering = match request {
-            Request::Outcomes(query) => shard.state.answer_feed(query, pending.request.scope()),
-            _ => shard.state.answer(request, clocks),
-        };
-        match answering {
+        match shard.state.answer(request, pending.request.scope(), clocks) {
             Answering::Done(gated)
                 if self.waiters.would_wait(cx.clock(), &pending, &gated.answer) =>
             {
@@ -211,8 +234,9 @@ impl Service {
             self.internal.logged(cx, index, has_mark);
         }
         let votes = Vec::with_capacity(prepared.len());
-        let mut sealed = Sealed { barrier, votes, opens: Vec::new(), others: Vec::new() };
-        for (pending, prepared) in self.queue.take(prepared.len()).zip(prepared) {
+        let (cost, taken) = self.queue.take(prepared.len());
+        let mut sealed = Sealed { barrier, cost, votes, opens: Vec::new(), others: Vec::new() };
+        for (pending, prepared) in taken.zip(prepared) {
             match prepared {
                 Prepared::Vote => sealed.votes.push(Some(pending)),
                 Prepared::Open => sealed.opens.push(Some(pending)),
@@ -220,7 +244,7 @@ impl Service {
             }
         }
         self.sealed.push_back(sealed);
-        Ok(!self.queue.is_empty())
+        Ok(self.queue.has_ready())
     }
 
     /// Gives up on the requests whose time is over.
@@ -245,12 +269,7 @@ impl Service {
         out.returned.extend(
             self.queue.drain().chain(self.reads.into_waiting()).chain(self.waiters.drain()),
         );
+        out.returned.extend(self.woken.extract(|_| true).into_iter().map(|(pending, _)| pending));
         self.gate.expire(shard, u64::MAX, out);
     }
-}
-
-/// A node whose disk is nearly full, if there are so many that no quorum has room.
-fn short_of_room(cx: &Context<'_>, shard: &Replicated) -> Option<NodeId> {
-    let voters = &shard.raft.membership()?.voters;
-    voters.iter().copied().filter(|node| cx.has_low_disk(*node)).nth((voters.len() - 1) / 2)
 }

@@ -7,8 +7,8 @@ use super::{Clocks, Lookup, Novelty, ProposalState, ShardState};
 use quorate_protocol::fleet::SignedOrder;
 use quorate_protocol::reply::{Change, CommitteeView, Opened};
 use quorate_protocol::{
-    Answer, Cursor, Epoch, Failure, Id, Millis, Name, Proposal, Refusal, Reply, Request, Signed,
-    Subject, Topic, Unknown, Vote,
+    Answer, Cursor, Epoch, Failure, Id, Millis, Name, Prefixes, Proposal, Refusal, Reply, Request,
+    Signed, Subject, Topic, Unknown, Vote,
 };
 use std::sync::Arc;
 
@@ -36,7 +36,8 @@ type Standing = Result<Option<Reply>, Failure>;
 
 impl ShardState {
     /// The caller must know that this state holds everything committed before the request arrived.
-    pub fn answer(&self, request: &Request, clocks: Clocks) -> Answering {
+    /// An inbox shows only the committees in `scope`.
+    pub fn answer(&self, request: &Request, scope: &Prefixes, clocks: Clocks) -> Answering {
         let now = self.no_earlier(clocks);
         let answering = match *request {
             Request::Vote(Vote { committee, subject: Subject::Decision, id, .. })
@@ -72,7 +73,8 @@ impl ShardState {
                 self.lookup(committee, search, self.reveals(Some(committee)))
             }
             Request::Pending { ref topic, after, limit } => {
-                Ok(self.done(request, self.pending(topic, Window { after, limit }).map(Some)))
+                Ok(self
+                    .done(request, self.pending(topic, scope, Window { after, limit }).map(Some)))
             }
             Request::History { committee, after, limit } => {
                 self.slot_of(committee).and_then(|slot| {
@@ -85,17 +87,19 @@ impl ShardState {
                 })
             }
             Request::Events { ref topic, after, .. } => {
-                Ok(Answering::Done(self.answer_events(topic, after)))
+                Ok(Answering::Done(self.answer_events(topic, scope, after)))
             }
-            Request::Outcomes(ref query) => {
-                Ok(self.answer_feed(query, &quorate_protocol::Prefixes::ALL))
-            }
+            Request::Outcomes(ref query) => Ok(self.answer_feed(query, scope)),
             Request::Notices(ref asked) => self.answer_subscription(asked),
             Request::Committees { .. } | Request::Network | Request::Fleet | Request::Roster => {
                 Err(Refusal::invalid("no shard answers this request"))
             }
         };
-        answering.unwrap_or_else(|refusal| self.done(request, Err(refusal.into())))
+        match answering {
+            Ok(Answering::NotYet) => self.done(request, self.check_share(request).map(|()| None)),
+            Ok(answering) => answering,
+            Err(refusal) => self.done(request, Err(refusal.into())),
+        }
     }
 
     /// An answer that reveals the live epoch of the request's committee.
@@ -166,8 +170,8 @@ impl ShardState {
     }
 
     /// What happened after the cursor.
-    pub fn answer_events(&self, topic: &Topic, after: Option<Cursor>) -> Gated {
-        let events = self.events(topic, after);
+    pub fn answer_events(&self, topic: &Topic, scope: &Prefixes, after: Option<Cursor>) -> Gated {
+        let events = self.events(topic, scope, after);
         let answer = events.map(|events| Reply::Events(Box::new(events))).map_err(Failure::from);
         self.gated(answer, self.reveals(topic.committee()))
     }

@@ -6,6 +6,7 @@
 
 use super::decision::Decision;
 use super::ids::IdIndex;
+use super::listing::Listing;
 use super::{Serial, Slot};
 use foldhash::HashMap;
 use quorate_protocol::Id;
@@ -38,8 +39,8 @@ pub(super) struct Arena {
 #[derive(Default)]
 struct Indexes {
     by_id: IdIndex<Place>,
-    /// By slot. A serial that has left stays until its list is full.
-    by_committee: Vec<Vec<Serial>>,
+    /// By slot.
+    by_committee: Vec<Listing>,
 }
 
 impl Arena {
@@ -98,7 +99,8 @@ impl Arena {
         let last = Place(self.decisions.len() as u32);
         self.point(removed.serial, Place::VACANT);
         let moved = self.decisions.get(place.0 as usize);
-        if let Some(Indexes { by_id, .. }) = &mut self.indexes {
+        if let Some(Indexes { by_id, by_committee }) = &mut self.indexes {
+            by_committee[removed.slot.0 as usize].remove(removed.serial, &removed.id);
             by_id.remove(&removed.id, place);
             moved.inspect(|moved| by_id.replace(&moved.id, last, place));
         }
@@ -131,7 +133,11 @@ impl Arena {
 
     pub fn set_indexed(&mut self, is_wanted: bool) {
         self.indexes = is_wanted.then(Indexes::default);
-        (0..self.decisions.len() as u32).for_each(|at| self.index(Place(at)));
+        if is_wanted {
+            for serial in self.serials_where(|_| true) {
+                self.index(self.find(serial).expect("it was just listed"));
+            }
+        }
     }
 
     fn index(&mut self, place: Place) {
@@ -139,14 +145,10 @@ impl Arena {
         let Decision { id, slot, serial, .. } = &self.decisions[place.0 as usize];
         by_id.insert(id, place);
         let (at, serial) = (slot.0 as usize, *serial);
-        by_committee.resize_with(by_committee.len().max(at + 1), Vec::new);
-        let mut serials = std::mem::take(&mut by_committee[at]);
-        if serials.len() == serials.capacity() {
-            serials.retain(|serial| self.find(*serial).is_some());
-            serials.reserve(serials.len());
-        }
-        serials.push(serial);
-        self.indexes.as_mut().expect("it was just used").by_committee[at] = serials;
+        by_committee.resize_with(by_committee.len().max(at + 1), Listing::default);
+        let mut listing = std::mem::take(&mut by_committee[at]);
+        listing.push(serial, |serial| Some(&self[self.find(serial)?].id));
+        self.indexes.as_mut().expect("it was just used").by_committee[at] = listing;
     }
 
     fn indexes(&self) -> &Indexes {
@@ -162,9 +164,28 @@ impl Arena {
         self.indexes().by_id.candidates(id).next()
     }
 
-    pub fn of_committee(&self, slot: Slot) -> impl Iterator<Item = &Decision> {
-        let serials = self.indexes().by_committee.get(slot.0 as usize).into_iter().flatten();
-        serials.filter_map(|serial| Some(&self[self.find(*serial)?]))
+    /// In no order, a committee's decisions that come after `after` in its list, and perhaps some
+    /// before. If it has more than `most`, also the last id up to which none is left out.
+    pub fn of_committee(
+        &self,
+        slot: Slot,
+        after: Option<&Id>,
+        most: usize,
+    ) -> (Vec<&Decision>, Option<Id>) {
+        let Some(listing) = self.indexes().by_committee.get(slot.0 as usize) else {
+            return Default::default();
+        };
+        let decision = |serial| Some(&self[self.find(serial)?]);
+        let mut sorted = listing.sorted_after(after).filter_map(decision);
+        let mut found = Vec::from_iter(sorted.by_ref().take(most));
+        let horizon = sorted.next().and(found.last()).map(|last| last.id);
+        found.extend(listing.unsorted().iter().copied().filter_map(decision));
+        (found, horizon)
+    }
+
+    /// How many decisions a page of this committee must look at, besides those that it shows.
+    pub fn cost_of_listing(&self, slot: Slot) -> usize {
+        self.indexes().by_committee.get(slot.0 as usize).map_or(0, |it| it.unsorted().len())
     }
 }
 
@@ -230,7 +251,9 @@ mod tests {
         }
         assert!(!arena.stragglers.is_empty() && arena.len() == plain.len());
         assert!(plain.iter().all(|it| arena.by_id(&decision(*it).id).unwrap().serial == *it));
-        let listed = (0..7).flat_map(|slot| arena.of_committee(Slot(slot))).map(|it| it.serial);
+        let listed = (0..7)
+            .flat_map(|slot| arena.of_committee(Slot(slot), None, usize::MAX).0)
+            .map(|it| it.serial);
         assert_eq!(BTreeSet::from_iter(listed), plain);
     }
 }

@@ -10,6 +10,7 @@ use super::ended::{Block, Ended};
 use super::ids::Spent;
 use super::lookup::Item;
 use super::retention::Horizon;
+use super::seating::Seating;
 use super::stored::{Image, Row};
 use super::{LogIndex, OutcomeNumber, ProposalState, Saved, Serial, ShardState, Slot};
 use quorate_protocol::Id;
@@ -105,11 +106,15 @@ impl ShardState {
         let leaving = Vec::from_iter(self.saved.proposals.iter().filter(may_leave).map(|it| *it.0));
         let retire = |serial| {
             let proposal = self.saved.proposals.remove(&serial).expect("it was just found");
-            self.committee_mut(proposal.slot).rivals.retain(|rival| *rival != serial);
             self.proposal_serials.remove(&proposal.id);
             Item::Proposal(Box::new(proposal))
         };
-        leaving.into_iter().map(retire).collect()
+        let retired = Vec::from_iter(leaving.into_iter().map(retire));
+        let Saved { committees, proposals, .. } = &mut self.saved;
+        committees
+            .iter_mut()
+            .for_each(|it| it.rivals.retain(|rival| proposals.contains_key(rival)));
+        retired
     }
 
     /// `before` is the last outcome that earlier checkpoints archived.
@@ -122,6 +127,10 @@ impl ShardState {
         (0..self.saved.committees.len() as u32).for_each(|at| self.free_unheld_epochs(Slot(at)));
         self.events.forget_unused_epochs(self.saved.events);
         self.decisions.shrink();
+        self.count_usage_afresh();
+        if self.seating.is_stale() {
+            self.seating = Seating::of_all(&self.saved.committees);
+        }
         Snapshot {
             saved: self.saved.clone(),
             decisions: self.decisions.all().to_vec(),

@@ -70,6 +70,8 @@ pub enum Command {
     },
     /// A link that was activated after that backup.
     Prove(Arc<Link>),
+    /// The network's limits have changed.
+    Limits(quorate_protocol::Limits),
 }
 
 /// The result of a sweep of the witnesses.

@@ -1,15 +1,21 @@
 //! One committee: its live epoch, and the older ones that decisions still hold.
 
+use super::usage::Usage;
 use super::{Clocks, Rate, Saved, Serial, ShardState, Slot};
 use quorate_protocol::{
     Epoch, EpochNumber, MAX_SUBMIT_WINDOW_MS, Millis, Name, Quorum, Refusal, Terms,
 };
 use std::sync::Arc;
 
+/// What an open touches comes first, in one cache line.
 #[derive(Default, Clone)]
+#[repr(C, align(64))]
 pub(super) struct Committee {
     /// Oldest first; the last is live. Empty only if the founding was lost before anyone heard of it.
     pub epochs: Vec<Pinned>,
+    /// Roughly the bytes that its opens have logged. Like `usage`, this is not stored.
+    pub logged: Rate,
+    pub usage: Usage,
     /// The proposals in memory that name the live epoch, pending or not.
     pub rivals: Vec<Serial>,
     pub rotations: Rate,
@@ -27,13 +33,15 @@ pub(super) struct Pinned {
     pub holders: u32,
     /// Those of them that are open, by the seat of their opener.
     pub open: Vec<u32>,
+    /// By seat too, and empty until there are any. See [`super::usage`].
+    pub long_ids: Vec<u64>,
 }
 
 impl Pinned {
     pub fn new(epoch: Arc<Epoch>, ledger_position: u64) -> Self {
         let (number, quorum, open) =
             (epoch.number(), epoch.quorum(), vec![0; epoch.members().len()]);
-        Self { epoch, number, quorum, ledger_position, holders: 0, open }
+        Self { epoch, number, quorum, ledger_position, holders: 0, open, long_ids: Vec::new() }
     }
 }
 
@@ -83,16 +91,21 @@ impl Committee {
 impl ShardState {
     /// Members and thresholds move together, since they are one value.
     pub(super) fn activate(&mut self, slot: Slot, epoch: Arc<Epoch>, ledger_position: u64) {
-        self.committee_mut(slot).epochs.push(Pinned::new(epoch, ledger_position));
+        self.seating.add(slot, &epoch);
+        self.charge_epochs(slot, |it| {
+            it.committee_mut(slot).epochs.push(Pinned::new(epoch, ledger_position))
+        });
         self.free_unheld_epochs(slot);
     }
 
     pub(super) fn free_unheld_epochs(&mut self, slot: Slot) {
-        let epochs = &mut self.saved.committees[slot.0 as usize].epochs;
-        let before_live = ..epochs.len().saturating_sub(1);
-        for freed in epochs.extract_if(before_live, |pinned| pinned.holders == 0) {
-            self.events.keep_epoch(slot, freed.epoch, self.saved.events);
-        }
+        self.charge_epochs(slot, |Self { saved, events, .. }| {
+            let epochs = &mut saved.committees[slot.0 as usize].epochs;
+            let before_live = ..epochs.len().saturating_sub(1);
+            for freed in epochs.extract_if(before_live, |pinned| pinned.holders == 0) {
+                events.keep_epoch(slot, freed.epoch, saved.events);
+            }
+        });
     }
 
     pub(super) fn slot_of(&self, name: Name) -> Result<Slot, Refusal> {
@@ -136,7 +149,7 @@ impl ShardState {
         within(
             "deadline_ms",
             terms.deadline_ms,
-            live.config().max_life_ms.min(self.limits.max_life_ms),
+            live.config().max_life_ms.min(self.limits().max_life_ms),
         )?;
         within("submit_by_ms", terms.submit_by_ms, MAX_SUBMIT_WINDOW_MS)
     }

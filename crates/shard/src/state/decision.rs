@@ -3,6 +3,7 @@
 use super::arena::Place;
 use super::batch::{OpenEffect, VoteEffect};
 use super::retention::Horizon;
+use super::share::Holder;
 use super::votes::{Mark, Votes};
 use super::{Clocks, Draft, Gated, LogIndex, Novelty, Serial, ShardState, Slot};
 use quorate_protocol::reply::{Cast, DecisionView, Opened, Outcome, Tally};
@@ -133,25 +134,29 @@ impl ShardState {
     }
 
     fn check_room(&self, slot: Slot, opener: Seat) -> Result<(), Refusal> {
-        let limits = &self.limits;
-        if self.committee(slot).live().open[usize::from(opener)] >= limits.open_per_member {
-            return Err(Refusal::limit("open_per_member", limits.open_per_member));
-        }
-        let spent = if self.is_v1() { 0 } else { self.spent.len() };
-        if self.decisions.len().max(spent) >= limits.decisions_per_shard as usize {
-            return Err(Refusal::limit("decisions_per_shard", limits.decisions_per_shard));
+        let (limits, open) = (self.limits(), self.committee(slot).live().open[usize::from(opener)]);
+        let member = Holder(slot, Some(opener));
+        self.check_limit("open_per_member", member, open.into(), limits.open_per_member.into())?;
+        // Since then the leader has shared this one out.
+        if self.is_v1() && self.decisions.len() >= limits.decisions_per_shard as usize {
+            return Err(Refusal::limit(
+                "decisions_per_shard",
+                limits.decisions_per_shard,
+                "its shard",
+            ));
         }
         Ok(())
     }
 
     pub(super) fn prepare_open(&self, open: &Signed<Open>, now: Clocks, draft: &mut Draft) -> bool {
-        let effect = self.check_open(&open.body, open.body.id(), now);
-        effect.map(|effect| draft.push_open(effect, open)).is_ok()
+        let effect = self.check_open(&open.body, open.body.id(), now).ok();
+        let effect = effect.filter(|it| self.check_share_of_open(it.slot, it.opener).is_ok());
+        effect.map(|effect| draft.push_open(effect, open)).is_some()
     }
 
     /// Checks again whatever may have changed since the leader did. Returns whether it opened.
     pub(super) fn apply_open(&mut self, index: LogIndex, effect: &OpenEffect) -> bool {
-        let OpenEffect { id, slot, epoch, opener, deadline_ms, .. } = *effect;
+        let OpenEffect { id, slot, epoch, opener, deadline_ms, payload_bytes } = *effect;
         // A rotation that came first may have removed the opener.
         let is_seated = self.saved.committees.get(slot.0 as usize).is_some_and(|committee| {
             let is_live = |live: &super::Pinned| live.number == epoch;
@@ -185,6 +190,7 @@ impl ShardState {
             deadline_ms,
         });
         self.deadlines.insert(deadline_ms, serial);
+        self.charge_open(slot, opener, &id, payload_bytes);
         self.announce_decision(slot, epoch, id, Outcome::Open);
         true
     }
@@ -273,7 +279,10 @@ impl ShardState {
 
     pub(super) fn drop_decision(&mut self, place: Place) -> Decision {
         let decision = self.decisions.remove(place);
-        self.committee_mut(decision.slot).pinned_mut(decision.epoch).holders -= 1;
+        let pinned = self.committee_mut(decision.slot).pinned_mut(decision.epoch);
+        pinned.holders -= 1;
+        let seats = pinned.open.len();
+        self.refund_decision(decision.slot, seats);
         decision
     }
 }

@@ -3,23 +3,29 @@
 //! Events are numbered by the log, so a cursor from one replica is good on another. Only the newest
 //! are kept; a watcher that falls further behind is told so, and is never handed a gap.
 
+use super::usage::epoch_bytes;
 use super::{ShardState, Slot};
 use foldhash::HashMap;
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Change, Event, Events, Outcome};
-use quorate_protocol::{Cursor, Epoch, EpochNumber, Id, MAX_PAGE, Refusal, Subject, Topic};
+use quorate_protocol::{
+    Cursor, Epoch, EpochNumber, Id, MAX_PAGE, Prefixes, Refusal, Subject, Topic,
+};
 use std::{collections::VecDeque, sync::Arc};
 
 /// The most events that a replica keeps. At each checkpoint, those from before the previous one go,
 /// down to the least.
 const MOST_KEPT: usize = 1 << 15;
 const LEAST_KEPT: usize = 1 << 12;
+/// Fewer are kept once the epochs that they hold pass this.
+const KEPT_EPOCH_BYTES: u64 = 8 << 20;
 
 #[derive(Default)]
 pub(super) struct EventRing {
     records: VecDeque<EventRecord>,
     /// The number of events at the last checkpoint.
     checkpointed: u64,
+    epoch_bytes: u64,
     /// Epochs that the state has let go, each with the number of events at that time.
     freed_epochs: HashMap<(Slot, EpochNumber), (u64, Arc<Epoch>)>,
 }
@@ -35,7 +41,23 @@ enum EventRecord {
     Governance(Box<(Arc<Epoch>, Option<Arc<Epoch>>, Change)>),
 }
 
+impl EventRecord {
+    /// The larger side of a rotation, which nothing else may hold any more.
+    fn epoch_bytes(&self) -> u64 {
+        let Self::Governance(event) = self else { return 0 };
+        event.1.iter().chain([&event.0]).map(|epoch| epoch_bytes(epoch)).max().unwrap_or(0)
+    }
+}
+
 impl EventRing {
+    pub fn len(&self) -> usize {
+        self.records.len()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.epoch_bytes + (self.records.len() * size_of::<EventRecord>()) as u64
+    }
+
     pub fn clear(&mut self) {
         *self = Self::default();
     }
@@ -47,7 +69,8 @@ impl EventRing {
     pub fn forget_unused_epochs(&mut self, events: u64) {
         let recent = events.saturating_sub(std::mem::replace(&mut self.checkpointed, events));
         let kept = LEAST_KEPT.max(recent as usize);
-        self.records.drain(..self.records.len().saturating_sub(kept));
+        let old = self.records.drain(..self.records.len().saturating_sub(kept));
+        self.epoch_bytes -= old.map(|record| record.epoch_bytes()).sum::<u64>();
         self.records.shrink_to(2 * kept);
         let dropped = events - self.records.len() as u64;
         self.freed_epochs.retain(|_, (last_event, _)| *last_event > dropped);
@@ -102,8 +125,10 @@ impl ShardState {
     }
 
     fn record_event(&mut self, record: EventRecord) {
-        if self.events.records.len() == MOST_KEPT {
-            self.events.records.pop_front();
+        let ring = &mut self.events;
+        ring.epoch_bytes += record.epoch_bytes();
+        while ring.records.len() == MOST_KEPT || ring.epoch_bytes > KEPT_EPOCH_BYTES {
+            ring.epoch_bytes -= ring.records.pop_front().expect("one alone fits").epoch_bytes();
         }
         self.events.records.push_back(record);
         self.saved.events += 1;
@@ -148,7 +173,12 @@ impl ShardState {
         }
     }
 
-    pub(super) fn events(&self, topic: &Topic, after: Option<Cursor>) -> Result<Events, Refusal> {
+    pub(super) fn events(
+        &self,
+        topic: &Topic,
+        scope: &Prefixes,
+        after: Option<Cursor>,
+    ) -> Result<Events, Refusal> {
         topic.committee().map(|name| self.slot_of(name)).transpose()?;
         let event = |(cursor, EventView { epoch, change, .. })| Event {
             cursor,
@@ -158,7 +188,9 @@ impl ShardState {
             change,
         };
         let all = self.events_after(after.unwrap_or(self.cursor()))?;
-        let wanted = all.filter(|(_, it)| it.concerns(topic)).take(MAX_PAGE as usize);
+        let wanted = all
+            .filter(|(_, it)| it.concerns(topic) && scope.covers(&it.epoch.committee()))
+            .take(MAX_PAGE as usize);
         let events = Vec::from_iter(wanted.map(event));
         let cursor = events.get(MAX_PAGE as usize - 1).map_or(self.cursor(), |last| last.cursor);
         Ok(Events { events, cursor, time_ms: self.saved.time_ms })

@@ -17,8 +17,12 @@ impl ShardState {
                 genesis: self.committee(slot).live().epoch.genesis(),
             });
         }
-        if self.saved.foundings.count(now) >= self.limits.foundings_per_min {
-            return Err(Refusal::limit("foundings_per_min", self.limits.foundings_per_min));
+        if self.saved.foundings.count(now) >= self.limits().foundings_per_min {
+            return Err(Refusal::limit(
+                "foundings_per_min",
+                self.limits().foundings_per_min,
+                "the founders on its shard",
+            ));
         }
         Ok(())
     }

@@ -2,25 +2,25 @@
 
 use super::decision::Decision;
 use super::ended::Block;
+use super::listing::order;
 use super::lookup::{ArchiveReader, Item, ReadAhead};
 use super::retention::Recall;
 use super::votes::Mark;
 use super::{Novelty, ProposalState, ShardState, Slot};
-use quorate_crypto::Hash;
 use quorate_protocol::reply::{Gap, GapCause, Items, Outcome};
-use quorate_protocol::{Answer, Choice, Cursor, Epoch, Failure, Id, MAX_PAGE_SEATS, Reply, Topic};
+use quorate_protocol::{
+    Answer, Choice, Cursor, Epoch, Failure, Id, MAX_PAGE_SEATS, Prefixes, Reply, Topic,
+};
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::sync::Arc;
+
+const MOST_PASSED_OVER: usize = 256;
 
 /// Which part of a list is wanted.
 #[derive(Clone, Copy)]
 pub(super) struct Window {
     pub after: Option<Id>,
     pub limit: u32,
-}
-
-fn order(id: &Id) -> (u64, Hash) {
-    (id.stamp(), id.hash())
 }
 
 #[derive(Clone, Copy)]
@@ -71,7 +71,7 @@ impl Window {
         cursor: Cursor,
         gaps: Vec<Gap>,
         mut captured_by: impl FnMut(&Decision) -> Result<Arc<Epoch>, Failure>,
-    ) -> Answer {
+    ) -> Result<Box<Items>, Failure> {
         let mut page =
             Items { decisions: Vec::new(), proposals: Vec::new(), next: None, cursor, gaps };
         let (mut last, mut seats) = (None, 0);
@@ -93,7 +93,7 @@ impl Window {
                 }
             }
         }
-        Ok(Reply::Items(Box::new(page)))
+        Ok(Box::new(page))
     }
 }
 
@@ -108,42 +108,59 @@ pub(super) struct HistoryPage {
 }
 
 impl ShardState {
-    pub(super) fn pending(&self, topic: &Topic, window: Window) -> Answer {
-        let open_in =
-            |slot| self.decisions.of_committee(slot).filter(|it| it.outcome == Outcome::Open);
-        let proposals = self.saved.proposals.values().filter(|it| it.outcome == Outcome::Open);
-        let items: Vec<_> = match topic {
+    pub(super) fn pending(&self, topic: &Topic, scope: &Prefixes, window: Window) -> Answer {
+        let (slots, proposals): (Vec<_>, Vec<_>) = match topic {
             Topic::Committee(name) => {
                 let slot = self.slot_of(*name)?;
-                let proposals = proposals.filter(|it| it.slot == slot).map(Listed::Proposal);
-                open_in(slot).map(Listed::Decision).chain(proposals).collect()
+                let rivals = self.committee(slot).rivals.iter().map(|it| &self.saved.proposals[it]);
+                (vec![slot], rivals.filter(|it| it.outcome == Outcome::Open).collect())
             }
             Topic::Inbox { key, .. } => {
-                let committees = (0..).map(Slot).zip(&self.saved.committees);
-                let seated =
-                    committees.filter(|(_, it)| it.epochs().any(|it| it.member(key).is_some()));
-                let awaits = |decision: &&Decision| {
-                    let captured = self.captured_by(decision);
-                    captured.seat_of(key).is_some_and(|seat| {
-                        let weight = captured.members()[usize::from(seat)].weight;
-                        let approval = Mark { seat, choice: Choice::Approve };
-                        decision.check_mark(approval, weight) == Ok(Novelty::New)
-                    })
+                let is_shown = |epoch: &Arc<Epoch>| scope.covers(&epoch.committee());
+                let is_seated = |slot: &Slot| {
+                    self.committee(*slot)
+                        .epochs()
+                        .any(|it| is_shown(it) && it.member(key).is_some())
                 };
-                let decisions = seated.flat_map(|(slot, _)| open_in(slot)).filter(awaits);
-                let proposals = proposals.filter(|it| it.awaits(key));
-                decisions.map(Listed::Decision).chain(proposals.map(Listed::Proposal)).collect()
+                let proposals =
+                    self.saved.proposals.values().filter(|it| it.outcome == Outcome::Open);
+                let proposals = proposals.filter(|it| is_shown(&it.parent) && it.awaits(key));
+                (self.seating.of(key).filter(is_seated).collect(), proposals.collect())
             }
         };
-        window.page(items.into_iter(), self.cursor(), Vec::new(), |decision| {
+        let is_listed = |decision: &&Decision| match topic {
+            Topic::Committee(_) => decision.outcome == Outcome::Open,
+            Topic::Inbox { key, .. } => {
+                let captured = self.captured_by(decision);
+                captured.seat_of(key).is_some_and(|seat| {
+                    let weight = captured.members()[usize::from(seat)].weight;
+                    let approval = Mark { seat, choice: Choice::Approve };
+                    decision.check_mark(approval, weight) == Ok(Novelty::New)
+                })
+            }
+        };
+        let mut items = Vec::from_iter(proposals.into_iter().map(Listed::Proposal));
+        // A page that has passed over many decisions ends early, where it can vouch for all before.
+        let (most, mut horizon) = (window.limit as usize + MOST_PASSED_OVER, None);
+        for slot in slots {
+            let (decisions, own) = self.decisions.of_committee(slot, window.after.as_ref(), most);
+            items.extend(decisions.into_iter().filter(is_listed).map(Listed::Decision));
+            horizon = horizon.into_iter().chain(own).min_by_key(order);
+        }
+        items.retain(|item| horizon.is_none_or(|last| order(item.id()) <= order(&last)));
+        let mut page = window.page(items.into_iter(), self.cursor(), Vec::new(), |decision| {
             Ok(self.committee(decision.slot).pinned(decision.epoch).epoch.clone())
-        })
+        })?;
+        page.next = page.next.or(horizon);
+        Ok(Reply::Items(page))
     }
 
     /// Also returns the ledger position that the endings on the page wait for.
     pub(super) fn begin_history(&self, slot: Slot, window: Window) -> (HistoryPage, u64) {
         let proposals = self.saved.proposals.values().filter(|it| it.slot == slot);
-        let decisions = self.decisions.of_committee(slot).map(Listed::Decision);
+        let (decisions, _) =
+            self.decisions.of_committee(slot, window.after.as_ref(), window.limit as usize + 1);
+        let decisions = decisions.into_iter().map(Listed::Decision);
         let resident = window.select(decisions.chain(proposals.map(Listed::Proposal)), Listed::id);
         let gate = self.last_gate(resident.iter().map(Listed::id));
         let page = HistoryPage {
@@ -187,9 +204,11 @@ impl HistoryPage {
         let gaps = gaps.chain(loss).chain(self.recoveries.iter().copied()).collect();
         let mut epochs =
             BTreeMap::from_iter(self.epochs.iter().map(|it| (it.number(), it.clone())));
-        window.page(items, self.cursor, gaps, |decision| match epochs.entry(decision.epoch) {
-            Entry::Occupied(known) => Ok(known.get().clone()),
-            Entry::Vacant(place) => Ok(place.insert(links.epoch(decision.epoch)?).clone()),
-        })
+        let page =
+            window.page(items, self.cursor, gaps, |decision| match epochs.entry(decision.epoch) {
+                Entry::Occupied(known) => Ok(known.get().clone()),
+                Entry::Vacant(place) => Ok(place.insert(links.epoch(decision.epoch)?).clone()),
+            });
+        page.map(Reply::Items)
     }
 }

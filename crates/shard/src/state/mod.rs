@@ -23,6 +23,7 @@ mod certificate;
 mod checkpoint;
 mod command;
 mod committee;
+mod cost;
 mod counts;
 mod deadlines;
 mod decision;
@@ -32,6 +33,7 @@ mod events;
 mod governance;
 mod ids;
 mod ledger;
+mod listing;
 mod lists;
 mod lookup;
 mod proposal;
@@ -39,9 +41,12 @@ mod rate;
 mod recovery;
 mod restore;
 mod retention;
+mod seating;
+mod share;
 mod stored;
 mod streams;
 mod time_lock;
+mod usage;
 mod v1;
 mod votes;
 mod warm;
@@ -50,6 +55,7 @@ pub use answer::{Answering, Gated};
 pub use batch::Draft;
 pub use checkpoint::{Encoded, Snapshot};
 pub use command::{Adoption, Clocks, Command, Salvage, Salvaged};
+pub use cost::Payer;
 pub use counts::OutcomeCounts;
 pub use ended::OutcomeNumber;
 pub use events::EventView;
@@ -57,6 +63,7 @@ pub use ledger::Ledger;
 pub use lookup::{ArchiveReader, Lookup, VisitRun};
 pub use recovery::MAX_TIME_AHEAD_MS;
 pub use retention::PARTS_OF_RETENTION;
+pub use share::Room;
 pub use stored::{FORMAT, commands_in};
 
 use arena::Arena;
@@ -82,10 +89,13 @@ use quorate_protocol::{
 use rate::Rate;
 use recovery::{Recovery, Times};
 use retention::Retention;
+use seating::Seating;
 use serde::{Deserialize, Serialize};
+use share::Sightings;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use stored::Logged;
+use usage::{LongIds, Totals};
 
 /// A place in the shard's log.
 pub type LogIndex = u64;
@@ -113,7 +123,7 @@ pub struct ShardState {
     ended: Ended,
     spent: Spent,
 
-    limits: Limits,
+    charter_limits: Limits,
     fleet_genesis: Arc<Epoch>,
     verifier: Arc<BulkVerifier>,
     slots: HashMap<Name, Slot>,
@@ -124,6 +134,11 @@ pub struct ShardState {
     next_step_ms: Option<Millis>,
     events: EventRing,
     cache: Arc<Mutex<streams::Cache>>,
+    totals: Totals,
+    // Only a leader uses these.
+    seating: Seating,
+    room: Room,
+    sightings: Sightings,
     /// What has ended since the replica last took these.
     pub(crate) outcome_counts: OutcomeCounts,
 }
@@ -145,6 +160,9 @@ struct Saved {
     endings: Endings,
     recovery: Recovery,
     retention: Retention,
+    /// Absent while the charter's hold.
+    limits: Option<Limits>,
+    long_ids: LongIds,
 }
 
 /// What [`ShardState::prepare`] added to the draft.
@@ -189,13 +207,15 @@ impl ShardState {
             endings: Endings::default(),
             recovery: Recovery::default(),
             retention: Retention::default(),
+            limits: None,
+            long_ids: LongIds::default(),
         };
         Self {
             saved,
             decisions: Arena::default(),
             ended: Ended::default(),
             spent: Spent::default(),
-            limits: charter.limits,
+            charter_limits: charter.limits,
             fleet_genesis: Arc::new(charter.fleet_genesis()),
             verifier,
             slots: HashMap::default(),
@@ -205,6 +225,10 @@ impl ShardState {
             next_step_ms: None,
             events: EventRing::default(),
             cache: Arc::default(),
+            totals: Totals::default(),
+            seating: Seating::default(),
+            room: Room::default(),
+            sightings: Sightings::default(),
             outcome_counts: OutcomeCounts::default(),
         }
     }
@@ -214,6 +238,8 @@ impl ShardState {
         self.decisions.set_indexed(is_wanted);
         self.ended.set_indexed(is_wanted);
         self.cache = Arc::default();
+        self.seating =
+            if is_wanted { Seating::of_all(&self.saved.committees) } else { Seating::default() };
     }
 
     /// Adds to `draft` what would carry out `request`, unless it is a read, a retry or refused.
@@ -259,6 +285,8 @@ impl ShardState {
             }
             _ => None,
         };
+        let command =
+            command.filter(|it| matches!(it, Command::Tick) || self.check_share(request).is_ok());
         let receipt = command.as_ref().and_then(|command| self.receipt_for(command, sign));
         draft.batch.commands.extend(command.into_iter().chain(receipt));
         Prepared::Other
@@ -293,6 +321,7 @@ impl ShardState {
             Logged::V2(batch, _evidence) => self.apply_batch(entry, batch, answers),
         };
         self.skip_ended_deadlines();
+        self.charge_new_proposals();
         Ok(snapshot)
     }
 
@@ -350,6 +379,7 @@ impl ShardState {
                 self.apply_age(lived_ms, retention_ms, times.clocks.likely_ms)
             }
             Command::Served { span_ms } => self.apply_served(span_ms),
+            Command::Limits(limits) => self.saved.limits = Some(limits),
             Command::Tick => {}
             Command::SetTimeBack => self.apply_time_set_back(times),
         }
@@ -364,6 +394,11 @@ impl ShardState {
     /// Whether a request with this id is in time, and of this generation.
     fn could_be_accepted(&self, id: &Id) -> bool {
         id.submit_by_ms() > self.saved.time_ms && id.generation() == self.saved.generation
+    }
+
+    /// The network's, as of this place in the log.
+    pub fn limits(&self) -> &Limits {
+        self.saved.limits.as_ref().unwrap_or(&self.charter_limits)
     }
 
     /// The greatest time in the log.
@@ -418,6 +453,7 @@ impl ShardState {
         self.held =
             BTreeSet::from_iter(self.decisions.serials_where(|it| it.outcome != Outcome::Open));
         self.collect_deadlines();
+        self.count_usage_afresh();
     }
 }
 

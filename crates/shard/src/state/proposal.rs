@@ -1,6 +1,7 @@
 //! Proposals, from submission to activation.
 
 use super::ballots::Ballots;
+use super::share::Holder;
 use super::time_lock::Timer;
 use super::{Clocks, Novelty, Serial, ShardState, Slot};
 use quorate_crypto::PublicKey;
@@ -184,13 +185,23 @@ impl ShardState {
         let own = |serial: &&Serial| {
             self.saved.proposals[*serial].proposal.body.proposer == proposal.proposer
         };
-        if committee.rivals.iter().filter(own).count() >= self.limits.proposals_per_member as usize
-        {
-            return Err(Refusal::limit("proposals_per_member", self.limits.proposals_per_member));
-        }
-        if committee.rotations.count(now.reached_ms) >= self.limits.rotations_per_min {
-            return Err(Refusal::limit("rotations_per_min", self.limits.rotations_per_min));
-        }
+        let (limits, member) = (self.limits(), Holder(slot, live.seat_of(&proposal.proposer)));
+        let (own, rotations) = (
+            committee.rivals.iter().filter(own).count(),
+            committee.rotations.count(now.reached_ms),
+        );
+        self.check_limit(
+            "proposals_per_member",
+            member,
+            own as u64,
+            limits.proposals_per_member.into(),
+        )?;
+        self.check_limit(
+            "rotations_per_min",
+            Holder(slot, None),
+            rotations.into(),
+            limits.rotations_per_min.into(),
+        )?;
         Ok(slot)
     }
 

@@ -17,6 +17,10 @@ impl Rate {
     }
 
     pub fn record(&mut self, now: Millis) {
-        *self = Self { minute: now / MINUTE_MS, count: self.count(now).saturating_add(1) };
+        self.add(now, 1);
+    }
+
+    pub fn add(&mut self, now: Millis, amount: u32) {
+        *self = Self { minute: now / MINUTE_MS, count: self.count(now).saturating_add(amount) };
     }
 }

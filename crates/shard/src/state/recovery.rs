@@ -270,7 +270,8 @@ impl ShardState {
             .find(|generation| !saved.recovery.used.contains(generation))
             .expect("a generation used twice would let old requests run again");
         saved.recovery.position = saved.ledger.append(Record::Generation(saved.generation));
-        self.spent = Spent::default();
+        (self.spent, self.saved.long_ids) = (Spent::default(), Default::default());
+        self.count_usage_afresh();
         self.events.clear();
     }
 }

@@ -40,10 +40,11 @@ fn a_member_cannot_crowd_out_their_own_removal() {
         let noise = shard.propose('m', config("m", 1)).unwrap();
         shard.vote(&noise, 'm', Withdraw).unwrap();
     }
-    assert_eq!(shard.open('m'), Err(Refusal::limit("open_per_member", 2u32)));
+    let whose = "member `m` of committee `vault`";
+    assert_eq!(shard.open('m'), Err(Refusal::limit("open_per_member", 2u32, whose)));
     assert_eq!(
         shard.propose('m', config("m", 1)),
-        Err(Refusal::limit("proposals_per_member", 2u32))
+        Err(Refusal::limit("proposals_per_member", 2u32, whose))
     );
     shard.open('a').unwrap();
     shard.rotate(config("ab", 2));
@@ -54,11 +55,14 @@ fn rotations_and_foundings_are_limited_by_the_minute() {
     let limits = Limits { rotations_per_min: 1, foundings_per_min: 1, ..Limits::default() };
     let mut shard = Shard::with(limits, config("a", 1));
     shard.rotate(config("a", 1));
-    assert_eq!(shard.propose('a', config("a", 1)), Err(Refusal::limit("rotations_per_min", 1u32)));
+    assert_eq!(
+        shard.propose('a', config("a", 1)),
+        Err(Refusal::limit("rotations_per_min", 1u32, "committee `vault`"))
+    );
     let treasury = std::mem::replace(&mut shard.name, "payroll".parse().unwrap());
     assert_eq!(
         shard.run(shard.founding(config("b", 1))),
-        Err(Refusal::limit("foundings_per_min", 1u32))
+        Err(Refusal::limit("foundings_per_min", 1u32, "the founders on its shard"))
     );
     shard.wait(60_000);
     shard.run(shard.founding(config("b", 1))).unwrap();

@@ -182,7 +182,7 @@ impl Shard {
     }
 
     fn answer(&self, request: &Request) -> Option<Answer> {
-        match self.state.answer(request, Clocks::at(self.now)) {
+        match self.state.answer(request, &Prefixes::ALL, Clocks::at(self.now)) {
             Answering::Done(gated) => Some(gated.answer),
             Answering::NotYet => None,
             Answering::Lookup(lookup) => Some(lookup.run(request, &self.disk).answer),

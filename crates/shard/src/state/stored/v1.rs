@@ -163,6 +163,8 @@ pub(super) fn decode_image(bytes: &[u8]) -> Result<Image, Unreadable> {
         endings: Default::default(),
         recovery: Default::default(),
         retention: Default::default(),
+        limits: None,
+        long_ids: Default::default(),
     };
     let (next_decision, mut open) = (old.next_decision, Vec::new());
     old.decisions.into_iter().for_each(|decision| Row::encode(&decision.into(), 0, &mut open));
@@ -209,6 +211,10 @@ struct Committee {
     rivals: Vec<Serial>,
     #[serde(with = "V1")]
     rotations: rate::Rate,
+    #[serde(skip)]
+    usage: state::usage::Usage,
+    #[serde(skip)]
+    logged: rate::Rate,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -253,7 +259,8 @@ struct Pinned {
 
 impl<const N: u8> Write<N> for committee::Pinned {
     fn write<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let Self { epoch, ledger_position, holders, open, number: _, quorum: _ } = self.clone();
+        let Self { epoch, ledger_position, holders, open, number: _, quorum: _, long_ids: _ } =
+            self.clone();
         Pinned { epoch, ledger_position, holders, open }.serialize(to)
     }
 }

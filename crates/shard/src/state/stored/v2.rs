@@ -197,6 +197,7 @@ enum Command {
     Served {
         span_ms: u64,
     },
+    Limits(#[serde(with = "V2")] quorate_protocol::Limits),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -261,6 +262,9 @@ struct Saved {
     recovery: state::Recovery,
     #[serde(with = "V2")]
     retention: state::Retention,
+    #[serde(with = "V2")]
+    limits: Option<quorate_protocol::Limits>,
+    long_ids: state::usage::LongIds,
 }
 
 #[derive(Serialize, Deserialize)]

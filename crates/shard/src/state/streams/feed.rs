@@ -12,7 +12,7 @@ use std::sync::Arc;
 /// A few milliseconds of a reader's time, so that one who catches up does not hold up the inboxes.
 const PAGE_ENDINGS: usize = 256;
 /// The outcomes that one page may pass over, in memory.
-const MOST_SCANNED: usize = 16_384;
+pub(in crate::state) const MOST_SCANNED: usize = 16_384;
 
 pub(super) struct Page {
     /// With no endings yet, and its bookmark after whatever `source` holds in memory.

@@ -10,6 +10,8 @@ mod runs;
 
 pub(super) use continuity::Continuity;
 
+pub(super) use feed::MOST_SCANNED;
+
 use super::certificate::Evidence;
 use super::lookup::Search;
 use super::{Answering, ArchiveReader, Lookup, ShardState, Slot};

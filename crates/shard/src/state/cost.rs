@@ -1,0 +1,71 @@
+//! What a request will cost its shard's leader, judged before it runs, and who pays.
+
+use super::streams::MOST_SCANNED;
+use super::usage::SEAT_BYTES;
+use super::{ShardState, Slot};
+use quorate_protocol::fleet::Order;
+use quorate_protocol::{MAX_PAGE_SEATS, Request, Seat, Subject, Topic};
+
+/// The cost of looking at one item or event. Costs are in bytes logged or sent, and other work is
+/// priced at about four nanoseconds to the byte.
+const SCANNED: usize = 16;
+/// Every replica checks each signature of a rotation.
+const SIGNATURE: usize = 4096;
+const NODE: usize = 200;
+
+/// Who is charged for a request: a committee, and a seat if a member signed it. Requests that name no
+/// committee of this shard are all charged to one payer, so inventing names or keys gains nothing.
+pub type Payer = (Option<Slot>, Option<Seat>);
+
+impl ShardState {
+    /// It takes a few lookups, whatever the request.
+    pub fn cost(&self, request: &Request) -> (usize, Payer) {
+        let slot = request.committee().and_then(|name| self.slot_of(name).ok());
+        let committee = slot.map(|slot| self.committee(slot));
+        let live = committee.map(|it| &it.live().epoch);
+        let bytes = |seats: usize| seats * SEAT_BYTES as usize;
+        let seats = live.map_or(0, |live| live.members().len());
+        let page = |limit: u32| bytes(MAX_PAGE_SEATS.min(limit as usize * seats.max(8)));
+        let scan = |slot| SCANNED * self.decisions.cost_of_listing(slot);
+        let rivals = SCANNED * committee.map_or(0, |it| it.rivals.len());
+        let (cost, author) = match request {
+            Request::Open(open) => (open.body.payload.0.len(), Some(&open.body.opener)),
+            Request::Vote(vote) if vote.subject == Subject::Decision => (0, None),
+            Request::Vote(vote) => (SIGNATURE + SCANNED * seats, Some(&vote.voter)),
+            Request::Propose(it) => {
+                let size = bytes(seats + 2 * it.body.next.members().len());
+                (SIGNATURE + size + rivals, Some(&it.body.proposer))
+            }
+            Request::Found(link) => (bytes(2 * link.epoch().members().len()), None),
+            Request::Prove(chain) => {
+                let largest = chain.links.iter().map(|it| it.epoch().members().len()).max();
+                (SIGNATURE * (seats + largest.unwrap_or(0)), None)
+            }
+            Request::Order(signed) => match &signed.order {
+                Order::ChangeRoster { put, .. } => {
+                    (SIGNATURE + NODE * (put.len() + signed.approvals.len()), None)
+                }
+                _ => (SIGNATURE, None),
+            },
+            Request::Pending { topic: Topic::Inbox { key, .. }, limit, .. } => {
+                let scans: usize = self.seating.of(key).map(scan).sum();
+                (page(*limit) + scans + SCANNED * self.saved.proposals.len(), None)
+            }
+            Request::Pending { limit, .. } | Request::History { limit, .. } => {
+                (page(*limit) + slot.map_or(0, scan) + SCANNED * self.saved.proposals.len(), None)
+            }
+            Request::Chain { limit, .. } => (page(*limit), None),
+            Request::Events { after, .. } => {
+                let behind = after.map_or(0, |it| self.saved.events.saturating_sub(it.sequence));
+                (SCANNED * (behind as usize).min(self.events.len()), None)
+            }
+            Request::Outcomes(query) => {
+                let newest = self.outcomes();
+                let passed = query.after.map_or(if query.from_now { newest } else { 0 }, |it| it.number);
+                (SCANNED * (newest.saturating_sub(passed) as usize).min(MOST_SCANNED), None)
+            }
+            _ => (bytes(seats), None),
+        };
+        (cost, (slot, live.zip(author).and_then(|(live, key)| live.seat_of(key))))
+    }
+}

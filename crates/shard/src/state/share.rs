@@ -1,0 +1,250 @@
+//! Whom a leader refuses when memory or disk is short.
+//!
+//! What was accepted cannot be taken back, so room must be kept before it is needed. A committee may
+//! grow while it holds less than half of what is still free: one alone stops at a third of a pool,
+//! and the next still finds two thirds. The largest is thus always refused first. A quarter of the
+//! pool is divided evenly, and under that *fair share* a committee is never refused. The same rule
+//! divides a committee's allowance between its members.
+//!
+//! Only a leader asks these questions, of its own state and its replicas' nodes, before it logs a
+//! request. The exact limits, which every replica checks again, are with their requests.
+
+use super::usage::{ID_BYTES, decision_bytes, epoch_bytes, proposal_bytes};
+use super::{ShardState, Slot};
+use quorate_protocol::reply::NearLimit;
+use quorate_protocol::{Epoch, Failure, Millis, NodeId, Proposal, Refusal, Request, Seat, Unknown};
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+/// The most that a shard's proposals hold, since each is encoded again at every checkpoint.
+const PROPOSAL_POOL_BYTES: u64 = 64 << 20;
+/// Fair shares are sized for at least this many committees, so that the first few leave room.
+const LEAST_COMMITTEES: u64 = 256;
+/// What a committee may log in a minute, once disks are filling.
+const TIGHT_BYTES_PER_MIN: u32 = 1 << 20;
+/// Proposals that a member may always hold, and a committee even when the pool is overdrawn.
+const RESERVED_PER_MEMBER: usize = 2;
+const RESERVED_PER_COMMITTEE: usize = 8;
+/// How many members a reserved proposal may add.
+const RESERVED_GROWTH: usize = 8;
+/// Every node stores every link, so a rotation counts once more for each so many members.
+const MEMBERS_PER_ROTATION: usize = 64;
+/// How long a committee is reported as near a limit after its last request.
+const NEAR_FOR_MS: Millis = 60_000;
+
+/// What the nodes of a shard's replicas have left.
+#[derive(Debug, Clone, Copy)]
+pub struct Room {
+    /// Of the memory for all the shards of a node, on the node with least.
+    pub free_bytes: u64,
+    /// This shard's even part of that memory, used or not.
+    pub share_bytes: u64,
+    /// A node with less than twice its reserve of disk, if no quorum has more.
+    pub disk_tight: Option<NodeId>,
+    /// The same for the reserve itself.
+    pub disk_low: Option<NodeId>,
+}
+
+impl Default for Room {
+    fn default() -> Self {
+        Self { free_bytes: 1 << 40, share_bytes: 1 << 40, disk_tight: None, disk_low: None }
+    }
+}
+
+/// A committee, or one seat of its live epoch.
+#[derive(Clone, Copy)]
+pub(super) struct Holder(pub Slot, pub Option<Seat>);
+
+/// A holder, its use, its allowance, and when that was.
+type Sighting = (Holder, u64, u64, Millis);
+
+/// By limit, the latest holder that was seen near it.
+#[derive(Default)]
+pub(super) struct Sightings(RefCell<BTreeMap<&'static str, Sighting>>);
+
+/// One resource, as a request finds it.
+struct Claim {
+    name: &'static str,
+    /// What is free, and the size of the whole pool.
+    free: u64,
+    pool: u64,
+    /// What the committee holds, and the member.
+    committee: u64,
+    member: u64,
+}
+
+impl ShardState {
+    /// A leader does this before it prepares or answers anything.
+    pub fn set_room(&mut self, room: Room) {
+        self.room = room;
+    }
+
+    /// Who has lately used four fifths or more of a limit.
+    pub fn near_limits(&self) -> Vec<NearLimit> {
+        let sightings = self.sightings.0.borrow();
+        let recent = sightings.iter().filter(|(_, it)| self.saved.time_ms < it.3 + NEAR_FOR_MS);
+        let describe = |(name, &(holder, used, limit, _)): (&&str, _)| {
+            let Holder(slot, _) = holder;
+            let live = self.saved.committees.get(slot.0 as usize)?.epochs.last()?;
+            let (committee, whose) = (live.epoch.committee(), self.name_of(holder));
+            Some(NearLimit { name: (*name).into(), committee, whose, used, limit })
+        };
+        recent.filter_map(describe).collect()
+    }
+
+    fn name_of(&self, Holder(slot, seat): Holder) -> String {
+        let live = &self.committee(slot).live().epoch;
+        match seat.and_then(|seat| live.members().get(usize::from(seat))) {
+            Some(member) => format!("member `{}` of committee `{}`", member.name, live.committee()),
+            None => format!("committee `{}`", live.committee()),
+        }
+    }
+
+    /// Refuses if `holder` has used up `limit`.
+    #[inline]
+    pub(super) fn check_limit(
+        &self,
+        name: &'static str,
+        holder: Holder,
+        used: u64,
+        limit: u64,
+    ) -> Result<(), Refusal> {
+        if used < limit - limit / 5 {
+            return Ok(());
+        }
+        self.sightings.0.borrow_mut().insert(name, (holder, used, limit, self.saved.time_ms));
+        if used < limit { Ok(()) } else { Err(Refusal::limit(name, limit, self.name_of(holder))) }
+    }
+
+    #[inline]
+    fn check_claim(&self, slot: Slot, seat: Seat, claim: Claim) -> Result<(), Refusal> {
+        let Claim { name, free, pool, committee, member } = claim;
+        // Most are far from any limit, and this spares them the divisions.
+        if committee < free / 4 {
+            return Ok(());
+        }
+        let fair = pool / 4 / LEAST_COMMITTEES.max(self.slots.len() as u64);
+        let allowance = fair.max(free / 2);
+        let seats = self.committee(slot).live().open.len() as u64;
+        if member <= fair / seats {
+            Ok(())
+        } else if member < committee / 2 {
+            self.check_limit(name, Holder(slot, None), committee + member / 2, allowance)
+        } else {
+            let left = allowance.saturating_sub(committee - member) * 2 / 3;
+            self.check_limit(name, Holder(slot, Some(seat)), member, left.max(fair / seats))
+        }
+    }
+
+    pub(super) fn check_share_of_open(&self, slot: Slot, opener: Seat) -> Result<(), Failure> {
+        let committee = self.committee(slot);
+        let is_heavy = || committee.logged.count(self.saved.time_ms) > TIGHT_BYTES_PER_MIN;
+        if let Some(node) = self.room.disk_tight.filter(|_| is_heavy()) {
+            return Err(Unknown::DiskFull { node }.into());
+        }
+        let (live, at) = (committee.live(), usize::from(opener));
+        let (open, long_ids) =
+            (u64::from(live.open[at]), live.long_ids.get(at).map_or(0, |it| *it));
+        let most = u64::from(self.limits().decisions_per_shard);
+        let by_count = Claim {
+            name: "decisions_per_shard",
+            free: most.saturating_sub(self.totals.all.decision_count()),
+            pool: most,
+            committee: committee.usage.decision_count(),
+            member: open.max(long_ids),
+        };
+        let by_size = Claim {
+            name: "decision_bytes",
+            free: self.room.free_bytes,
+            pool: self.room.share_bytes,
+            committee: committee.usage.bytes_for_decisions(),
+            member: open * decision_bytes(live.open.len()) + long_ids * ID_BYTES,
+        };
+        self.check_claim(slot, opener, by_count)?;
+        Ok(self.check_claim(slot, opener, by_size)?)
+    }
+
+    /// Whether there is room for a request that the rules allow.
+    pub(super) fn check_share(&self, request: &Request) -> Result<(), Failure> {
+        match request {
+            Request::Open(open) => {
+                let slot = self.slot_of(open.body.committee)?;
+                let seat = self.committee(slot).live().epoch.seat_of(&open.body.opener);
+                seat.map_or(Ok(()), |seat| self.check_share_of_open(slot, seat))
+            }
+            Request::Propose(proposal) => self.check_share_of_proposal(&proposal.body),
+            Request::Found(link) => self.check_share_of_founding(link.epoch()),
+            Request::Prove(chain) => {
+                let first = chain.links[0].epoch();
+                match self.slot_of(first.committee()) {
+                    Ok(slot) => Ok(self.check_rotation_rate(slot)?),
+                    Err(_) => self.check_share_of_founding(first),
+                }
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_rotation_rate(&self, slot: Slot) -> Result<(), Refusal> {
+        let committee = self.committee(slot);
+        let each = 1 + committee.live().open.len() / MEMBERS_PER_ROTATION;
+        let used = u64::from(committee.rotations.count(self.saved.time_ms)) * each as u64;
+        self.check_limit(
+            "rotations_per_min",
+            Holder(slot, None),
+            used,
+            self.limits().rotations_per_min.into(),
+        )
+    }
+
+    /// A removal is a proposal that adds next to nobody, by a member who has made few. No use of any
+    /// pool by anyone else keeps that out.
+    fn check_share_of_proposal(&self, proposal: &Proposal) -> Result<(), Failure> {
+        let slot = self.slot_of(proposal.next.committee())?;
+        self.check_rotation_rate(slot)?;
+        let committee = self.committee(slot);
+        let live = &committee.live().epoch;
+        let rivals = committee.rivals.iter().map(|serial| &self.saved.proposals[serial]);
+        let own = rivals.filter(|it| it.proposal.body.proposer == proposal.proposer);
+        let (count, bytes) = own.fold((0, 0), |(count, bytes), it| (count + 1, bytes + it.bytes()));
+
+        let (pool, used) =
+            (PROPOSAL_POOL_BYTES.min(self.room.share_bytes), self.totals.all.proposal_bytes);
+        let is_overdrawn = used > 2 * pool || self.room.disk_low.is_some();
+        let is_churning =
+            committee.rotations.count(self.saved.time_ms) as usize > RESERVED_PER_COMMITTEE;
+        let is_reserved = count < RESERVED_PER_MEMBER
+            && proposal.next.members().len() <= live.members().len() + RESERVED_GROWTH
+            && !(is_overdrawn && (is_churning || committee.rivals.len() >= RESERVED_PER_COMMITTEE));
+        if is_reserved {
+            return Ok(());
+        }
+        if let Some(node) = self.room.disk_low {
+            return Err(Unknown::DiskFull { node }.into());
+        }
+        let (size, free) = (proposal_bytes(live, &proposal.next), pool.saturating_sub(used));
+        let claim = Claim {
+            name: "proposal_bytes",
+            free: free.min(self.room.free_bytes),
+            pool,
+            committee: committee.usage.proposal_bytes + size,
+            member: bytes + size,
+        };
+        // A guardian has no seat, and is charged as the committee.
+        Ok(self.check_claim(slot, live.seat_of(&proposal.proposer).unwrap_or(Seat::MAX), claim)?)
+    }
+
+    /// Committees stay for ever, so they get half the shard's memory, and the last of that goes to small ones.
+    fn check_share_of_founding(&self, genesis: &Epoch) -> Result<(), Failure> {
+        if let Some(node) = self.room.disk_low {
+            return Err(Unknown::DiskFull { node }.into());
+        }
+        let pool = self.room.share_bytes / 2;
+        if 16 * epoch_bytes(genesis) > pool.saturating_sub(self.totals.all.committee_bytes) {
+            return Err(
+                Refusal::limit("committee_bytes", pool, "the committees of its shard").into()
+            );
+        }
+        Ok(())
+    }
+}

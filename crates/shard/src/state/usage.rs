@@ -1,0 +1,191 @@
+//! Who holds how much of a shard's memory, and who has logged how much.
+//!
+//! Every replica counts, at a few additions for each decision, so that any can lead. Only a leader
+//! acts on the counts, in [`share`](super::share), so they never change what an entry does.
+
+use super::committee::Committee;
+use super::{ProposalState, Serial, ShardState, Slot};
+use quorate_protocol::{Epoch, EpochNumber, Id, Millis, Seat};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// A member of an epoch.
+pub(super) const SEAT_BYTES: u64 = 128;
+/// An id's fingerprint, and at worst an entry of [`LongIds`] of its own.
+pub(super) const ID_BYTES: u64 = 32;
+/// The shipped clients leave a minute to submit. Such ids are soon forgotten, and charged to nobody.
+const SHORT_WINDOW_MS: Millis = 75_000;
+const PERIOD_MS: Millis = 600_000;
+
+/// A decision in the arena with its votes, its indexes, and its copy during a checkpoint.
+pub(super) fn decision_bytes(seats: usize) -> u64 {
+    512 + 4 * seats as u64
+}
+
+pub(super) fn epoch_bytes(epoch: &Epoch) -> u64 {
+    512 + SEAT_BYTES * epoch.members().len() as u64
+}
+
+/// With all the votes that it may come to hold.
+pub(super) fn proposal_bytes(parent: &Epoch, next: &Epoch) -> u64 {
+    epoch_bytes(parent) + 2 * epoch_bytes(next)
+}
+
+impl ProposalState {
+    pub(super) fn bytes(&self) -> u64 {
+        proposal_bytes(&self.parent, self.next())
+    }
+}
+
+/// What is charged to a committee, or to all of a shard's. It is derived, and not stored.
+#[derive(Default, Clone)]
+#[repr(C)]
+pub(super) struct Usage {
+    /// Those in the arena.
+    pub decisions: u64,
+    /// Of those, and of the old epochs that they hold.
+    pub decision_bytes: u64,
+    pub long_ids: u64,
+    pub proposal_bytes: u64,
+    /// Live epochs, which are never freed.
+    pub committee_bytes: u64,
+}
+
+impl Usage {
+    /// Towards the limit `decisions_per_shard`. An open decision may be among the long ids too.
+    pub fn decision_count(&self) -> u64 {
+        self.decisions.max(self.long_ids)
+    }
+
+    pub fn bytes_for_decisions(&self) -> u64 {
+        self.decision_bytes + ID_BYTES * self.long_ids
+    }
+}
+
+/// Counts the ids that are remembered for long, by the period in which they lapse and their opener.
+#[derive(Default, Clone, Serialize, Deserialize)]
+pub(super) struct LongIds(BTreeMap<(u64, Slot, EpochNumber, Seat), u32>);
+
+/// The sum over a shard's committees.
+#[derive(Default)]
+pub(super) struct Totals {
+    pub all: Usage,
+    /// Proposals from here on are not yet charged.
+    next_proposal: Serial,
+}
+
+impl Committee {
+    fn count_epochs(&self) -> (u64, u64) {
+        let Some((live, old)) = self.epochs.split_last() else { return (0, 0) };
+        (epoch_bytes(&live.epoch), old.iter().map(|it| epoch_bytes(&it.epoch)).sum())
+    }
+}
+
+impl ShardState {
+    /// Roughly the memory that this state holds.
+    pub fn bytes(&self) -> u64 {
+        const ENDED_BYTES: u64 = 160;
+        const FINGERPRINT_BYTES: u64 = 16;
+        let all = &self.totals.all;
+        let ended = ENDED_BYTES * (self.ended.last() - self.ended.archived());
+        let unowned = ended + FINGERPRINT_BYTES * self.spent.len() as u64 + self.events.bytes();
+        all.bytes_for_decisions() + all.proposal_bytes + all.committee_bytes + unowned
+    }
+
+    #[inline]
+    pub(super) fn charge(&mut self, slot: Slot, change: impl Fn(&mut Usage)) {
+        change(&mut self.saved.committees[slot.0 as usize].usage);
+        change(&mut self.totals.all);
+    }
+
+    pub(super) fn charge_open(&mut self, slot: Slot, opener: Seat, id: &Id, payload_bytes: u32) {
+        let now = self.saved.time_ms;
+        let committee = self.committee_mut(slot);
+        let (epoch, bytes) = (committee.live().number, decision_bytes(committee.live().open.len()));
+        committee.logged.add(now, payload_bytes + 2 * bytes as u32);
+        self.charge(slot, |it| {
+            (it.decisions, it.decision_bytes) = (it.decisions + 1, it.decision_bytes + bytes)
+        });
+        if id.submit_by_ms() > now + SHORT_WINDOW_MS {
+            let key = (id.submit_by_ms().div_ceil(PERIOD_MS), slot, epoch, opener);
+            *self.saved.long_ids.0.entry(key).or_default() += 1;
+            self.charge_long_ids(key, 1);
+        }
+    }
+
+    pub(super) fn refund_decision(&mut self, slot: Slot, seats: usize) {
+        let bytes = decision_bytes(seats);
+        self.charge(slot, |it| {
+            (it.decisions, it.decision_bytes) = (it.decisions - 1, it.decision_bytes - bytes)
+        });
+    }
+
+    fn charge_long_ids(
+        &mut self,
+        (_, slot, epoch, seat): (u64, Slot, EpochNumber, Seat),
+        count: i64,
+    ) {
+        self.charge(slot, |it| it.long_ids = it.long_ids.saturating_add_signed(count));
+        let live = self.committee_mut(slot).epochs.last_mut().filter(|it| it.number == epoch);
+        if let Some(live) = live {
+            live.long_ids.resize(live.open.len(), 0);
+            let own = live.long_ids.get_mut(usize::from(seat));
+            own.into_iter().for_each(|own| *own = own.saturating_add_signed(count));
+        }
+    }
+
+    pub(super) fn refund_lapsed_ids(&mut self) {
+        let period = self.saved.time_ms / PERIOD_MS;
+        while let Some(first) =
+            self.saved.long_ids.0.first_entry().filter(|it| it.key().0 <= period)
+        {
+            let (key, count) = first.remove_entry();
+            self.charge_long_ids(key, -i64::from(count));
+        }
+    }
+
+    /// Charges for `change` to a committee's epochs.
+    pub(super) fn charge_epochs(&mut self, slot: Slot, change: impl FnOnce(&mut Self)) {
+        let (was_live, was_old) = self.committee(slot).count_epochs();
+        change(self);
+        let (live, old) = self.committee(slot).count_epochs();
+        // A recovery edits epochs unseen, and counts afresh when it has done.
+        self.charge(slot, |it| {
+            it.committee_bytes = (it.committee_bytes + live).saturating_sub(was_live);
+            it.decision_bytes = it.decision_bytes.wrapping_add(old).wrapping_sub(was_old);
+        });
+    }
+
+    pub(super) fn charge_new_proposals(&mut self) {
+        let from = std::mem::replace(&mut self.totals.next_proposal, self.saved.next_proposal);
+        if from == self.saved.next_proposal {
+            return;
+        }
+        let new = self.saved.proposals.range(from..).map(|(_, it)| (it.slot, it.bytes()));
+        for (slot, bytes) in Vec::from_iter(new) {
+            self.charge(slot, |it| it.proposal_bytes += bytes);
+        }
+    }
+
+    pub(super) fn count_usage_afresh(&mut self) {
+        self.totals = Totals::default();
+        for slot in (0..self.saved.committees.len() as u32).map(Slot) {
+            let committee = self.committee_mut(slot);
+            committee.usage = Usage::default();
+            committee.epochs.iter_mut().for_each(|pinned| pinned.long_ids.clear());
+            let (live, old) = committee.count_epochs();
+            let holders = committee.epochs.iter().map(|it| (u64::from(it.holders), it.open.len()));
+            let count: u64 = holders.clone().map(|(count, _)| count).sum();
+            let bytes: u64 = holders.map(|(count, seats)| count * decision_bytes(seats)).sum();
+            self.charge(slot, |it| {
+                it.decisions += count;
+                it.decision_bytes += bytes + old;
+                it.committee_bytes += live;
+            });
+        }
+        for (key, count) in self.saved.long_ids.0.clone() {
+            self.charge_long_ids(key, count.into());
+        }
+        self.charge_new_proposals();
+    }
+}
