@@ -40,7 +40,7 @@ fn a_member_cannot_crowd_out_their_own_removal() {
         let noise = shard.propose('m', config("m", 1)).unwrap();
         shard.vote(&noise, 'm', Withdraw).unwrap();
     }
-    let whose = "member `m` of committee `vault`";
+    let whose = "member `m` of committee `treasury`";
     assert_eq!(shard.open('m'), Err(Refusal::limit("open_per_member", 2u32, whose)));
     assert_eq!(
         shard.propose('m', config("m", 1)),
@@ -57,7 +57,7 @@ fn rotations_and_foundings_are_limited_by_the_minute() {
     shard.rotate(config("a", 1));
     assert_eq!(
         shard.propose('a', config("a", 1)),
-        Err(Refusal::limit("rotations_per_min", 1u32, "committee `vault`"))
+        Err(Refusal::limit("rotations_per_min", 1u32, "committee `treasury`"))
     );
     let treasury = std::mem::replace(&mut shard.name, "payroll".parse().unwrap());
     assert_eq!(

@@ -7,4 +7,5 @@ mod proofs;
 mod public_bugs;
 mod roster;
 mod shard;
+mod shares;
 mod time_locks;

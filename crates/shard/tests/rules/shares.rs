@@ -1,0 +1,210 @@
+//! A shortage falls on whoever caused it, and never on a removal.
+
+use crate::shard::*;
+use quorate_protocol::reply::Items;
+use quorate_protocol::*;
+use quorate_shard::state::{Command, Room};
+
+const DAY_MS: Millis = 86_400_000;
+
+fn found(shard: &mut Shard, name: &str, members: &str) {
+    shard.name = name.parse().unwrap();
+    shard.run(shard.founding(config(members, 2))).unwrap();
+}
+
+/// As a node with this much memory for its one shard would report it.
+fn measure(shard: &mut Shard, bytes: u64) {
+    let free_bytes = bytes.saturating_sub(shard.state.bytes());
+    shard.state.set_room(Room { free_bytes, share_bytes: bytes, ..Room::default() });
+}
+
+fn who(refusal: Refusal) -> String {
+    let Refusal::LimitReached { name, whose, .. } = refusal else { panic!("{refusal}") };
+    format!("{name}: {whose}")
+}
+
+/// Repeats `act` until it is refused. Returns how often it was not, and for whom it was.
+fn until_refused<T>(mut act: impl FnMut() -> Result<T, Refusal>) -> (usize, String) {
+    (0..5000).find_map(|count| Some((count, who(act().err()?)))).expect("nothing was refused")
+}
+
+fn open_and_withdraw(shard: &mut Shard, by: char) -> Result<(), Refusal> {
+    let mut open = shard.opening(by).body;
+    (open.terms.submit_by_ms, open.terms.deadline_ms) = (shard.now + DAY_MS, shard.now + DAY_MS);
+    let item = shard.submit_open(&open.sign(key(by)))?;
+    shard.vote(&item, by, Choice::Withdraw).map(drop)
+}
+
+#[test]
+fn ids_that_one_member_leaves_behind_stop_only_that_member() {
+    let limits = Limits { decisions_per_shard: 1200, ..Limits::default() };
+    let mut shard = Shard::with(limits, config("abm", 2));
+    let (count, whose) = until_refused(|| open_and_withdraw(&mut shard, 'm'));
+    assert_eq!(whose, "decisions_per_shard: member `m` of committee `treasury`");
+    assert_eq!(count, 300, "a quarter of the shard");
+    assert_eq!(shard.state.near_limits()[0].whose, "member `m` of committee `treasury`");
+
+    shard.restart();
+    assert_eq!(
+        until_refused(|| open_and_withdraw(&mut shard, 'm')).0,
+        0,
+        "a restart forgets nothing"
+    );
+    (0..50).for_each(|_| drop(shard.open('a').unwrap()));
+    shard.rotate(config("ab", 2));
+    shard.open('a').unwrap();
+    found(&mut shard, "payroll", "cd");
+    assert!(until_refused(|| shard.open('c')).0 > 200);
+
+    shard.wait(DAY_MS + 600_000);
+    shard.name = "treasury".parse().unwrap();
+    assert_eq!(until_refused(|| open_and_withdraw(&mut shard, 'a')).0, 300, "all is given back");
+}
+
+#[test]
+fn a_committee_under_its_fair_share_is_never_refused() {
+    const MEMORY: u64 = 2 << 20;
+    let mut shard = Shard::new("ab", 2);
+    let mut taken = Vec::new();
+    for hog in 0..4 {
+        found(&mut shard, &format!("hog{hog}"), "mn");
+        let open = || {
+            measure(&mut shard, MEMORY);
+            shard.open('m')
+        };
+        let (count, whose) = until_refused(open);
+        assert_eq!(whose, format!("decision_bytes: member `m` of committee `hog{hog}`"));
+        taken.push(count);
+    }
+    assert!(taken.is_sorted_by(|a, b| a > b) && shard.state.bytes() < MEMORY * 3 / 4, "{taken:?}");
+
+    shard.name = "treasury".parse().unwrap();
+    shard.state.set_room(Room { free_bytes: 0, share_bytes: 64 << 20, ..Room::default() });
+    let (count, _) = until_refused(|| shard.open('a'));
+    assert!((64..128).contains(&count), "its fair share is 64 KiB: {count}");
+    shard.open('b').unwrap();
+}
+
+#[test]
+fn proposals_are_counted_by_size_and_a_removal_passes_a_full_pool() {
+    const MEMORY: u64 = 1 << 20;
+    let crowd = || config("abcdefghijklmnopqrstuvwxyz", 1);
+    let mut shard = Shard::new("abm", 2);
+    for name in ["treasury", "hog0", "hog1", "hog2"] {
+        if name != "treasury" {
+            found(&mut shard, name, "mn");
+        }
+        let propose = || {
+            measure(&mut shard, MEMORY);
+            shard.propose('m', crowd())
+        };
+        assert_eq!(
+            until_refused(propose).1,
+            format!("proposal_bytes: member `m` of committee `{name}`")
+        );
+    }
+    shard.name = "treasury".parse().unwrap();
+    shard.state.set_room(Room { free_bytes: 0, share_bytes: MEMORY, ..Room::default() });
+    assert!(shard.propose('a', crowd()).is_err());
+    shard.rotate(config("ab", 2));
+}
+
+#[test]
+fn a_filling_disk_refuses_the_heaviest_writer_first_and_a_removal_never() {
+    let full = |node| Some(Err(Unknown::DiskFull { node }.into()));
+    let mut shard = Shard::new("abm", 2);
+    shard.state.set_room(Room { disk_tight: Some(1), ..Room::default() });
+    let large = |shard: &mut Shard| {
+        let payload = Payload(vec![0; MAX_PAYLOAD_BYTES].into());
+        Request::Open(Open { payload, ..shard.opening('m').body }.sign(key('m')).into())
+    };
+    for _ in 0..8 {
+        let request = large(&mut shard);
+        shard.run(request).unwrap();
+    }
+    let request = large(&mut shard);
+    assert_eq!(shard.run_unchecked(&request), full(1));
+    found(&mut shard, "payroll", "cd");
+    shard.open('c').unwrap();
+
+    shard.state.set_room(Room { disk_tight: Some(1), disk_low: Some(2), ..Room::default() });
+    shard.name = "another".parse().unwrap();
+    assert_eq!(shard.run_unchecked(&shard.founding(config("m", 1))), full(2));
+    shard.name = "treasury".parse().unwrap();
+    let live = shard.live();
+    let (growth, _) = shard.proposing(&live, 'm', config("abcdefghijklm", 1));
+    assert_eq!(shard.run_unchecked(&growth), full(2));
+    (0..2).for_each(|_| drop(shard.propose('m', config("m", 1)).unwrap()));
+    let (third, _) = shard.proposing(&live, 'm', config("m", 1));
+    assert_eq!(shard.run_unchecked(&third), full(2));
+    shard.rotate(config("ab", 2));
+}
+
+#[test]
+fn the_last_room_for_committees_goes_to_small_ones() {
+    let mut shard = Shard::new("ab", 2);
+    measure(&mut shard, 256 << 10);
+    let mut names = (0..).map(|number| format!("c{number}").parse().unwrap());
+    let mut found = |members| {
+        shard.name = names.next().unwrap();
+        shard.run(shard.founding(config(members, 1)))
+    };
+    let (large, whose) = until_refused(|| found("abcdefghijklmnopqrstuvwxyz"));
+    assert_eq!(whose, "committee_bytes: the committees of its shard");
+    assert!(large > 10 && until_refused(|| found("ab")).0 > 50);
+}
+
+#[test]
+fn new_limits_hold_from_their_place_in_the_log() {
+    let mut shard = Shard::new("ab", 2);
+    let opens = [(); 3].map(|()| Request::Open(shard.opening('a').into()));
+    let in_flight = shard.draft(opens.iter());
+    shard.command(Command::Limits(Limits { open_per_member: 2, ..Limits::default() }));
+    shard.log(in_flight);
+    assert_eq!(shard.state.open_items(), 2);
+    shard.restart();
+    assert_eq!(
+        who(shard.open('a').unwrap_err()),
+        "open_per_member: member `a` of committee `treasury`"
+    );
+}
+
+fn pages(shard: &mut Shard, topic: Topic, limit: u32) -> Vec<Items> {
+    let mut all: Vec<Items> = Vec::new();
+    while all.last().is_none_or(|last| last.next.is_some()) {
+        let request = Request::Pending { topic, after: all.last().and_then(|it| it.next), limit };
+        let Ok(Reply::Items(page)) = shard.run(request) else { panic!("no page") };
+        all.push(*page);
+    }
+    all
+}
+
+#[test]
+fn a_page_of_a_long_list_looks_at_a_bounded_part_of_it_and_misses_nothing() {
+    const COUNT: u64 = 40_000;
+    let mut shard = Shard::new("abc", 3);
+    let (sample, epoch) = (shard.opening('a'), shard.live());
+    // The state checks no signature, so one will do for all.
+    let open = |number: u64| {
+        let mut open = sample.clone();
+        open.body.terms.nonce = Nonce(u128::from(number).to_be_bytes());
+        open.body.terms.submit_by_ms -= number * 7919 % 5000;
+        open
+    };
+    let mut ids = Vec::from_iter((0..COUNT).map(|number| open(number).body.id()));
+    let opens = Vec::from_iter((0..COUNT).map(|number| Request::Open(open(number).into())));
+    shard.log(shard.draft(opens.iter()));
+    ids.sort_by_key(|id| (id.stamp(), id.hash()));
+    let vote = Vote::sign(Subject::Decision, &epoch, Id::ZERO, Choice::Approve, key('b'));
+    let voted =
+        Vec::from_iter(ids.drain(..35_000).map(|id| Request::Vote(Vote { id, ..vote.clone() })));
+    shard.log(shard.draft(voted.iter()));
+
+    let inbox = pages(&mut shard, Topic::Inbox { key: key('b').public_key(), shard: 0 }, 1000);
+    assert!(inbox.iter().flat_map(|page| &page.decisions).map(|it| it.id).eq(ids));
+    assert!(inbox[0].decisions.is_empty(), "it passes over only so many");
+    let pending = pages(&mut shard, Topic::Committee(epoch.committee()), 1000);
+    assert_eq!(pending.iter().map(|page| page.decisions.len() as u64).sum::<u64>(), COUNT);
+    let one = Request::History { committee: shard.name, after: None, limit: 1 };
+    assert!(shard.state.cost(&one).0 < 16 * 17_000, "it scans at most twice 8,192");
+}
