@@ -61,7 +61,8 @@ impl ShardState {
             }
             Request::Outcomes(query) => {
                 let newest = self.outcomes();
-                let passed = query.after.map_or(if query.from_now { newest } else { 0 }, |it| it.number);
+                let passed =
+                    query.after.map_or(if query.from_now { newest } else { 0 }, |it| it.number);
                 (SCANNED * (newest.saturating_sub(passed) as usize).min(MOST_SCANNED), None)
             }
             _ => (bytes(seats), None),
