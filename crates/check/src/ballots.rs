@@ -114,6 +114,10 @@ impl Ballots {
         *self.bounds(choice, 0, None).end()
     }
 
+    pub fn was_sent(&self, cast: Cast) -> bool {
+        self.0.iter().any(|each| (each.voter, each.choice) == cast)
+    }
+
     pub fn may_count(&self, cast: Cast) -> bool {
         self.0.iter().any(|each| (each.voter, each.choice) == cast && each.is_possible())
     }
@@ -154,6 +158,6 @@ pub(crate) fn opposite(choice: Choice) -> Option<Choice> {
     match choice {
         Choice::Approve => Some(Choice::Reject),
         Choice::Reject => Some(Choice::Approve),
-        Choice::Withdraw => None,
+        Choice::Withdraw | Choice::Veto => None,
     }
 }

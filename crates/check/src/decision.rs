@@ -282,7 +282,7 @@ impl Decision {
                 self.possible_when_interrupted =
                     self.possible_when_interrupted.or(Some(self.may_be_decided()));
             }
-            Outcome::Executed | Outcome::Stale => {
+            Outcome::Executed | Outcome::Stale | Outcome::Vetoed => {
                 return Err(breach!(Protocol, "only a proposal is {outcome:?}"));
             }
             _ => {}

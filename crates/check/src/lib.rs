@@ -30,6 +30,7 @@ mod moment;
 mod proposal;
 pub mod record;
 mod sends;
+mod succession;
 mod v1;
 mod verdict;
 mod violation;

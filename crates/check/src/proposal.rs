@@ -4,9 +4,11 @@ use crate::chain::Chain;
 use crate::item::{Item, check_withdrawal};
 use crate::moment::Moment;
 use crate::record::{
-    Answer, Ask, Cast, Choice, Epoch, JointTally, Key, Outcome, Refusal, Upset, Vote,
+    Answer, Ask, Cast, Choice, Epoch, JointTally, Key, Micros, Outcome, Refusal, Upset, Vote,
 };
+use crate::succession::Succession;
 use crate::violation::{Checked, breach, require};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub(crate) struct Proposal {
@@ -16,18 +18,31 @@ pub(crate) struct Proposal {
     pub next: Arc<Epoch>,
     /// It was interrupted or refused as stale, and so can never execute.
     is_out: bool,
+    wait: Wait,
+}
+
+/// What is known of a proposal's time lock, if it has one.
+#[derive(Default)]
+struct Wait {
+    /// Its delay, counted from when enough approvals had first been sent.
+    earliest_end: Option<Micros>,
+    /// When an answer first showed that it is approved and waits.
+    shown_at: Option<Micros>,
+    /// Whose vetoes were ever shown to count. No loss lets it execute against them.
+    vetoers: BTreeSet<Key>,
 }
 
 impl Proposal {
     pub fn new(mut item: Item, named: Option<Arc<Epoch>>, next: Epoch) -> Self {
         item.judged_by = Some(next.parent);
-        Self { item, named, next: Arc::new(next), is_out: false }
+        Self { item, named, next: Arc::new(next), is_out: false, wait: Wait::default() }
     }
 
     pub fn shake(&mut self, moment: &Moment) {
         if moment.upset_since(Upset::FleetLoss, moment.sent) {
             (self.is_out, self.item.outcome) = (false, None);
         }
+        self.wait.shown_at = None;
         self.item.shake(moment);
     }
 
@@ -40,52 +55,102 @@ impl Proposal {
         self.named.iter().chain([&self.next])
     }
 
-    fn adds(&self, key: Key) -> bool {
-        self.next.member(key).is_some() && self.named.iter().all(|old| old.member(key).is_none())
+    fn succession(&self) -> Option<Succession<'_>> {
+        let (old, proposer) = (self.named.as_deref()?, self.item.terms.author);
+        Some(Succession { old, next: &self.next, proposer })
     }
 
-    pub fn gives_a_say(&self, key: Key) -> bool {
-        self.sides().any(|side| side.weight_of(key) > 0) || self.adds(key)
+    fn delay(&self) -> Option<Micros> {
+        self.succession()?.delay()
+    }
+
+    fn gives_a_say(&self, key: Key) -> bool {
+        self.succession().is_some_and(|it| it.gives_a_say(key))
     }
 
     fn admits(&self, (voter, choice): Cast) -> bool {
         match choice {
             Choice::Withdraw => voter == self.item.terms.author,
-            _ => self.gives_a_say(voter),
+            Choice::Veto => self.succession().is_some_and(|it| it.lets_veto(voter)),
+            Choice::Approve | Choice::Reject => self.gives_a_say(voter),
         }
     }
 
-    pub fn handle_voting(&mut self, vote: Vote) {
+    pub fn handle_voting(&mut self, vote: Vote, at: Micros) {
         if self.admits(vote.cast) && self.item.is_signed_for_it(vote) {
             self.item.ballots.send(vote.cast, 1, self.item.held.end.is_some());
+            // A ballot that is barred now may count after a loss.
+            let was_sent = |key| self.item.ballots.was_sent((key, Choice::Approve));
+            if self.wait.earliest_end.is_none()
+                && let Some(delay) = self.delay().filter(|_| self.passes_if(was_sent))
+            {
+                self.wait.earliest_end = Some(at.saturating_add(delay));
+            }
         }
-    }
-
-    fn tally(&self, approves: impl Fn(Key) -> bool) -> Option<JointTally> {
-        let side = |epoch: &Epoch| (epoch.weight_where(&approves), epoch.rotation_threshold);
-        let keys = self.next.members.iter().map(|member| member.key);
-        Some(JointTally {
-            sides: [side(self.named.as_ref()?), side(&self.next)],
-            consents_missing: keys.filter(|&key| !approves(key) && self.adds(key)).count() as u32,
-        })
     }
 
     fn passes_if(&self, approves: impl Fn(Key) -> bool) -> bool {
-        self.tally(approves).is_some_and(|JointTally { sides, consents_missing }| {
-            consents_missing == 0 && sides.iter().all(|(weight, needed)| weight >= needed)
-        })
+        self.succession().is_some_and(|it| it.passes_if(approves))
     }
 
-    /// Whether the votes sent so far could have executed it.
-    pub fn may_have_passed(&self) -> bool {
+    fn is_vetoed_if(&self, vetoes: impl Fn(Key) -> bool) -> bool {
+        self.succession().is_some_and(|it| it.is_vetoed_if(vetoes))
+    }
+
+    fn may_be_approved(&self) -> bool {
+        self.passes_if(|key| self.item.ballots.may_count((key, Choice::Approve)))
+    }
+
+    /// Whether its delay, or the vetoes that were ever acknowledged, forbid it to have run by `now`.
+    fn is_locked(&self, now: Micros) -> bool {
+        self.wait.earliest_end.is_some_and(|end| now < end)
+            || self.is_vetoed_if(|key| self.wait.vetoers.contains(&key))
+    }
+
+    /// Whether the votes sent by `now` could have executed it.
+    pub fn may_have_passed(&self, now: Micros) -> bool {
         self.item.may_exist()
             && !self.is_out
             && self.item.outcome.is_none_or(|outcome| outcome == Outcome::Executed)
-            && self.passes_if(|key| self.item.ballots.may_count((key, Choice::Approve)))
+            && self.may_be_approved()
+            && !self.is_locked(now)
     }
 
-    pub fn may_have_failed(&self) -> bool {
+    fn may_be_rejected(&self) -> bool {
         !self.passes_if(|key| !self.item.ballots.may_count((key, Choice::Reject)))
+    }
+
+    fn may_be_vetoed(&self) -> bool {
+        self.is_vetoed_if(|key| self.item.ballots.may_count((key, Choice::Veto)))
+    }
+
+    /// A restart ends one that has to wait, since a lost part of the log may have held vetoes.
+    pub fn may_have_failed(&self, moment: &Moment) -> bool {
+        self.may_be_rejected()
+            || self.may_be_vetoed()
+            || self.delay().is_some() && moment.restarted_since(self.item.first_sent)
+    }
+
+    /// Whether it is in the inbox of `key` while it is open with these votes.
+    pub fn awaits(&self, key: Key, votes: &[Cast]) -> bool {
+        let has_cast = |choice| votes.contains(&(key, choice));
+        self.awaits_if(key, has_cast, self.passes_if(|by| votes.contains(&(by, Choice::Approve))))
+    }
+
+    /// Whether it is in the inbox of `key` while it is open, at every time after `since`.
+    pub fn surely_awaits(&self, key: Key, since: Micros) -> bool {
+        let may_have_cast = |choice| self.item.ballots.may_count((key, choice));
+        let is_waiting = self.wait.shown_at.is_some_and(|at| at <= since);
+        let may_be_waiting = self.delay().is_some() && self.may_be_approved();
+        [is_waiting, may_be_waiting].into_iter().all(|it| self.awaits_if(key, may_have_cast, it))
+    }
+
+    fn awaits_if(&self, key: Key, has_cast: impl Fn(Choice) -> bool, is_waiting: bool) -> bool {
+        let can_vote =
+            self.gives_a_say(key) && !has_cast(Choice::Approve) && !has_cast(Choice::Reject);
+        let can_veto = self.admits((key, Choice::Veto)) && !has_cast(Choice::Veto);
+        let is_recovery = self.succession().is_some_and(Succession::is_recovery);
+        can_vote && !is_waiting || can_veto && (is_waiting || is_recovery)
     }
 
     pub fn handle_answer(
@@ -114,7 +179,7 @@ impl Proposal {
                 let is_link = self.may_be_a_link(*outcome, moment);
                 self.item.ballots.show(votes, if is_link { 0 } else { moment.sent }, moment.at)?;
                 self.show(*outcome, moment, chain)?;
-                self.check_votes(votes, *tally, *outcome)
+                self.check_votes(votes, *tally, *outcome, moment.at)
             }
             (_, &Answer::Refused(refusal)) => self.handle_refusal(ask, refusal, moment, chain),
             _ => Err(breach!(Protocol, "the answer does not fit the request")),
@@ -126,15 +191,36 @@ impl Proposal {
         outcome == Outcome::Executed && self.item.may_be_dropped(moment)
     }
 
-    fn check_votes(&self, votes: &[Cast], tally: Option<JointTally>, outcome: Outcome) -> Checked {
-        let approves = |key| votes.contains(&(key, Choice::Approve));
-        let adds_up = tally.is_none() || tally == self.tally(approves);
-        require!(adds_up, Justification, "its tally is not the sum of its votes");
-        let is_in_reach = self.passes_if(|key| !votes.contains(&(key, Choice::Reject)));
-        let follows = self.passes_if(approves) == (outcome == Outcome::Executed)
-            && is_in_reach != (outcome == Outcome::Rejected);
+    fn check_votes(
+        &mut self,
+        votes: &[Cast],
+        tally: Option<JointTally>,
+        outcome: Outcome,
+        at: Micros,
+    ) -> Checked {
+        let chose = |choice| move |key| votes.contains(&(key, choice));
+        let sum = self.succession().map(|it| it.tally(chose(Choice::Approve), chose(Choice::Veto)));
+        require!(
+            tally.is_none() || tally == sum,
+            Justification,
+            "its tally is not the sum of its votes"
+        );
+        let passes = self.passes_if(chose(Choice::Approve));
+        let is_in_reach = self.passes_if(|key| !chose(Choice::Reject)(key));
+        let may_wait = self.delay().is_some()
+            && matches!(outcome, Outcome::Open | Outcome::Stale | Outcome::Vetoed);
+        let follows = (passes == (outcome == Outcome::Executed) || may_wait)
+            && is_in_reach != (outcome == Outcome::Rejected)
+            && self.is_vetoed_if(chose(Choice::Veto)) == (outcome == Outcome::Vetoed);
         let excused = outcome == Outcome::Interrupted;
         require!(follows || excused, Justification, "its outcome does not follow from its votes");
+        if passes && outcome == Outcome::Open {
+            self.wait.shown_at.get_or_insert(at);
+        }
+        let vetoers = votes.iter().filter(|(_, choice)| *choice == Choice::Veto);
+        self.wait.vetoers.extend(vetoers.map(|(key, _)| key));
+        let is_overruled = self.item.outcome == Some(Outcome::Executed) && self.is_locked(at);
+        require!(!is_overruled, L, "it executed against enough acknowledged vetoes");
         check_withdrawal(votes, outcome)
     }
 
@@ -159,9 +245,17 @@ impl Proposal {
                 self.show(outcome, moment, chain)
             }
             (Ask::Vote(_, vote), Refusal::NotAVoter { epoch }) => {
-                let is_right = epoch == named && !self.gives_a_say(vote.cast.0);
+                let is_right =
+                    epoch == named && vote.cast.1 != Choice::Withdraw && !self.admits(vote.cast);
                 require!(is_right, Justification, "a key with a say is refused");
                 Ok(())
+            }
+            (Ask::Vote(_, vote), Refusal::AlreadyApproved) => {
+                let is_right = vote.cast == (self.item.terms.author, Choice::Withdraw)
+                    && self.delay().is_some()
+                    && self.may_be_approved();
+                require!(is_right, Justification, "it is no withdrawal of what waits");
+                self.item.ballots.bar(vote.cast)
             }
             (Ask::Vote(_, vote), Refusal::WrongEpoch { epoch }) => {
                 let is_right = epoch == named && !self.item.is_signed_for_it(vote);
@@ -187,7 +281,7 @@ impl Proposal {
                 chain.show_live(live, moment.sent, moment.at)
             }
             (Ask::Submit(_), Refusal::NotAVoter { epoch }) => {
-                let is_right = epoch == named && !self.is_by_a_voter();
+                let is_right = epoch == named && !self.has_a_rightful_proposer();
                 require!(is_right, Justification, "its proposer votes in epoch {named}");
                 self.item.refuse(true, moment.sent)?;
                 chain.show_live(epoch, moment.sent, moment.at)
@@ -196,8 +290,8 @@ impl Proposal {
         }
     }
 
-    fn is_by_a_voter(&self) -> bool {
-        self.named.as_ref().is_some_and(|named| named.weight_of(self.item.terms.author) > 0)
+    fn has_a_rightful_proposer(&self) -> bool {
+        self.succession().is_some_and(Succession::has_a_rightful_proposer)
     }
 
     pub fn show(&mut self, outcome: Outcome, moment: &Moment, chain: &mut Chain) -> Checked {
@@ -214,23 +308,27 @@ impl Proposal {
             P3,
             "it is still open after epoch {named} was replaced"
         );
-        require!(self.is_by_a_voter(), Justification, "its proposer has no vote");
+        require!(self.has_a_rightful_proposer(), Justification, "its proposer has no vote");
         self.item.check_life(parent.max_life, moment)?;
         let is_news = self.item.held.end.is_none();
         self.item.show(outcome, moment)?;
         match outcome {
             Outcome::Executed => {
                 require!(!self.is_out, F, "it was interrupted or refused, yet it executed");
-                require!(self.may_have_passed(), Justification, "it lacks joint approval");
+                require!(!self.is_locked(moment.at), L, "it ran early, or though it was vetoed");
+                require!(self.may_have_passed(moment.at), Justification, "it lacks joint approval");
                 chain.link(&self.next)?;
                 chain.report(next, moment.at);
             }
             Outcome::Stale => chain.report(next, moment.at),
             Outcome::Rejected => {
-                require!(self.may_have_failed(), Justification, "too few voted against it");
+                require!(self.may_be_rejected(), Justification, "too few voted against it");
+            }
+            Outcome::Vetoed => {
+                require!(self.may_be_vetoed(), Justification, "too few vetoed it");
             }
             Outcome::Interrupted if is_news => {
-                self.item.check_interruption(self.may_have_failed(), moment)?;
+                self.item.check_interruption(self.may_have_failed(moment), moment)?;
                 self.is_out = true;
             }
             Outcome::Approved => return Err(breach!(Protocol, "only a decision is approved")),

@@ -115,6 +115,19 @@ pub struct Epoch {
     pub rotation_threshold: u32,
     pub max_life: Micros,
     pub frozen: bool,
+    pub safeguards: Option<Box<Safeguards>>,
+}
+
+/// They bind the proposals that would replace their epoch.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Safeguards {
+    /// Zero for no time lock.
+    pub rotation_delay: Micros,
+    pub veto_threshold: u32,
+    /// Empty for no recovery.
+    pub guardians: Vec<Key>,
+    pub recovery_threshold: u32,
+    pub recovery_delay: Micros,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -129,6 +142,7 @@ pub enum Choice {
     Approve,
     Reject,
     Withdraw,
+    Veto,
 }
 
 /// A key's choice, as an answer lists it.
@@ -284,6 +298,7 @@ pub enum Refusal {
     Interrupted,
     CursorExpired,
     PastRetention,
+    AlreadyApproved,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -305,6 +320,7 @@ pub enum Outcome {
     Executed,
     Stale,
     Interrupted,
+    Vetoed,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -321,6 +337,17 @@ pub struct Tally {
 pub struct JointTally {
     pub sides: [(u32, u32); 2],
     pub consents_missing: u32,
+    /// Present if it has to wait once it is approved.
+    pub lock: Option<Lock>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lock {
+    pub is_recovery: bool,
+    pub delay: Micros,
+    pub is_approved: bool,
+    /// The weight that vetoes it, and the weight needed.
+    pub vetoes: (u32, u32),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -340,6 +367,19 @@ pub enum Change {
 impl Epoch {
     pub(crate) fn member(&self, key: Key) -> Option<&Member> {
         self.members.iter().find(|member| member.key == key)
+    }
+
+    pub(crate) fn guardians(&self) -> &[Key] {
+        self.safeguards.as_ref().map_or(&[], |it| &it.guardians)
+    }
+
+    /// The members' keys and the guardians'.
+    pub(crate) fn keys(&self) -> impl Iterator<Item = Key> {
+        self.members.iter().map(|member| member.key).chain(self.guardians().iter().copied())
+    }
+
+    pub(crate) fn holds(&self, key: Key) -> bool {
+        self.keys().any(|held| held == key)
     }
 
     pub(crate) fn weight_of(&self, key: Key) -> u32 {

@@ -211,6 +211,7 @@ impl Epoch {
             rotation_threshold,
             max_life,
             frozen,
+            safeguards: None,
         }
     }
 }

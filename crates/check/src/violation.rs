@@ -19,6 +19,8 @@ pub enum Promise {
     R,
     /// An id has one outcome and one captured epoch, even if its shard's disks are lost.
     F,
+    /// A proposal that has to wait does not run early, nor against enough vetoes.
+    L,
     /// Whatever was acknowledged stays.
     Durability,
     /// An outcome never changes, and a late vote never counts.

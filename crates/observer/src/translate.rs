@@ -7,8 +7,8 @@ use quorate_protocol::reply::{
     Cast, Change, DecisionView, Event, Gap, GapCause, Outcome, ProposalView, Tally,
 };
 use quorate_protocol::{
-    Choice, Cursor, Endorsement, Epoch, Id, JointTally, Limits, Millis, Refusal, Subject, Terms,
-    Vote,
+    Choice, Cursor, Endorsement, Epoch, Id, JointTally, Limits, Millis, Refusal, Safeguards,
+    Subject, Terms, Vote,
 };
 
 /// A 64-bit fingerprint, which sorts as the hash does.
@@ -85,6 +85,18 @@ pub fn epoch(epoch: &Epoch) -> record::Epoch {
         rotation_threshold: config.rotation_threshold,
         max_life: span(config.max_life_ms),
         frozen: config.frozen,
+        safeguards: config.safeguards.as_ref().map(safeguards).map(Box::new),
+    }
+}
+
+fn safeguards(safeguards: &Safeguards) -> record::Safeguards {
+    let recovery = safeguards.recovery.as_ref();
+    record::Safeguards {
+        rotation_delay: span(safeguards.rotation_delay_ms),
+        veto_threshold: safeguards.veto_threshold,
+        guardians: recovery.iter().flat_map(|it| &it.guardians).map(|it| key(&it.key)).collect(),
+        recovery_threshold: recovery.map_or(0, |it| it.threshold),
+        recovery_delay: recovery.map_or(0, |it| span(it.delay_ms)),
     }
 }
 
@@ -106,10 +118,16 @@ pub fn proposal(view: &ProposalView) -> Answer {
     let JointTally { old_weight, old_needed, new_weight, new_needed, consents_missing } =
         view.tally;
     let sides = [(old_weight, old_needed), (new_weight, new_needed)];
+    let lock = view.lock.map(|lock| record::Lock {
+        is_recovery: lock.recovery,
+        delay: span(lock.delay_ms),
+        is_approved: lock.approved_ms.is_some(),
+        vetoes: (lock.veto_weight, lock.veto_needed),
+    });
     Answer::Proposal {
         next: digest(&view.proposal.body.next.hash()),
         outcome: outcome(view.outcome),
-        tally: Some(record::JointTally { sides, consents_missing }),
+        tally: Some(record::JointTally { sides, consents_missing, lock }),
         votes: casts(&view.votes),
     }
 }
@@ -175,8 +193,8 @@ pub fn refusal(refusal: &Refusal, limits: &Limits) -> Answer {
         Refusal::WrongGeneration { current } => To::WrongGeneration { current },
         Refusal::CursorExpired => To::CursorExpired,
         Refusal::PastRetention => To::PastRetention,
+        Refusal::AlreadyApproved => To::AlreadyApproved,
         Refusal::Invalid { .. }
-        | Refusal::AlreadyApproved
         | Refusal::OrderRefused { .. }
         | Refusal::Forbidden { .. }
         | Refusal::Unauthenticated { .. } => return unexpected(),
@@ -208,7 +226,7 @@ fn choice(choice: Choice) -> record::Choice {
         Choice::Approve => record::Choice::Approve,
         Choice::Reject => record::Choice::Reject,
         Choice::Withdraw => record::Choice::Withdraw,
-        Choice::Veto => unimplemented!("no load casts a veto"),
+        Choice::Veto => record::Choice::Veto,
     }
 }
 
@@ -223,6 +241,6 @@ fn outcome(outcome: Outcome) -> record::Outcome {
         Outcome::Executed => To::Executed,
         Outcome::Stale => To::Stale,
         Outcome::Interrupted => To::Interrupted,
-        Outcome::Vetoed => unimplemented!("no load casts a veto"),
+        Outcome::Vetoed => To::Vetoed,
     }
 }

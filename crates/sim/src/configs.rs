@@ -2,7 +2,7 @@
 
 use crate::keys::P256_OPERATORS;
 use crate::{World, operator, pick};
-use quorate_protocol::{Config, Member};
+use quorate_protocol::{Config, Guardian, Member, RecoveryQuorum, Safeguards};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
@@ -29,8 +29,7 @@ pub(crate) fn changed(world: &mut World, old: &Config) -> Config {
     }
     let mut members = old.members.clone();
     let seat = world.rng.random_range(0..members.len());
-    let is_new = |it: &Member| members.iter().all(|old| old.key != it.key && old.name != it.name);
-    let newcomer = candidates(world).filter(is_new).choose(&mut world.rng);
+    let newcomer = candidates(world).filter(|it| is_new_to(&members, it)).choose(&mut world.rng);
     match (world.rng.random_range(0..7), newcomer) {
         (0, Some(newcomer)) => members[seat] = newcomer,
         (1, Some(newcomer)) => members[seat].key = newcomer.key,
@@ -66,5 +65,28 @@ fn complete(world: &mut World, mut members: Vec<Member>) -> Config {
     if world.rng.random_bool(0.1) {
         config.max_life_ms = 4000;
     }
+    if world.rng.random_bool(world.scenario.safeguarded) {
+        config.safeguards = draw_safeguards(world, &config);
+    }
     config
+}
+
+fn draw_safeguards(world: &mut World, config: &Config) -> Option<Safeguards> {
+    let rotation_delay_ms = pick(&mut world.rng, &[0, 100, 700, 2500]);
+    let count = pick(&mut world.rng, &[0, 1, 2]);
+    let outsiders = candidates(world).filter(|it| is_new_to(&config.members, it));
+    let guardians = outsiders.map(|Member { name, key, .. }| Guardian { name, key });
+    let guardians = guardians.choose_multiple(&mut world.rng, count);
+    let recovery = (!guardians.is_empty()).then(|| RecoveryQuorum {
+        threshold: world.rng.random_range(1..=guardians.len() as u32),
+        guardians,
+        delay_ms: rotation_delay_ms + pick(&mut world.rng, &[1, 1000]),
+    });
+    let veto_threshold = world.rng.random_range(1..=config.total_weight());
+    let has_a_wait = rotation_delay_ms > 0 || recovery.is_some();
+    has_a_wait.then_some(Safeguards { rotation_delay_ms, veto_threshold, recovery })
+}
+
+fn is_new_to(members: &[Member], candidate: &Member) -> bool {
+    members.iter().all(|old| old.key != candidate.key && old.name != candidate.name)
 }

@@ -37,6 +37,8 @@ pub(crate) struct Load {
     epochs: BTreeMap<Hash, Arc<Epoch>>,
     /// Items, each with an epoch under which its votes have been cast.
     voted: BTreeSet<(Id, Hash)>,
+    /// Proposals that were seen to wait out their delay.
+    awaited: BTreeSet<Id>,
     signed: Vec<Request>,
     /// Topics with a poll under way.
     watched: Vec<Topic>,
@@ -59,6 +61,7 @@ impl Load {
             is_calm: false,
             epochs: BTreeMap::new(),
             voted: BTreeSet::new(),
+            awaited: BTreeSet::new(),
             signed: Vec::new(),
             watched: Vec::new(),
         };
@@ -66,7 +69,7 @@ impl Load {
             let name = format!("c{number}").parse().expect("a valid name");
             let epoch = Epoch::first(world.charter.network(), name, configs::fresh(world))
                 .expect("a valid epoch");
-            let founders = epoch.members().iter().map(|member| secret(&member.key));
+            let founders = epoch.keys().map(secret);
             let founding = Request::Found(Arc::new(Link::found(epoch.clone(), founders)));
             load.epochs.insert(epoch.hash(), Arc::new(epoch));
             load.client.send(world, 0, founding.clone());
@@ -231,7 +234,10 @@ impl Load {
         // Two proposals that last would keep their author from ever proposing again.
         let may_last = world.scenario.limits.proposals_per_member > 2;
         let (epoch, terms) = self.draw_basis(world, committee, world.time_of_day(), may_last)?;
-        let proposer = self.draw_author(world, &epoch, |member| member.weight > 0);
+        let proposer = match epoch.config().guardians().choose(&mut world.rng) {
+            Some(guardian) if world.rng.random_bool(0.4) => guardian.key,
+            _ => self.draw_author(world, &epoch, |member| member.weight > 0),
+        };
         let config =
             if self.is_calm { configs::plain() } else { configs::changed(world, epoch.config()) };
         let next = Arc::new(epoch.successor(config).expect("a valid epoch"));
@@ -280,14 +286,32 @@ impl Load {
             (Request::Vote(vote), Reply::Voted(tally)) => self.note(vote.id, tally.outcome),
             (_, Reply::Decision(view)) => self.note(view.id, view.tally.outcome),
             (Request::Certificate { id, .. }, Reply::Certificate(it)) => self.note(id, it.outcome),
-            (_, Reply::Proposal(view)) => {
+            (asked, Reply::Proposal(view)) => {
                 let Proposal { next, proposer, .. } = &view.proposal.body;
                 let parent = self.epochs[&next.parent()].clone();
+                if let Some(lock) = view.lock
+                    && !self.is_calm
+                    && !self.voted.contains(&(view.id, parent.hash()))
+                {
+                    self.cast_vetoes(world, view.id, &parent, lock.delay_ms);
+                }
                 self.cast_votes(world, view.id, *proposer, &parent, next);
                 if view.outcome == Outcome::Executed && !self.outcomes.contains_key(&view.id) {
                     let retry = Request::Propose(Box::new(view.proposal.clone()));
                     self.client.send(world, 0, Request::Committee { committee: next.committee() });
                     self.client.send(world, if self.is_calm { 0 } else { 4000 }, retry);
+                }
+                // Nothing else would tell of its end.
+                if view.is_waiting()
+                    && (matches!(asked, Request::Item { .. }) && self.is_calm
+                        || self.awaited.insert(view.id))
+                {
+                    let (committee, subject, id) = (next.committee(), Subject::Proposal, view.id);
+                    self.client.send(
+                        world,
+                        0,
+                        Request::Item { committee, subject, id, wait_ms: 4000 },
+                    );
                 }
                 self.note(view.id, view.outcome);
             }
@@ -321,10 +345,13 @@ impl Load {
         {
             self.watch(world, topic, Some(page.cursor));
         }
-        if let Request::Pending { after, .. } | Request::History { after, .. } = &mut request
+        if let Request::Pending { after, limit, .. } | Request::History { after, limit, .. } =
+            &mut request
             && page.next.is_some()
         {
             *after = page.next;
+            // Hundreds of items, two at a time, would outlast the run's patience.
+            *limit = if self.is_calm { 100 } else { *limit };
             self.client.send(world, 50, request);
         }
     }
@@ -353,8 +380,7 @@ impl Load {
         }
         let subject = self.items[&id].1;
         let sign = |key: &PublicKey, choice| Vote::sign(subject, epoch, id, choice, secret(key));
-        let members: BTreeSet<_> =
-            epoch.members().iter().chain(next.members()).map(|member| member.key).collect();
+        let members: BTreeSet<_> = epoch.keys().chain(next.keys()).copied().collect();
         if self.is_calm {
             let approvals = members.iter().map(|key| Request::Vote(sign(key, Choice::Approve)));
             return approvals.for_each(|vote| self.client.send(world, 0, vote));
@@ -385,6 +411,17 @@ impl Load {
         });
         let within_ms = pick(&mut world.rng, &[5, 100, 2000]);
         votes.into_iter().for_each(|vote| self.send_signed(world, within_ms, Request::Vote(vote)));
+    }
+
+    /// Vetoes come before the approval, during the wait and after it.
+    fn cast_vetoes(&mut self, world: &mut World, id: Id, parent: &Epoch, delay_ms: Millis) {
+        let share = pick(&mut world.rng, &[0.0, 0.0, 0.2, 0.7]);
+        for key in parent.keys() {
+            if world.rng.random_bool(share) {
+                let veto = Vote::sign(Subject::Proposal, parent, id, Choice::Veto, secret(key));
+                self.send_signed(world, 500 + 2 * delay_ms, Request::Vote(veto));
+            }
+        }
     }
 }
 

@@ -61,6 +61,8 @@ pub struct Scenario {
     pub p256_keys: usize,
     /// The share of requests that may be submitted for minutes or hours, long after they have ended.
     pub long_windows: f64,
+    /// The share of epochs that have a time lock, a recovery quorum, or both.
+    pub safeguarded: f64,
     /// How many decisions are now and then opened at once.
     pub burst: usize,
     pub duration_ms: u64,
@@ -91,6 +93,7 @@ impl Scenario {
             most_members: 4,
             p256_keys: 0,
             long_windows: 0.0,
+            safeguarded: 0.0,
             burst: 0,
             duration_ms: 0,
             fault_every_ms: 1000,
@@ -140,6 +143,7 @@ impl Scenario {
             most_members,
             p256_keys: pick(rng, &[0, 0, 0, 0, 1, 2]),
             long_windows: pick(rng, &[0.0, 0.1, 0.5]),
+            safeguarded: pick(rng, &[0.0, 0.0, 0.3, 0.9]),
             burst: if most_members <= 4 && rng.random_bool(0.06) { 150 } else { 0 },
             duration_ms: rng.random_range(5000..15_000),
             fault_every_ms: pick(rng, &[200, 600, 1500]),

@@ -4,10 +4,10 @@ use quorate_sim::{Summary, simulate};
 
 /// What every hundred seeds must meet, or the checker has had nothing to judge.
 const EXPECTED: &[(&str, &str)] = &[
-    ("outcomes", "Approved Rejected Withdrawn Expired Executed Stale Interrupted"),
+    ("outcomes", "Approved Rejected Withdrawn Expired Executed Stale Interrupted Vetoed"),
     ("refusals", "AlreadyVoted BadSignature CursorExpired DecisionEnded Frozen Interrupted"),
     ("refusals", "LimitReached NoSuchItem NotAVoter NotAnOpener NotTheAuthor PastRetention"),
-    ("refusals", "ProposalEnded Stale TooFarAhead TooLate WrongEpoch"),
+    ("refusals", "ProposalEnded Stale TooFarAhead TooLate WrongEpoch AlreadyApproved"),
     ("runs", "rotten_bits rewinds"),
     ("ailments", "Death Pause Cut Wipe"),
     ("unknowns", "Unsettled"),

@@ -31,12 +31,12 @@ impl Committee {
                 self.chain.show_live(epoch.number, sent, at)
             }
             (Ask::Directory(Some(key)), Answer::Committee { epoch, .. }) => {
-                require!(epoch.member(key).is_some(), List, "it does not hold the key");
+                require!(epoch.holds(key), List, "it does not hold the key");
                 self.chain.show_live(epoch.number, sent, at)
             }
             (Ask::Directory(None), Answer::Unlisted) => self.chain.show_live(0, sent, at),
             (Ask::Directory(Some(key)), Answer::Unlisted) => {
-                let may_lack = self.may_be_live(sent, |epoch| epoch.member(key).is_none());
+                let may_lack = self.may_be_live(sent, |epoch| !epoch.holds(key));
                 require!(may_lack, P1, "it is left out, though it holds the key");
                 Ok(())
             }
@@ -54,7 +54,8 @@ impl Committee {
     /// Epochs that no answer has shown yet, but that may be in the chain.
     fn contenders(&self) -> impl Iterator<Item = &Arc<Epoch>> {
         let is_unseen = |epoch: &Epoch| !self.chain.epochs.contains_key(&epoch.number);
-        let passes = move |each: &&Proposal| is_unseen(&each.next) && each.may_have_passed();
+        let passes =
+            move |each: &&Proposal| is_unseen(&each.next) && each.may_have_passed(self.now);
         let foundings = self.foundings.iter().filter(move |epoch| is_unseen(epoch));
         foundings.chain(self.proposals.values().filter(passes).map(|each| &each.next))
     }
@@ -98,7 +99,7 @@ impl Committee {
         }
         let proposal = &self.proposals[&item];
         let (number, parent) = (proposal.next.number, proposal.next.parent);
-        let (outcome, may_win) = (proposal.item.outcome, proposal.may_have_passed());
+        let (outcome, may_win) = (proposal.item.outcome, proposal.may_have_passed(self.now));
         if proposal.item.accepted_at.is_some() {
             self.resolve(proposal.named_number(), parent, at)?;
         }
@@ -119,7 +120,10 @@ impl Committee {
         let Some(epoch) = self.chain.epochs.get(&number) else { return Ok(()) };
         let made = self.began.is_none_or(|first| number <= first)
             || self.winners.contains_key(&number)
-            || self.proposals.values().any(|each| each.next == *epoch && each.may_have_passed());
+            || self
+                .proposals
+                .values()
+                .any(|each| each.next == *epoch && each.may_have_passed(self.now));
         require!(made, P3, "epoch {number} is live, yet its proposal did not execute");
         Ok(())
     }

@@ -36,7 +36,7 @@ impl Committee {
             if item.accepted_by(moment.sent) && is_in_range(place) && !is_listed() {
                 let excused = match list {
                     List::History => page.gaps.iter().any(|gap| may_lie_in(gap, item, moment)),
-                    List::Inbox(key) if !self.surely_awaits(id, key) => true,
+                    List::Inbox(key) if !self.surely_awaits(id, item, key, moment) => true,
                     List::Inbox(_) | List::Pending => self.may_have_ended(id, item, moment),
                 };
                 require!(excused, List, "it leaves out item {id:x}, with the gaps {:?}", page.gaps);
@@ -54,28 +54,34 @@ impl Committee {
         };
         require!(list == List::History || outcome == Outcome::Open, List, "{id:x} is not pending");
         if let List::Inbox(key) = list {
-            let has_voted =
-                votes.iter().any(|&(by, choice)| by == key && choice != Choice::Withdraw);
-            require!(self.gives_a_say(id, key) && !has_voted, List, "{id:x} is not in this inbox");
+            let awaits = match self.proposals.get(&id) {
+                Some(proposal) => proposal.awaits(key, votes),
+                None => {
+                    let has_voted =
+                        votes.iter().any(|&(by, choice)| by == key && choice != Choice::Withdraw);
+                    self.is_a_voter_on(id, key) && !has_voted
+                }
+            };
+            require!(awaits, List, "{id:x} is not in this inbox");
         }
         Ok(())
     }
 
-    fn gives_a_say(&self, id: ItemId, key: Key) -> bool {
-        match self.decisions.get(&id) {
-            Some(decision) => decision.captured.iter().any(|epoch| epoch.weight_of(key) > 0),
-            None => self.proposals.get(&id).is_some_and(|proposal| proposal.gives_a_say(key)),
-        }
+    fn is_a_voter_on(&self, decision: ItemId, key: Key) -> bool {
+        self.decisions[&decision].captured.iter().any(|epoch| epoch.weight_of(key) > 0)
     }
 
-    fn surely_awaits(&self, id: ItemId, key: Key) -> bool {
-        self.gives_a_say(id, key) && self.item(id).is_some_and(|it| !it.ballots.may_have_voted(key))
+    fn surely_awaits(&self, id: ItemId, item: &Item, key: Key, moment: &Moment) -> bool {
+        match self.proposals.get(&id) {
+            Some(proposal) => proposal.surely_awaits(key, moment.sent),
+            None => self.is_a_voter_on(id, key) && !item.ballots.may_have_voted(key),
+        }
     }
 
     fn may_have_ended(&self, id: ItemId, item: &Item, moment: &Moment) -> bool {
         let by_votes = || match self.proposals.get(&id) {
             Some(it) => {
-                it.may_have_failed()
+                it.may_have_failed(moment)
                     || self.chain.is_void()
                     || self.highest_possible() >= it.next.number
             }

@@ -13,7 +13,7 @@ use crate::generations::{Claim, Generations};
 use crate::item::Item;
 use crate::moment::Moment;
 use crate::proposal::Proposal;
-use crate::record::{Answer, Ask, Epoch, Fact, ItemId, Refusal, Upset};
+use crate::record::{Answer, Ask, Epoch, Fact, ItemId, Micros, Refusal, Upset};
 use crate::violation::{Checked, breach, require};
 use foldhash::HashMap;
 use std::sync::Arc;
@@ -33,6 +33,8 @@ pub(crate) struct Committee {
     decisions: HashMap<ItemId, Decision>,
     proposals: HashMap<ItemId, Proposal>,
     has_forgotten: bool,
+    /// The time of the last record.
+    now: Micros,
     generations: Generations,
     watches: Watches,
 }
@@ -53,6 +55,7 @@ impl Committee {
     }
 
     pub fn handle(&mut self, fact: &Fact, moment: &Moment, totals: Totals) -> Checked {
+        self.now = moment.at;
         match *fact {
             Fact::Named { ref name, .. } => {
                 self.name = name.clone();
@@ -81,7 +84,7 @@ impl Committee {
                 if let Some(decision) = self.decisions.get_mut(&item) {
                     decision.handle_voting(vote, moment.at);
                 } else if let Some(proposal) = self.proposals.get_mut(&item) {
-                    proposal.handle_voting(vote);
+                    proposal.handle_voting(vote, moment.at);
                 }
             }
             Fact::Answered { ask, ref answer, .. } => {

@@ -222,7 +222,7 @@ impl Watch {
 
     /// Whether it must tell of something that concerns the members of `epochs`.
     fn covers<'a>(&self, epochs: impl IntoIterator<Item = &'a Arc<Epoch>>) -> bool {
-        self.inbox.is_none_or(|owner| epochs.into_iter().any(|it| it.member(owner).is_some()))
+        self.inbox.is_none_or(|owner| epochs.into_iter().any(|it| it.holds(owner)))
     }
 
     fn covers_rotation(&self, number: u64, chain: &Chain) -> bool {

@@ -2,6 +2,7 @@
 
 mod files;
 mod lists;
+mod locks;
 mod misfits;
 mod refusals;
 mod roles;

@@ -83,7 +83,8 @@ fn a_rotation_needs_its_own_threshold_by_weight() {
 #[test]
 fn a_joint_tally_is_the_sum_of_its_votes() {
     let vote = |weight| {
-        let tally = Some(JointTally { sides: [(5, 7), (weight, 7)], consents_missing: 0 });
+        let tally =
+            Some(JointTally { sides: [(5, 7), (weight, 7)], consents_missing: 0, lock: None });
         let votes = vec![approve(HEAVY).cast];
         let answer = Answer::Proposal { next: 200, outcome: Open, tally, votes };
         with_a_proposal().vote("", ITEM, approve(HEAVY), answer).clone()

@@ -374,10 +374,20 @@ impl Faults {
         self.bounds.causes(world, may_move)
     }
 
-    /// Ends every fault that can end. One node's clock stays wrong.
+    /// Ends every fault that can end. One node's clock stays wrong, unless it is slow beside a dead
+    /// node: time then stands still in a shard of three, and no time lock would open.
     pub fn heal(&mut self, world: &mut World) {
         tracing::debug!(now = world.now(), "healing");
         mend(world);
+        // A spell of wrong clocks ends first, or its correction would set this one wrong again.
+        let is_a_spell = |(_, it): &mut (u64, Sequel)| matches!(it, Sequel::CorrectClocks(..));
+        for (_, sequel) in Vec::from_iter(self.sequels.extract_if(.., is_a_spell)) {
+            self.play(world, sequel);
+        }
+        if world.scenario.safeguarded > 0.0 && world.scenario.replicas == 3 && !self.destroyed.is_empty() {
+            let error_ms = &mut world.machine(self.wrong_clock).clock_error_ms;
+            *error_ms = 0.max(*error_ms);
+        }
         (world.scenario.loss, world.scenario.delayed) = (0.0, 0.0);
         self.sequels.retain(|(_, it)| !it.restores());
     }
