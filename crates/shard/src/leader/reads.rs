@@ -95,9 +95,12 @@ impl Reads {
     pub fn hand_out(&mut self, shard: &Replicated, out: &mut Output) {
         let may_go = |read: &Read| shard.checkpoints.are_stored() || !read.lookup.needs_archive();
         while self.out < MAX_OUT
-            && let Some(read) =
+            && let Some(mut read) =
                 self.waiting.iter().position(may_go).and_then(|at| self.waiting.remove(at))
         {
+            // Or a queue that is longer than the time between two trims would never get an answer.
+            shard.state.note_trims_in(&mut read.lookup);
+            read.basis.forgotten_before = shard.state.forgotten_before();
             self.out += 1;
             out.effects.push(Effect::Read(Box::new(read)));
         }

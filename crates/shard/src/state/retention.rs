@@ -7,7 +7,7 @@
 //! Each checkpoint is stamped with the age. The log says which stamps are past the retention, so
 //! all replicas drop the same history, and all know which ids they can no longer speak for.
 
-use super::ShardState;
+use super::{Lookup, ShardState};
 use quorate_protocol::reply::{Gap, GapCause};
 use quorate_protocol::{Generation, Id, MAX_SUBMIT_WINDOW_MS, Millis, Refusal};
 use std::collections::VecDeque;
@@ -117,6 +117,11 @@ impl ShardState {
     /// What the checkpoints with lower stamps archived may be dropped, and the log that only it needs.
     pub fn forgotten_before(&self) -> u64 {
         self.saved.retention.forgotten_before
+    }
+
+    /// Tells a lookup that has waited what has been dropped since it was made.
+    pub fn note_trims_in(&self, lookup: &mut Lookup) {
+        lookup.recall.forgotten = self.saved.retention.forgotten;
     }
 
     pub(super) fn recall(&self) -> Recall {

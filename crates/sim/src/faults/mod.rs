@@ -375,7 +375,7 @@ impl Faults {
     }
 
     /// Ends every fault that can end. One node's clock stays wrong, unless it is slow beside a dead
-    /// node: time then stands still in a shard of three, and no time lock would open.
+    /// node: time may then stand still, and no time lock would open.
     pub fn heal(&mut self, world: &mut World) {
         tracing::debug!(now = world.now(), "healing");
         mend(world);
@@ -384,7 +384,7 @@ impl Faults {
         for (_, sequel) in Vec::from_iter(self.sequels.extract_if(.., is_a_spell)) {
             self.play(world, sequel);
         }
-        if world.scenario.safeguarded > 0.0 && world.scenario.replicas == 3 && !self.destroyed.is_empty() {
+        if world.scenario.safeguarded > 0.0 && !self.destroyed.is_empty() {
             let error_ms = &mut world.machine(self.wrong_clock).clock_error_ms;
             *error_ms = 0.max(*error_ms);
         }

@@ -127,3 +127,23 @@ fn an_idle_shard_holds_no_more_disk_as_time_passes() {
     let (early, late) = (used_after(30_000), used_after(300_000));
     assert!(late < 2 * early, "{early} bytes, then {late}");
 }
+
+#[test]
+fn a_flood_of_reads_of_the_archive_is_answered_though_history_is_trimmed_meanwhile() {
+    let mut scenario = Scenario { retention_ms: Some(800), sync_ms: 10, ..Scenario::calm(3, 3, 1) };
+    (scenario.tuning.checkpoint_ms, scenario.tuning.pace_ms) = (50, 10);
+    let mut script = Script::new(scenario);
+    let leader = script.replicas(0)[0];
+    let read = Request::History { committee: script.name, after: None, limit: 1 };
+    script.world.sleep(5000);
+    let (until, mut answered) = (script.world.now() + 3000, 0);
+    (0..1000).for_each(|ticket| script.world.submit(leader, ticket, read.clone()));
+    // Each answer is followed by a new read, so the queue never shortens.
+    while script.world.now() < until {
+        for (ticket, answer) in script.world.advance(until) {
+            answered += u32::from(answer.is_ok());
+            script.world.submit(leader, ticket, read.clone());
+        }
+    }
+    assert!(answered >= 2000, "{answered} answers");
+}
