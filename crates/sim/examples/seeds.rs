@@ -1,9 +1,8 @@
 //! Runs a range of seeds on several threads, and prints those that fail.
 
 use clap::Parser;
-use quorate_sim::{Summary, simulate};
+use quorate_sim::simulate_all;
 use std::process::ExitCode;
-use std::sync::Mutex;
 
 #[derive(Parser)]
 struct Args {
@@ -29,25 +28,11 @@ fn main() -> ExitCode {
             .with_ansi(false)
             .init();
     }
-    let (seeds, passed) = (Mutex::new(first..first + count), Mutex::new(Vec::new()));
-    let next_seed = || seeds.lock().expect("no thread panics with the lock").next();
-    std::thread::scope(|scope| {
-        for _ in 0..threads {
-            scope.spawn(|| {
-                while let Some(seed) = next_seed() {
-                    // The panic message names its thread, and so its seed.
-                    let run = std::thread::Builder::new()
-                        .name(format!("seed {seed}"))
-                        .spawn(move || simulate(seed));
-                    let summary = run.expect("a thread starts").join();
-                    passed.lock().expect("no thread panics with the lock").extend(summary);
-                }
-            });
-        }
-    });
-    let passed = passed.into_inner().expect("no thread panics with the lock");
-    let mut total = Summary::default();
-    passed.iter().for_each(|summary| total.merge(summary.clone()));
-    println!("{total}{} of {count} seeds passed", passed.len());
-    if passed.len() as u64 == count { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    let (total, failed) = simulate_all(first..first + count, threads);
+    println!("{total}{} of {count} seeds passed", count - failed.len() as u64);
+    if failed.is_empty() {
+        return ExitCode::SUCCESS;
+    }
+    println!("failed: {failed:?}");
+    ExitCode::FAILURE
 }

@@ -14,6 +14,7 @@
 //!
 //! A [`World`] can also be driven by hand, for scripted schedules.
 
+mod batch;
 mod client;
 mod configs;
 mod faults;
@@ -28,6 +29,7 @@ mod upsets;
 mod waits;
 mod world;
 
+pub use batch::simulate_all;
 pub use keys::{node_key, operator};
 pub use process::Snapshot;
 pub use run::simulate;

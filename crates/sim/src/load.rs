@@ -5,7 +5,7 @@ use crate::keys::secret;
 use crate::orders::Orders;
 use crate::{World, configs, pick};
 use quorate_crypto::{Hash, PublicKey};
-use quorate_protocol::reply::{Items, Outcome};
+use quorate_protocol::reply::{Items, Outcome, ProposalView};
 use quorate_protocol::{
     Answer, Choice, Cursor, Epoch, Failure, Generation, Id, Link, MAX_PAYLOAD_BYTES,
     MAX_SUBMIT_WINDOW_MS, Member, Millis, Name, Nonce, Open, Payload, Proposal, Refusal, Reply,
@@ -293,7 +293,7 @@ impl Load {
                     && !self.is_calm
                     && !self.voted.contains(&(view.id, parent.hash()))
                 {
-                    self.cast_vetoes(world, view.id, &parent, lock.delay_ms);
+                    self.oppose(world, &view, &parent, lock.delay_ms);
                 }
                 self.cast_votes(world, view.id, *proposer, &parent, next);
                 if view.outcome == Outcome::Executed && !self.outcomes.contains_key(&view.id) {
@@ -413,13 +413,14 @@ impl Load {
         votes.into_iter().for_each(|vote| self.send_signed(world, within_ms, Request::Vote(vote)));
     }
 
-    /// Vetoes come before the approval, during the wait and after it.
-    fn cast_vetoes(&mut self, world: &mut World, id: Id, parent: &Epoch, delay_ms: Millis) {
+    /// Vetoes and second thoughts come before the approval, during the wait and after it.
+    fn oppose(&mut self, world: &mut World, view: &ProposalView, parent: &Epoch, delay_ms: Millis) {
         let share = pick(&mut world.rng, &[0.0, 0.0, 0.2, 0.7]);
-        for key in parent.keys() {
+        let vetoes = parent.keys().map(|key| (key, Choice::Veto));
+        for (key, choice) in vetoes.chain([(&view.proposal.body.proposer, Choice::Withdraw)]) {
             if world.rng.random_bool(share) {
-                let veto = Vote::sign(Subject::Proposal, parent, id, Choice::Veto, secret(key));
-                self.send_signed(world, 500 + 2 * delay_ms, Request::Vote(veto));
+                let vote = Vote::sign(Subject::Proposal, parent, view.id, choice, secret(key));
+                self.send_signed(world, 500 + 2 * delay_ms, Request::Vote(vote));
             }
         }
     }

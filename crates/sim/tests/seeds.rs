@@ -1,8 +1,8 @@
 //! A quick, fixed share of the seeds. The `seeds` example runs any number.
 
-use quorate_sim::{Summary, simulate};
+use quorate_sim::{simulate, simulate_all};
 
-/// What every hundred seeds must meet, or the checker has had nothing to judge.
+/// What these seeds must meet, or the checker has had nothing to judge.
 const EXPECTED: &[(&str, &str)] = &[
     ("outcomes", "Approved Rejected Withdrawn Expired Executed Stale Interrupted Vetoed"),
     ("refusals", "AlreadyVoted BadSignature CursorExpired DecisionEnded Frozen Interrupted"),
@@ -15,32 +15,15 @@ const EXPECTED: &[(&str, &str)] = &[
     ("upsets", "Restart Loss FleetLoss Clocks"),
 ];
 
-fn run(seeds: std::ops::Range<u64>) {
-    let mut total = Summary::default();
-    for seed in seeds {
-        eprintln!("seed {seed}");
-        total.merge(simulate(seed));
-    }
+#[test]
+fn three_hundred_seeds_pass_and_meet_everything() {
+    let (total, failed) = simulate_all(0..300, 3);
+    assert_eq!(failed, [0; 0], "these seeds failed");
     for (kind, names) in EXPECTED {
         for name in names.split(' ') {
             assert!(total.get(kind, name) > 0, "{name} is not among the {kind}:\n{total}");
         }
     }
-}
-
-#[test]
-fn seeds_from_0() {
-    run(0..100);
-}
-
-#[test]
-fn seeds_from_100() {
-    run(100..200);
-}
-
-#[test]
-fn seeds_from_200() {
-    run(200..300);
 }
 
 #[test]

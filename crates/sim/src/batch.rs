@@ -1,0 +1,24 @@
+//! Many seeds at once.
+
+use crate::{Summary, simulate};
+use std::ops::Range;
+use std::sync::Mutex;
+use std::thread;
+
+/// Returns what the seeds that passed got through, and the seeds that failed. Each failure is printed.
+pub fn simulate_all(seeds: Range<u64>, threads: usize) -> (Summary, Vec<u64>) {
+    const UNPOISONED: &str = "no thread panics with the lock";
+    let (seeds, results) = (Mutex::new(seeds), Mutex::new((Summary::default(), Vec::new())));
+    let next_seed = || seeds.lock().expect(UNPOISONED).next();
+    let work = || {
+        while let Some(seed) = next_seed() {
+            // The panic message names its thread, and so its seed.
+            let run = thread::Builder::new().name(format!("seed {seed}"));
+            let result = run.spawn(move || simulate(seed)).expect("a thread starts").join();
+            let (total, failed) = &mut *results.lock().expect(UNPOISONED);
+            result.map_or_else(|_| failed.push(seed), |summary| total.merge(summary));
+        }
+    };
+    thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
+    results.into_inner().expect(UNPOISONED)
+}
