@@ -169,7 +169,7 @@ impl Shard {
 
     pub fn serve(&mut self, request: &Request) -> Option<Answer> {
         let mut draft = Draft::new(Clocks::at(NOW), Vec::new());
-        self.book.prepare(request, &mut draft, |message| self.receipt(message));
+        self.book.prepare(&[request], &mut draft, |message| self.receipt(message));
         if !draft.is_empty() {
             self.apply(draft.encode().into());
         }

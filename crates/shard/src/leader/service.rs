@@ -218,11 +218,9 @@ impl Service {
             draft = Draft::new(shard.clocks(cx), internal.commands);
             internal.wants_checkpoint.then(|| draft.ask_for_checkpoint(shard.state.outcomes()));
         }
-        let requests = self.queue.next_batch();
-        draft.reserve(requests.len());
-        shard.state.warm(requests.clone());
         let sign = |message: &[u8]| Receipt::new(&cx.settings.key, message);
-        let prepared = Vec::from_iter(requests.map(|it| shard.state.prepare(it, &mut draft, sign)));
+        let prepared =
+            shard.state.prepare(&Vec::from_iter(self.queue.next_batch()), &mut draft, sign);
         let barrier = match self.has_internal_due || !draft.is_empty() {
             true => shard.propose(&draft)?.map(Barrier::Entry),
             false => shard.begin_round(),

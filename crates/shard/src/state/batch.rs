@@ -60,7 +60,7 @@ impl Draft {
     }
 
     /// Makes room for this many more votes.
-    pub fn reserve(&mut self, votes: usize) {
+    pub(super) fn reserve(&mut self, votes: usize) {
         self.batch.votes.reserve(votes);
         self.vote_evidence.reserve(votes * SIGNATURE_BYTES);
     }

@@ -242,9 +242,24 @@ impl ShardState {
             if is_wanted { Seating::of_all(&self.saved.committees) } else { Seating::default() };
     }
 
-    /// Adds to `draft` what would carry out `request`, unless it is a read, a retry or refused.
+    /// Adds to `draft` what would carry out each request, unless it is a read, a retry or refused.
     /// `sign` makes this node's receipt.
     pub fn prepare(
+        &self,
+        requests: &[&Request],
+        draft: &mut Draft,
+        sign: impl Fn(&[u8]) -> Receipt,
+    ) -> Vec<Prepared> {
+        draft.reserve(requests.len());
+        let mut prepared = Vec::with_capacity(requests.len());
+        for chunk in requests.chunks(warm::CHUNK) {
+            self.warm(chunk);
+            prepared.extend(chunk.iter().map(|request| self.prepare_one(request, draft, &sign)));
+        }
+        prepared
+    }
+
+    fn prepare_one(
         &self,
         request: &Request,
         draft: &mut Draft,
@@ -337,18 +352,24 @@ impl ShardState {
         self.saved.ledger.enter(entry);
         let times = Times { before_ms: self.saved.time_ms, clocks };
         self.advance_time(clocks.reached_ms);
-        self.warm_effects(&votes, &opens);
-        for vote in votes {
-            let counted = self.apply_vote(entry.index, vote);
-            if let Some(answers) = &mut answers {
-                let answer = |(tally, reveals)| self.gated_by(Ok(Reply::Voted(tally)), reveals);
-                answers.votes.push(counted.map(answer));
+        answers.iter_mut().for_each(|answers| answers.votes.reserve(votes.len()));
+        for chunk in votes.chunks(2 * warm::CHUNK) {
+            self.warm_votes(chunk);
+            for vote in chunk {
+                let counted = self.apply_vote(entry.index, *vote);
+                if let Some(answers) = &mut answers {
+                    let answer = |(tally, reveals)| self.gated_by(Ok(Reply::Voted(tally)), reveals);
+                    answers.votes.push(counted.map(answer));
+                }
             }
         }
-        for open in &opens {
-            let has_opened = self.apply_open(entry.index, open);
-            if let Some(answers) = &mut answers {
-                answers.opens.push(has_opened.then(|| self.answer_opened()));
+        for chunk in opens.chunks(warm::CHUNK) {
+            self.warm_openers(chunk.iter().map(|open| (open.slot, open.epoch, open.opener)));
+            for open in chunk {
+                let has_opened = self.apply_open(entry.index, open);
+                if let Some(answers) = &mut answers {
+                    answers.opens.push(has_opened.then(|| self.answer_opened()));
+                }
             }
         }
         commands.into_iter().for_each(|command| self.apply_command(command, times));

@@ -69,9 +69,17 @@ impl Votes {
     pub fn push(&mut self, mark: Mark, offset: LogIndex) {
         self.filter |= bit_of(mark.seat);
         let gap = offset.wrapping_sub(std::mem::replace(&mut self.last_offset, offset));
-        let mut room = [0; 13];
-        let vote = postcard::to_slice(&(mark.pack(), gap), &mut room).expect("two varints fit");
-        vote.iter().for_each(|byte| self.packed.push(*byte));
+        self.push_varint(mark.pack().into());
+        self.push_varint(gap);
+    }
+
+    /// As postcard would. Every replica does this for every vote, so it spares that crate's buffer.
+    fn push_varint(&mut self, mut number: u64) {
+        while number >= 0x80 {
+            self.packed.push(number as u8 | 0x80);
+            number >>= 7;
+        }
+        self.packed.push(number as u8);
     }
 
     /// In the order they were counted, each with the number of entries since the open.

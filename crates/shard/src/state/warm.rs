@@ -4,16 +4,19 @@
 //! for memory: its decision, the committee, the epoch, the member. Each loop here asks for one link of
 //! that chain for the whole batch, so that the waits overlap.
 
-use super::arena::Place;
-use super::batch::{OpenEffect, VoteEffect};
+use super::batch::VoteEffect;
 use super::decision::Decision;
-use super::{Pinned, ShardState, Slot};
-use quorate_crypto::PublicKey;
+use super::{ShardState, Slot};
 use quorate_protocol::{Choice, EpochNumber, Request, Seat, Weight};
+
+/// The requests or effects that are readied together. What they need fits the nearest cache.
+pub(super) const CHUNK: usize = 48;
 
 const LINE_BYTES: usize = 64;
 /// Only the start of a large committee's list is worth asking for.
 const MOST_LINES: usize = 6;
+
+type Few<T> = smallvec::SmallVec<[T; 2 * CHUNK]>;
 
 fn prefetch<T: ?Sized>(value: &T) {
     prefetch_start(value, size_of_val(value));
@@ -29,15 +32,15 @@ fn prefetch_start<T: ?Sized>(value: &T, bytes: usize) {
 
 impl ShardState {
     /// Readies [`ShardState::prepare`] for these requests.
-    pub fn warm<'a>(&self, requests: impl ExactSizeIterator<Item = &'a Request> + Clone) {
-        requests.clone().for_each(prefetch);
-        let mut votes = Vec::with_capacity(requests.len());
-        let mut signers: Vec<(Slot, Option<EpochNumber>, &PublicKey)> =
-            Vec::with_capacity(requests.len());
+    pub(super) fn warm(&self, requests: &[&Request]) {
+        requests.iter().copied().for_each(prefetch);
+        let (mut votes, mut signers) = (Few::new(), Few::new());
         for request in requests {
             match request {
                 Request::Vote(vote) => {
-                    votes.extend(self.decisions.likely_place(&vote.id).map(|it| (it, &vote.voter)))
+                    let decision =
+                        self.decisions.likely_place(&vote.id).map(|it| &self.decisions[it]);
+                    votes.extend(decision.inspect(|it| prefetch(*it)).map(|it| (it, &vote.voter)));
                 }
                 Request::Open(open) => {
                     let slot = self.slot_of(open.body.committee).ok();
@@ -46,56 +49,49 @@ impl ShardState {
                 _ => {}
             }
         }
-        votes.iter().for_each(|(place, _)| prefetch(&self.decisions[*place]));
-        signers.extend(votes.iter().map(|(place, key)| {
-            let Decision { slot, epoch, .. } = self.decisions[*place];
-            (slot, Some(epoch), *key)
-        }));
-        let pinned = self.warm_committees(signers.iter().map(|(slot, epoch, _)| (*slot, *epoch)));
-        let epochs =
-            || pinned.iter().zip(&signers).filter_map(|(it, by)| Some((&*(*it)?.epoch, by.2)));
-        epochs().for_each(|(epoch, _)| prefetch(epoch));
-        epochs().for_each(|(epoch, _)| prefetch(epoch.seat_tags()));
-        epochs().filter_map(|(epoch, key)| epoch.likely_member(key)).for_each(prefetch);
+        signers.extend(votes.iter().map(|(it, key)| (it.slot, Some(it.epoch), *key)));
+        self.warm_committees(signers.iter().map(|(slot, ..)| *slot));
+        let epoch_of = |&(slot, number, key): &(Slot, Option<EpochNumber>, _)| {
+            let committee = self.committee(slot);
+            (&*number.map_or(committee.live(), |number| committee.pinned(number)).epoch, key)
+        };
+        let epochs: Few<_> = signers.iter().map(epoch_of).inspect(|it| prefetch(it.0)).collect();
+        epochs.iter().for_each(|(epoch, _)| prefetch(epoch.seat_tags()));
+        epochs.iter().filter_map(|(epoch, key)| epoch.likely_member(key)).for_each(prefetch);
     }
 
-    /// Readies the state to apply these effects.
-    pub(super) fn warm_effects(&self, votes: &[VoteEffect], opens: &[OpenEffect]) {
-        let mut places: Vec<(Place, &VoteEffect)> = Vec::with_capacity(votes.len());
-        places.extend(votes.iter().filter_map(|it| Some((self.decisions.find(it.decision)?, it))));
-        places
+    /// Readies the state to apply these votes.
+    pub(super) fn warm_votes(&self, votes: &[VoteEffect]) {
+        let found = votes
             .iter()
-            .for_each(|(place, _)| prefetch_start(&self.decisions[*place], 2 * LINE_BYTES));
+            .filter_map(|it| Some((&self.decisions[self.decisions.find(it.decision)?], it)));
+        let found: Few<_> =
+            found.inspect(|(decision, _)| prefetch_start(*decision, 2 * LINE_BYTES)).collect();
+        // Only an ending goes on to the id and the committee.
+        let may_end = |(decision, vote): &(&Decision, &VoteEffect)| {
+            decision.approvals + Weight::from(vote.weight) >= decision.quorum.threshold
+                || vote.mark.choice != Choice::Approve
+        };
+        let ending = found.into_iter().filter(may_end).map(|(decision, _)| decision);
+        let ending: Few<_> = ending.inspect(|decision| prefetch(&decision.id)).collect();
+        self.warm_openers(ending.iter().map(|it| (it.slot, it.epoch, it.opener)));
+    }
 
-        // Only an open and an ending go on to the committee.
-        let mut openers: Vec<(Slot, EpochNumber, Seat)> = Vec::with_capacity(2 * opens.len() + 8);
-        openers.extend(opens.iter().map(|open| (open.slot, open.epoch, open.opener)));
-        for (place, vote) in places {
-            let decision = &self.decisions[place];
-            let is_last =
-                decision.approvals + Weight::from(vote.weight) >= decision.quorum.threshold;
-            if is_last || vote.mark.choice != Choice::Approve {
-                prefetch(&decision.id);
-                openers.push((decision.slot, decision.epoch, decision.opener));
-            }
-        }
-        let pinned = self.warm_committees(openers.iter().map(|(slot, it, _)| (*slot, Some(*it))));
-        for (pinned, (.., seat)) in pinned.into_iter().zip(openers) {
+    /// Readies the state to open or end decisions of these members.
+    pub(super) fn warm_openers(
+        &self,
+        openers: impl Iterator<Item = (Slot, EpochNumber, Seat)> + Clone,
+    ) {
+        self.warm_committees(openers.clone().map(|(slot, ..)| slot));
+        for (slot, number, seat) in openers {
+            let pinned = self.saved.committees.get(slot.0 as usize).and_then(|it| it.find(number));
             pinned.and_then(|it| it.open.get(usize::from(seat))).inspect(|count| prefetch(*count));
         }
     }
 
-    /// Finds each epoch, or with no number, the live one.
-    fn warm_committees(
-        &self,
-        epochs: impl Iterator<Item = (Slot, Option<EpochNumber>)> + Clone,
-    ) -> Vec<Option<&Pinned>> {
-        let committees =
-            epochs.map(|(slot, number)| (self.saved.committees.get(slot.0 as usize), number));
-        committees.clone().filter_map(|(committee, _)| committee).for_each(prefetch);
-        committees.clone().filter_map(|(it, _)| it?.epochs.last()).for_each(prefetch);
-        committees
-            .map(|(it, number)| number.map_or(it?.epochs.last(), |number| it?.find(number)))
-            .collect()
+    fn warm_committees(&self, slots: impl Iterator<Item = Slot> + Clone) {
+        let committees = slots.filter_map(|slot| self.saved.committees.get(slot.0 as usize));
+        committees.clone().for_each(prefetch);
+        committees.filter_map(|committee| committee.epochs.last()).for_each(prefetch);
     }
 }

@@ -198,7 +198,7 @@ impl Shard {
         let mut draft =
             Draft::new(Clocks::at(self.now), [witnessed].into_iter().chain(mark).collect());
         for request in requests {
-            self.state.prepare(request, &mut draft, |message| self.disk.receipt(message));
+            self.state.prepare(&[request], &mut draft, |message| self.disk.receipt(message));
         }
         draft
     }
