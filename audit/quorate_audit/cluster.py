@@ -132,9 +132,10 @@ class Cluster:
 
     async def start(self, nodes: Nodes) -> None:
         if self._shape.clocks:
-            for node in nodes:
-                command = ("cluster", "start", "--dir", self._directory, node)
-                await self.quorate(*command, **self._faked_clock(node))
+            # libfaketime's first process owns a semaphore, which the node must find as it loads.
+            linger = ("/bin/bash", "-c", '"$@" && sleep 1; exit $?', "-", self._binary)
+            command = (*linger, "cluster", "start", "--dir", self._directory)
+            await asyncio.gather(*(self.run(*command, n, **self._faked_clock(n)) for n in nodes))
             await self.refresh()
         else:
             await self.manage("start", *nodes)
