@@ -170,3 +170,17 @@ tests:
         eval_time: 10m
         exp_samples:
           - { labels: '{alertname="QuorateHistoryLost"}', value: 1 }
+
+  - name: a long refill is silent until it stands still
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x70 }
+      - { series: 'quorate_ready{instance="a"}', values: 0x70 }
+      - { series: 'quorate_unready{instance="a",reason="copying_history"}', values: 1x70 }
+      - { series: 'quorate_history_entries_to_copy{instance="a"}', values: 900-10x40 500x30 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 40m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 70m
+        exp_samples:
+          - { labels: '{alertname="QuorateRefillStalled"}', value: 1 }

@@ -43,11 +43,19 @@ groups:
           summary: A shard would stop if it lost one more replica. Restart no node that is up.
 
       - alert: QuorateNodeNotReady
-        expr: quorate_ready == 0 unless on (instance) quorate_unready{reason="removed"}
+        expr: quorate_ready == 0 unless on (instance) quorate_unready{reason=~"removed|copying_history"}
         for: 15m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} does not carry its share. The metric quorate_unready says why."
+
+      # A refill may take hours, so only one that stands still is news.
+      - alert: QuorateRefillStalled
+        expr: quorate_history_entries_to_copy > 0 and changes(quorate_history_entries_to_copy[15m]) == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has stopped copying its shards' history. Start any node that is down."
 
       - alert: QuorateRemovedNodeRunning
         expr: quorate_unready{reason="removed"}

@@ -7,6 +7,7 @@
 
 use super::Group;
 use super::log::Log;
+use crate::fleet::readiness;
 use crate::host::Host;
 use crate::router::Shards;
 use crate::{Stop, format};
@@ -43,7 +44,10 @@ impl Pinned {
             Cut { shard, lineage, index: it.applied() }
         };
         let (log, witness) = (host.disk.store.file_set(), host.witness.store().file_set());
-        Self { log, witness, cuts: shards.values().map(cut).collect() }
+        // The caller has chosen a ready node, which may have lost its disk since.
+        let lacks = readiness::lacks(host, shards);
+        let cuts = shards.values().map(cut).filter(|cut| !lacks.contains(&cut.shard));
+        Self { log, witness, cuts: cuts.collect() }
     }
 }
 
