@@ -1,5 +1,6 @@
 //! `quorate bench`.
 
+use crate::abuser::Abuser;
 use crate::deal::deal;
 use crate::faults::{FaultKind, Injector, Scripted};
 use crate::lane::{Cues, Plan};
@@ -18,6 +19,8 @@ use serde::Deserialize;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::sync_channel;
 use std::{fs, io, process::ExitCode, thread, time::Duration};
 
@@ -90,6 +93,9 @@ pub struct Args {
     /// Shards will lose most of their disks, so allow acknowledged votes and decisions to be lost
     #[arg(long)]
     expect_rebuilds: bool,
+    /// Run a tenant beside the workload that abuses the fresh cluster in every way at once
+    #[arg(long, conflicts_with_all = ["cluster", "merge"])]
+    abuser: bool,
     /// Drop an open that a node turns away as busy, as a client in an overload would
     #[arg(long)]
     shed: bool,
@@ -172,7 +178,8 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
         signal_hook::flag::register(signal, cues.abort.clone())?;
     }
 
-    let target = args.target()?;
+    let mut target = args.target()?;
+    let abuser = args.abuser.then(|| Abuser::admit(&mut target)).transpose()?;
     let (rotations, hints) = sync_channel(ROTATION_HINTS);
     let mut injector = Injector::new(
         &target,
@@ -248,8 +255,16 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
         start_unix_us,
         settle: u64::from(args.settle) * SECOND,
     };
-    let Results { measures, verdict, usage, mut faults, elections } =
-        session.run(injector.as_mut(), history)?;
+    let (is_over, duration) = (AtomicBool::new(false), micros(setting.duration_s));
+    let (results, abuses) = thread::scope(|scope| {
+        let abuse =
+            |it: Arc<Abuser>| it.run(&plan.cues, &clock, duration, || is_over.load(Relaxed));
+        let abuses = scope.spawn(move || abuser.map(abuse).transpose());
+        let results = session.run(injector.as_mut(), history);
+        is_over.store(true, Relaxed);
+        (results, abuses.join().expect("the abuser does not panic"))
+    });
+    let Results { measures, verdict, usage, mut faults, elections } = results?;
     faults.crashes.extend(target.crashes()?);
     if measures.total(Count::Unanswered) > 0 {
         explain_silence(&target);
@@ -267,6 +282,7 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
         usage,
         faults,
         elections,
+        abuses: abuses?.unwrap_or_default(),
     })
 }
 

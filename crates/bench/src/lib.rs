@@ -8,6 +8,7 @@
 //! The loop is open. A request has a time at which it is due, and its wait runs from then, so a slow
 //! generator shows as a slow service, never as a fast one.
 
+mod abuser;
 mod announcements;
 mod command;
 mod deal;

@@ -42,6 +42,8 @@ pub struct Raw {
     pub usage: Usage,
     pub faults: FaultLog,
     pub elections: Option<u64>,
+    #[serde(default)]
+    pub abuses: crate::abuser::Tallies,
 }
 
 impl Raw {
@@ -86,6 +88,8 @@ pub struct Report<'a> {
     storm_p99_ms: Option<ByKind<f64>>,
     opens_refused: u64,
     elections: Option<u64>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    abuses: &'a crate::abuser::Tallies,
     decisions: Decisions,
     proposals: Proposals,
     rounds: Vec<Rounds>,
@@ -215,6 +219,7 @@ impl<'a> From<&'a Raw> for Report<'a> {
             worst_p99_ms: Kind::ALL.map(worst).into(),
             opens_refused: measures.decisions.refused,
             elections: raw.elections,
+            abuses: &raw.abuses,
             p50_ms: quantile(&measures.waits, 0.5),
             p99_ms: quantile(&measures.waits, 0.99),
             max_ms: quantile(&measures.waits, 1.0),
@@ -304,6 +309,7 @@ impl fmt::Display for Report<'_> {
             writeln!(f, "CRASH       {crash}")?;
         }
         self.elections.iter().try_for_each(|count| writeln!(f, "elections   {count}"))?;
+        self.abuses.iter().try_for_each(|(name, it)| writeln!(f, "abuser      {name} {it:?}"))?;
         writeln!(f, "faults      {}\nunanswered  {}", self.faults_injected, self.unanswered)?;
         write!(f, "check       {}", self.verdict)
     }

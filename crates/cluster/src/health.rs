@@ -30,6 +30,8 @@ pub struct Health {
     /// Nodes with records that await repair.
     pub damaged: Vec<NodeId>,
     pub disk_low: Vec<NodeId>,
+    /// These harm nobody else, so they leave the fleet healthy.
+    pub near_limits: Vec<quorate_protocol::reply::NearLimit>,
     pub shards: Vec<ShardHealth>,
     #[serde(skip)]
     roster: BTreeSet<NodeId>,
@@ -125,6 +127,7 @@ impl Health {
             catching_up: reporting(|it| !it.witness_sure),
             damaged: reporting(|it| it.damaged > 0),
             disk_low: reporting(|it| it.disk_low),
+            near_limits: reports.iter().flat_map(|it| it.near_limits.clone()).collect(),
             shards,
             roster: nodes.roster,
             next_node: network.next_node,

@@ -2,7 +2,7 @@
 
 use crate::credential::{Grant, Quota};
 use crate::limits::{Load, ServerLimits, UNIT_BYTES};
-use quorate_protocol::{Name, Refusal, Request};
+use quorate_protocol::{Name, Refusal, Request, Unknown};
 use std::fmt;
 use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -34,8 +34,8 @@ pub(crate) struct Account {
     pub name: Name,
     pub requests: AtomicU64,
     pub over_quota: AtomicU64,
-    /// Threads on which its large bodies may be parsed at once.
-    pub parsers: Semaphore,
+    /// Threads that may work for it at once, away from the connections.
+    threads: Semaphore,
     held: [AtomicUsize; POOLS],
     users: Arc<Users>,
     rates: Mutex<Rates>,
@@ -72,11 +72,26 @@ impl Account {
             name,
             requests,
             over_quota,
-            parsers: Semaphore::new(2),
+            threads: Semaphore::new(2),
             held,
             users,
             rates,
         })
+    }
+
+    /// Parsing or encoding many `bytes` takes milliseconds, so that is done away from other clients.
+    pub async fn work_on<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Unknown> {
+        const SMALL_BYTES: usize = 32 << 10;
+        if bytes <= SMALL_BYTES {
+            return Ok(work());
+        }
+        let _turn = self.threads.acquire().await;
+        let done = tokio::task::spawn_blocking(work).await;
+        done.map_err(|why| Unknown::Disconnected { reason: why.to_string() })
     }
 
     pub fn held(&self, pool: Pool) -> usize {

@@ -309,6 +309,12 @@ pub(crate) struct InOrder {
     tags: Range<u32>,
 }
 
+impl InOrder {
+    pub fn unread(&self) -> usize {
+        self.session.as_ref().map_or(0, Session::unread)
+    }
+}
+
 impl Iterator for InOrder {
     type Item = Response;
 

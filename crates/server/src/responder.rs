@@ -318,6 +318,11 @@ impl Session {
         Poll::Ready(())
     }
 
+    /// The footprint of the responses that have yet to be taken.
+    pub fn unread(&self) -> usize {
+        self.responder.lock().by_session.get(&self.id).map_or(0, |mailbox| mailbox.unread)
+    }
+
     /// After [`Session::poll_sorted`], the response to each tag in turn.
     pub fn take(&self, tag: u32) -> Result<Response, Ended> {
         let all = &mut *self.responder.lock();

@@ -81,19 +81,28 @@ class SetRetention(Signable, frozen=True):
         return u64(4) + u64(self.from_version) + u64(self.retention_ms or 0)
 
 
+class SetLimits(Signable, frozen=True):
+    from_version: int
+    limits: CharterLimits
+
+    def encode(self) -> bytes:
+        return u64(5) + u64(self.from_version) + self.limits.encode()
+
+
 class Order(Signable, frozen=True, omit_defaults=True):
     """An order that makes a version of the roster. Exactly one field is set."""
 
     change_roster: ChangeRoster | None = None
     set_retention: SetRetention | None = None
+    set_limits: SetLimits | None = None
 
     def __post_init__(self) -> None:
-        if (self.change_roster is None) == (self.set_retention is None):
-            raise Invalid("an order changes either the roster or the retention")
+        if (self.change_roster, self.set_retention, self.set_limits).count(None) != 2:
+            raise Invalid("an order changes one of the roster, the retention and the limits")
 
     @property
-    def body(self) -> ChangeRoster | SetRetention:
-        body = self.change_roster or self.set_retention
+    def body(self) -> ChangeRoster | SetRetention | SetLimits:
+        body = self.change_roster or self.set_retention or self.set_limits
         assert body
         return body
 

@@ -2,6 +2,7 @@
 
 use crate::Stop;
 use crate::host::Host;
+use itertools::Itertools;
 use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::{Charter, RosterHistory, RosterReceipt};
 use quorate_protocol::ledger::{Head, Record};
@@ -12,6 +13,7 @@ use quorate_protocol::{
     Verified,
 };
 use quorate_witness::View;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
 pub(super) fn answer(
@@ -114,31 +116,36 @@ fn list(
     after: Option<Name>,
     limit: u32,
 ) -> Result<Committees, Stop> {
-    let mut names = Vec::new();
-    for view in views {
-        let held: Vec<_> = match key {
-            Some(key) => view.committees_with(key)?.into_iter().map(|(name, _)| name).collect(),
-            None => view.committees().collect(),
-        };
-        names.extend(
-            held.into_iter()
-                .filter(|name| Some(*name) > after && scope.covers(name))
-                .map(|name| (name, view)),
-        );
-    }
-    names.sort_unstable_by_key(|(name, _)| *name);
+    let names = |view| names_in(view, key, scope, after).map(move |name| (name, view));
+    let mut names = views.iter().map(names).kmerge_by(|a, b| a.0 < b.0).peekable();
     let (mut page, mut seats) = (Committees { epochs: Vec::new(), next: None, unreachable }, 0);
-    for (name, view) in names {
+    while let Some((name, view)) = names.next() {
+        let Some(epoch) = view.epoch(&name)? else { continue };
+        // One that the key has left costs as much to read, so a page may end with none.
+        seats += epoch.members().len();
+        page.epochs.extend(key.is_none_or(|key| epoch.holds(key)).then_some(epoch));
         if page.epochs.len() == limit as usize || seats >= MAX_PAGE_SEATS {
-            page.next = page.epochs.last().map(|last| last.committee());
+            page.next = names.peek().map(|_| name);
             break;
-        }
-        if let Some(epoch) =
-            view.epoch(&name)?.filter(|epoch| key.is_none_or(|key| epoch.holds(key)))
-        {
-            seats += epoch.members().len();
-            page.epochs.push(epoch);
         }
     }
     Ok(page)
+}
+
+/// Each prefix is a range of names, so those outside the scope are never visited.
+fn names_in<'a>(
+    view: &'a View<'_>,
+    key: Option<&'a PublicKey>,
+    scope: &'a Prefixes,
+    after: Option<Name>,
+) -> impl Iterator<Item = Name> {
+    let prefixes = scope.starts().map_or(vec![None], |all| all.iter().copied().map(Some).collect());
+    prefixes.into_iter().flat_map(move |prefix: Option<Name>| {
+        let start = match prefix.filter(|prefix| Some(*prefix) > after) {
+            Some(prefix) => Included(prefix),
+            None => after.map_or(Unbounded, Excluded),
+        };
+        view.names_from(key, start)
+            .take_while(move |name| prefix.is_none_or(|it| name.starts_with(&it)))
+    })
 }

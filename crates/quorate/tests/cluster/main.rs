@@ -8,6 +8,7 @@ mod readiness;
 mod reload;
 mod removal;
 mod settings;
+mod tenants;
 
 use harness::{Network, run, until};
 use quorate_crypto::{Algorithm, SecretKey};

@@ -3,16 +3,16 @@
 use super::body::{parse, parse_json, read};
 use super::problem::Problem;
 use super::{App, Caller, encoded_json};
+use crate::credential::Grant;
 use crate::intake::{Decoded, InOrder};
 use axum::body::Body;
 use axum::extract::{Extension, Request, State};
 use axum::{http::StatusCode, response::Response};
-use futures_util::stream;
+use futures_util::{StreamExt, stream};
 use quorate_api::MAX_BATCH_REQUESTS;
 use quorate_api::json::{BatchAnswer, BatchRequest};
-use quorate_protocol::Refusal;
+use quorate_protocol::{Refusal, Unknown};
 use serde_json::value::RawValue;
-use std::{convert::Infallible, iter};
 
 /// A piece of the reply ends with the answer that takes it past this size.
 const PIECE_BYTES: usize = 256 << 10;
@@ -24,14 +24,29 @@ pub(super) async fn answer(
 ) -> Result<Response, Problem> {
     let (body, _share) = read(call, &app.gauges.body_bytes, &grant).await?;
     let requests = parse(body, &grant, decode).await?.map_err(Problem::of)?;
-    let mut responses = app.intake.call_many(&grant, requests).await;
-    let first = piece(b'[', &mut responses);
-    if responses.len() == 0 {
+    let responses = app.intake.call_many(&grant, requests).await;
+    let (first, rest) = next_piece(&grant, b'[', responses).await.map_err(Problem::of)?;
+    if rest.len() == 0 {
         return Ok(encoded_json(StatusCode::OK, first.into()));
     }
-    let rest = iter::from_fn(move || (responses.len() > 0).then(|| piece(b',', &mut responses)));
-    let pieces = stream::iter(iter::once(first).chain(rest).map(Ok::<_, Infallible>));
-    Ok(encoded_json(StatusCode::OK, Body::from_stream(pieces)))
+    let rest = stream::try_unfold((grant, rest), async |(grant, rest)| {
+        if rest.len() == 0 {
+            return Ok(None);
+        }
+        next_piece(&grant, b',', rest).await.map(|(piece, rest)| Some((piece, (grant, rest))))
+    });
+    Ok(encoded_json(StatusCode::OK, Body::from_stream(stream::iter([Ok(first)]).chain(rest))))
+}
+
+async fn next_piece(
+    grant: &Grant,
+    opening: u8,
+    mut responses: InOrder,
+) -> Result<(Vec<u8>, InOrder), Unknown> {
+    grant
+        .account
+        .work_on(responses.unread(), move || (piece(opening, &mut responses), responses))
+        .await
 }
 
 fn decode(body: &[u8]) -> Result<Vec<Decoded>, Refusal> {

@@ -12,7 +12,6 @@ use quorate_protocol::{Refusal, Unknown};
 use serde::{Deserialize, de::DeserializeOwned};
 use std::{fmt::Display, sync::Arc};
 
-const SMALL_BYTES: usize = 32 << 10;
 /// An error may quote its input, which may be huge.
 const MAX_REASON_CHARS: usize = 400;
 
@@ -39,18 +38,12 @@ pub(super) async fn read(
     })
 }
 
-/// A large body takes milliseconds to parse, so that is done away from other clients' connections.
 pub(super) async fn parse<T: Send + 'static>(
     body: Bytes,
     grant: &Grant,
     parse: impl FnOnce(&[u8]) -> T + Send + 'static,
 ) -> Result<T, Problem> {
-    if body.len() <= SMALL_BYTES {
-        return Ok(parse(&body));
-    }
-    let _turn = grant.account.parsers.acquire().await;
-    let parsed = tokio::task::spawn_blocking(move || parse(&body)).await;
-    parsed.map_err(|why| Problem::of(Unknown::Disconnected { reason: why.to_string() }))
+    grant.account.work_on(body.len(), move || parse(&body)).await.map_err(Problem::of)
 }
 
 pub(super) fn parse_json<'a, T: Deserialize<'a>>(text: &'a [u8]) -> Result<T, Refusal> {

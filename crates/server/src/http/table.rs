@@ -169,7 +169,16 @@ fn parameters(path: &str, structure: &Schema) -> Value {
 }
 
 async fn answer(app: &Shared, grant: &Arc<Grant>, request: Decoded) -> Response {
-    let quorate_protocol::Response { answer, served_by } = app.intake.call(grant, request).await;
+    let mut responses = app.intake.call_many(grant, vec![request]).await;
+    let bytes = responses.unread();
+    let encoded =
+        grant.account.work_on(bytes, move || encode(responses.next().expect("there is one")));
+    encoded.await.unwrap_or_else(|why| Problem::of(why).into_response())
+}
+
+fn encode(
+    quorate_protocol::Response { answer, served_by }: quorate_protocol::Response,
+) -> Response {
     let mut response = match answer {
         Ok(reply) => json(StatusCode::OK, &ReplyBody::from(reply)),
         Err(failure) => Problem::of(failure).into_response(),

@@ -1,14 +1,16 @@
 //! Answers that leave the shard unfinished, because they need the disk, and come back for the gate.
 
+use super::turns::Turns;
 use crate::replicated::Replicated;
 use crate::state::{ArchiveReader, Gated, Lookup};
 use crate::{Effect, Output, Pending};
 use quorate_consensus::Term;
 use quorate_protocol::ledger::{Ballot, Head};
 use quorate_protocol::{Name, Unknown};
-use std::collections::VecDeque;
 
-/// Reads that may wait their turn.
+/// What any read of the disk costs, in the units of [`crate::state::ShardState::cost`].
+const LEAST_COST: usize = 16 << 10;
+/// Reads of each kind that may wait their turn. Past it, the committee with most loses some.
 const MAX_WAITING: usize = 2000;
 /// Reads that the host may have at once. Few, so that one shard's flood does not hold up another's.
 const MAX_OUT: usize = 16;
@@ -71,7 +73,9 @@ impl ReadDone {
 
 #[derive(Default)]
 pub(super) struct Reads {
-    waiting: VecDeque<Read>,
+    /// Those that need no archive, and those that do.
+    waiting: [Turns<Read>; 2],
+    turn: usize,
     out: usize,
 }
 
@@ -80,23 +84,34 @@ impl Reads {
         &mut self,
         pending: Pending,
         lookup: Box<Lookup>,
-        basis: Basis,
+        (shard, ballot): (&Replicated, Ballot),
         witnessed: Head,
         out: &mut Output,
     ) {
-        if self.waiting.len() < MAX_WAITING {
-            self.waiting.push_back(Read { pending, lookup, basis, witnessed });
-        } else {
-            out.give_up(pending.caller, Unknown::Busy);
+        let (cost, payer) = shard.state.cost(&pending.request);
+        let (waiting, basis) =
+            (&mut self.waiting[usize::from(lookup.needs_archive())], Basis::of(shard, ballot));
+        waiting.push(payer, cost.max(LEAST_COST), Read { pending, lookup, basis, witnessed });
+        if waiting.len() > MAX_WAITING {
+            waiting
+                .shed(MAX_WAITING / 8)
+                .into_iter()
+                .for_each(|it| out.give_up(it.pending.caller, Unknown::Busy));
         }
+    }
+
+    fn next(&mut self, may_read_archive: bool) -> Option<Read> {
+        self.turn += 1;
+        let kinds = 1 + usize::from(may_read_archive);
+        (self.turn..self.turn + kinds)
+            .find_map(|at| self.waiting[at % kinds].pop())
+            .map(|(_, read)| read)
     }
 
     /// What a checkpoint has taken is neither in memory nor in the store until it is encoded.
     pub fn hand_out(&mut self, shard: &Replicated, out: &mut Output) {
-        let may_go = |read: &Read| shard.checkpoints.are_stored() || !read.lookup.needs_archive();
         while self.out < MAX_OUT
-            && let Some(mut read) =
-                self.waiting.iter().position(may_go).and_then(|at| self.waiting.remove(at))
+            && let Some(mut read) = self.next(shard.checkpoints.are_stored())
         {
             // Or a queue that is longer than the time between two trims would never get an answer.
             shard.state.note_trims_in(&mut read.lookup);
@@ -115,12 +130,16 @@ impl Reads {
     }
 
     pub fn expire(&mut self, now: u64, out: &mut Output) {
-        while let Some(late) = self.waiting.pop_front_if(|read| read.pending.caller.until <= now) {
+        for late in self
+            .waiting
+            .iter_mut()
+            .flat_map(|it| it.extract(|read| read.pending.caller.until <= now))
+        {
             out.give_up(late.pending.caller, Unknown::Busy);
         }
     }
 
     pub fn into_waiting(self) -> impl Iterator<Item = Pending> {
-        self.waiting.into_iter().map(|read| read.pending)
+        self.waiting.into_iter().flat_map(|mut it| it.extract(|_| true)).map(|read| read.pending)
     }
 }

@@ -188,13 +188,9 @@ impl Service {
             }
             Answering::Done(gated) => self.reply(pending, gated, out),
             Answering::NotYet => self.queue.push_again(pending),
-            Answering::Lookup(lookup) => self.reads.push(
-                pending,
-                lookup,
-                Basis::of(shard, self.ballot),
-                self.witnessed(),
-                out,
-            ),
+            Answering::Lookup(lookup) => {
+                self.reads.push(pending, lookup, (shard, self.ballot), self.witnessed(), out)
+            }
         }
     }
 

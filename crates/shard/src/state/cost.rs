@@ -14,7 +14,7 @@ const SIGNATURE: usize = 4096;
 const NODE: usize = 200;
 
 /// Who is charged for a request: a committee, and a seat if a member signed it. Requests that name no
-/// committee of this shard are all charged to one payer, so inventing names or keys gains nothing.
+/// committee of this shard are charged by their kind, so inventing names or keys gains nothing.
 pub type Payer = (Option<Slot>, Option<Seat>);
 
 impl ShardState {
@@ -67,6 +67,14 @@ impl ShardState {
             }
             _ => (bytes(seats), None),
         };
-        (cost, (slot, live.zip(author).and_then(|(live, key)| live.seat_of(key))))
+        let seat = match (live, request) {
+            (Some(live), _) => author.and_then(|key| live.seat_of(key)),
+            (None, Request::Found(_)) => Some(0),
+            (None, Request::Notices(_)) => Some(1),
+            (None, Request::Outcomes(_)) => Some(2),
+            (None, Request::Events { .. }) => Some(3),
+            (None, _) => None,
+        };
+        (cost, (slot, seat))
     }
 }

@@ -1,6 +1,9 @@
 //! The part of a ledger that is kept in memory: where things are, but no links.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{self, Unbounded};
+use std::ops::RangeBounds;
+use std::sync::OnceLock;
 
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::ledger::{Placement, Record};
@@ -13,6 +16,9 @@ use crate::Error;
 
 /// Half of a key's hash, which is too long to collide and halves the index.
 type KeyTag = [u8; 16];
+
+/// A key on more of a shard's committees than this is found sooner by walking the names.
+const FEW_COMMITTEES: usize = 64;
 
 /// One link of a committee, and its position in the ledger.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -34,6 +40,9 @@ pub(super) struct Directory {
     enrolments: BTreeMap<(KeyTag, u64), u64>,
     /// The records other than links and marks, by position: one for each recovery or operator's act.
     landmarks: Vec<(u64, Record)>,
+    /// By the position of their genesis. It is derived when someone first lists by key.
+    #[serde(skip)]
+    names: OnceLock<BTreeMap<u64, Name>>,
 }
 
 impl Directory {
@@ -69,6 +78,9 @@ impl Directory {
         let chain = self.chains.entry(epoch.committee());
         let chain = chain.or_insert(Chain { founded_at: position, newest });
         chain.newest = newest;
+        if let Some(names) = self.names.get_mut() {
+            names.insert(chain.founded_at, epoch.committee());
+        }
         for key in epoch.keys() {
             self.enrolments.entry((tag(key), chain.founded_at)).or_insert(position);
         }
@@ -83,6 +95,7 @@ impl Directory {
         };
         let founded = self.chains.iter().filter(|(_, chain)| chain.founded_at <= length);
         self.chains = founded.map(shorten).collect::<Result<_, Error>>()?;
+        self.names.take();
         self.landmarks.retain(|&(position, _)| position <= length);
         self.enrolments.retain(|_, position| *position <= length);
         Ok(())
@@ -105,10 +118,38 @@ impl Directory {
             .map(|(name, _)| *name)
     }
 
-    /// The position of one link for each committee that has ever held `key`.
-    pub fn enrolments(&self, key: &PublicKey) -> impl Iterator<Item = u64> {
-        let tag = tag(key);
-        self.enrolments.range((tag, 0)..=(tag, u64::MAX)).map(|(_, &position)| position)
+    /// In order, the committees of the first `length` records from `start` on, or those of them
+    /// that have ever held `key`.
+    pub fn names_from(
+        &self,
+        key: Option<&PublicKey>,
+        start: Bound<Name>,
+        length: u64,
+    ) -> Box<dyn Iterator<Item = Name> + '_> {
+        let (tag, wanted) = (key.map(tag), (start, Unbounded));
+        if let Some(tag) = tag
+            && let enrolments = self.enrolments.range((tag, 0)..=(tag, u64::MAX))
+            && enrolments.clone().nth(FEW_COMMITTEES).is_none()
+        {
+            let names = self.names.get_or_init(|| {
+                self.chains.iter().map(|(name, it)| (it.founded_at, *name)).collect()
+            });
+            let held = enrolments
+                .filter(|(_, at)| **at <= length)
+                .map(|((_, founded_at), _)| names[founded_at]);
+            let mut held = Vec::from_iter(held.filter(|name| wanted.contains(name)));
+            held.sort_unstable();
+            return Box::new(held.into_iter());
+        }
+        let since = move |chain: &Chain| match tag {
+            Some(tag) => self.enrolments.get(&(tag, chain.founded_at)).copied(),
+            None => Some(chain.founded_at),
+        };
+        let held = self
+            .chains
+            .range(wanted)
+            .filter(move |(_, it)| since(it).is_some_and(|at| at <= length));
+        Box::new(held.map(|(name, _)| *name))
     }
 
     /// The records other than links and marks at positions `after + 1..=until`.

@@ -1,5 +1,6 @@
 //! Reading one prefix of a ledger.
 
+use std::ops::Bound;
 use std::sync::Arc;
 
 use quorate_crypto::PublicKey;
@@ -43,6 +44,15 @@ impl<'a> View<'a> {
         self.directory.committees(self.head.length)
     }
 
+    /// Those from `start` on that hold `key` or ever did, in order of name. This reads no disk.
+    pub fn names_from(
+        &self,
+        key: Option<&PublicKey>,
+        start: Bound<Name>,
+    ) -> impl Iterator<Item = Name> + use<'a> {
+        self.directory.names_from(key, start, self.head.length)
+    }
+
     /// The number of a committee's newest epoch. This seldom reads the disk.
     pub fn epoch_number(&self, committee: &Name) -> Result<Option<EpochNumber>, Error> {
         Ok(self.newest(committee)?.map(|place| place.number))
@@ -76,17 +86,6 @@ impl<'a> View<'a> {
             length: self.head.length,
             newest: self.directory.newest(committee),
         }
-    }
-
-    /// The committees that hold `key` or ever did, in order of name, each with the first epoch that did.
-    pub fn committees_with(&self, key: &PublicKey) -> Result<Vec<(Name, EpochNumber)>, Error> {
-        let mut committees = Vec::new();
-        for position in self.directory.enrolments(key).filter(|&at| at <= self.head.length) {
-            let (link, _) = Entry::read_link(self.store, self.shard, position)?;
-            committees.push((link.epoch().committee(), link.epoch().number()));
-        }
-        committees.sort();
-        Ok(committees)
     }
 
     /// The records that are not links, in order.

@@ -1,6 +1,7 @@
 //! The directory, raced against a plain scan of the records.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 
 use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::{Link, Name, NodeId};
@@ -50,14 +51,30 @@ fn check(world: &World, node: NodeId) {
             }
         }
         for key in (0..KEYS).map(fixtures::key) {
-            let first_holding = |(name, chain): (&Name, &Vec<std::sync::Arc<Link>>)| {
-                let link = chain.iter().find(|link| link.epoch().member(&key).is_some())?;
-                Some((*name, link.epoch().number()))
-            };
-            let expected: Vec<_> = chains.iter().filter_map(first_holding).collect();
-            assert_eq!(view.committees_with(&key).unwrap(), expected);
+            let has_held =
+                |chain: &[std::sync::Arc<Link>]| chain.iter().any(|it| it.epoch().holds(&key));
+            let expected = chains.iter().filter(|(_, it)| has_held(it)).map(|(name, _)| *name);
+            assert!(view.names_from(Some(&key), Unbounded).eq(expected.clone()));
+            let first = fixtures::name("a");
+            assert!(
+                view.names_from(Some(&key), Excluded(first)).eq(expected.filter(|it| *it > first))
+            );
         }
     }
+}
+
+#[test]
+fn a_key_on_many_committees_is_listed_in_order_from_any_name() {
+    let mut world = World::founded(1, 5, 1);
+    world.elect(0, 0);
+    let name = |number: u64| fixtures::name(&format!("c{number:03}"));
+    for number in (0..200).rev() {
+        world.rotate_to(0, name(number), number % 2);
+    }
+    world.expect_within(10_000, "gossip", World::has_converged);
+    let view = world.witness(0).view(0, world.shards[0].head()).unwrap().unwrap();
+    let listed = view.names_from(Some(&fixtures::key(1)), Excluded(name(101)));
+    assert!(listed.eq((103..200).step_by(2).map(name)));
 }
 
 #[test]

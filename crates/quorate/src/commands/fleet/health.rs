@@ -60,6 +60,10 @@ fn describe(health: &Health) -> String {
         facts.push(("replicas", "1, so a lost disk loses its decisions".into()));
     }
     facts.extend(ailing.map(|(label, nodes)| (label, numbered("node", nodes))));
+    facts.extend(health.near_limits.iter().map(|near| {
+        let label = if near.used < near.limit { "near a limit" } else { "at a limit" };
+        (label, format!("{} has {} of {} `{}`", near.whose, near.used, near.limit, near.name))
+    }));
     let mut text = format!(
         "{}: {up} of {} up, {} of {} serving, roster version {}\n{}",
         if health.healthy { "healthy" } else { "NEEDS ATTENTION" },

@@ -2,6 +2,7 @@
 
 mod backup;
 mod health;
+mod limits;
 mod rebuild;
 mod retention;
 mod trust;
@@ -57,6 +58,8 @@ pub enum Command {
     },
     /// Show how long ended decisions are kept, or order a change
     Retention(retention::Args),
+    /// Show what a member, a committee and a shard may use, or order a change
+    Limits(limits::Args),
     /// Declare nodes and their disks gone for good, so that shards stop waiting for them
     WriteOff {
         /// Numbers or ranges, such as 3 5-9
@@ -116,6 +119,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         Command::Backup(_) => unreachable!("it has been run"),
         Command::Status(args) => health::run(session, args).await,
         Command::Retention(args) => retention::run(session, args).await,
+        Command::Limits(args) => limits::run(session, args).await,
         Command::Nodes => nodes(session, &client.fleet().await?),
         Command::Add { files, how } => {
             let lists: Vec<Vec<Node>> =

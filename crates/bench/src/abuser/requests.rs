@@ -1,0 +1,227 @@
+//! Abuses that are well-formed requests.
+
+use super::{Abuser, PREFIX, sockets, word_for};
+use anyhow::Result;
+use quorate_client::{Client, Submission};
+use quorate_crypto::SecretKey;
+use quorate_protocol::reply::CommitteeView;
+use quorate_protocol::*;
+use std::sync::{Arc, LazyLock};
+
+const DAY_MS: Millis = 86_400_000;
+
+/// The first is the abuser's own. All of them make its large committees.
+static KEYS: LazyLock<Vec<SecretKey>> =
+    LazyLock::new(|| (0..MAX_MEMBERS).map(|_| SecretKey::from_seed(rand::random())).collect());
+
+fn config(members: usize, threshold: usize) -> Config {
+    let member = |(seat, key): (_, &SecretKey)| {
+        Member::voter(name(format_args!("m{seat}")), key.public_key())
+    };
+    Config::new(KEYS[..members].iter().enumerate().map(member).collect(), threshold as Weight)
+}
+
+fn name(rest: impl std::fmt::Display) -> Name {
+    format!("{PREFIX}{rest}").parse().expect("a valid name")
+}
+
+/// As long as the network allows.
+fn lasting_terms(committee: &CommitteeView) -> Terms {
+    let terms = quorate_client::terms(committee, 6 * DAY_MS);
+    Terms { submit_by_ms: terms.submit_by_ms + DAY_MS - 300_000, ..terms }
+}
+
+fn open(committee: &CommitteeView, payload: &Payload) -> Signed<Open> {
+    let (epoch, terms, payload) = (&committee.epoch, lasting_terms(committee), payload.clone());
+    let (committee, genesis, opener) = (epoch.committee(), epoch.genesis(), KEYS[0].public_key());
+    Open { committee, genesis, opener, terms, payload }.sign(&KEYS[0])
+}
+
+fn propose(committee: &CommitteeView, next: &Arc<Epoch>) -> Signed<Proposal> {
+    let (next, proposer, terms) = (next.clone(), KEYS[0].public_key(), lasting_terms(committee));
+    Proposal { next, proposer, terms }.sign(&KEYS[0])
+}
+
+fn successor(committee: &CommitteeView, config: Config) -> Arc<Epoch> {
+    committee.epoch.successor(config).expect("a valid epoch").into()
+}
+
+/// One abuse, with a client of its own.
+struct Abuse {
+    abuser: Arc<Abuser>,
+    client: Client,
+    name: &'static str,
+}
+
+pub(super) fn start(abuser: &Arc<Abuser>) -> Result<()> {
+    let abuse = |name| anyhow::Ok(Abuse { abuser: abuser.clone(), client: abuser.client()?, name });
+    for copy in 0..4 {
+        tokio::spawn(abuse("withdrawn_opens")?.open_and_withdraw(copy));
+        tokio::spawn(abuse("large_proposals")?.pile_up_proposals(copy));
+        tokio::spawn(abuse("lasting_opens")?.open_for_long(copy, 1, 2000));
+    }
+    tokio::spawn(abuse("large_payloads")?.open_for_long(0, MAX_PAYLOAD_BYTES, 100));
+    tokio::spawn(abuse("small_foundings")?.found_many(1, 200));
+    tokio::spawn(abuse("large_foundings")?.found_many(MAX_MEMBERS, 1));
+    tokio::spawn(abuse("large_rotations")?.rotate_a_crowd());
+    tokio::spawn(abuse("lists")?.list());
+    tokio::spawn(abuse("waits")?.wait());
+    tokio::spawn(abuse("forgeries")?.forge());
+    tokio::spawn(abuse("trespasses")?.trespass());
+    Ok(())
+}
+
+impl Abuse {
+    /// Sends them all at once, and returns when each has its answer.
+    async fn flood(&self, requests: impl IntoIterator<Item = Request>) {
+        let submissions = Vec::from_iter(requests.into_iter().map(|request| Submission {
+            tag: 0,
+            request,
+            via: None,
+        }));
+        let ((sender, mut receiver), mut left) = (self.client.bulk(), submissions.len());
+        sender.submit(submissions);
+        while left > 0 {
+            let finished = receiver.recv().await;
+            left -= finished.len();
+            self.abuser.count(self.name, finished.iter().map(|it| word_for(&it.answer)));
+        }
+    }
+
+    fn genesis(&self, committee: Name, members: usize) -> Link {
+        let epoch =
+            Epoch::first(self.abuser.file.network, committee, config(members, members * 2 / 3 + 1));
+        Link::found(epoch.expect("a valid epoch"), &KEYS[..members])
+    }
+
+    async fn found(&self, rest: impl std::fmt::Display, members: usize) -> CommitteeView {
+        let genesis = self.genesis(name(rest), members);
+        loop {
+            if let Ok(view) = self.client.found(genesis.clone()).await {
+                return view;
+            }
+        }
+    }
+
+    /// Each id must be remembered for a day.
+    async fn open_and_withdraw(self, copy: u32) {
+        let (committee, payload) =
+            (self.found(format!("ids{copy}"), 3).await, Payload(vec![0].into()));
+        loop {
+            let opens = Vec::from_iter((0..1000).map(|_| open(&committee, &payload)));
+            let ids = Vec::from_iter(opens.iter().map(|open| open.body.id()));
+            self.flood(opens.into_iter().map(|open| Request::Open(open.into()))).await;
+            let withdraw = |id| {
+                Vote::sign(Subject::Decision, &committee.epoch, id, Choice::Withdraw, &KEYS[0])
+            };
+            self.flood(ids.into_iter().map(withdraw).map(Request::Vote)).await;
+        }
+    }
+
+    async fn open_for_long(self, copy: u32, payload_bytes: usize, at_once: usize) {
+        let committee = self.found(format!("open{payload_bytes}-{copy}"), 3).await;
+        let payload = Payload(vec![7; payload_bytes].into());
+        loop {
+            self.flood((0..at_once).map(|_| Request::Open(open(&committee, &payload).into())))
+                .await;
+        }
+    }
+
+    async fn pile_up_proposals(self, copy: u32) {
+        for round in 0.. {
+            let committee = self.found(format!("pile{copy}-{round}"), 1).await;
+            let next = successor(&committee, config(MAX_MEMBERS, 1));
+            for _ in 0..8 {
+                self.flood((0..32).map(|_| Request::Propose(propose(&committee, &next).into())))
+                    .await;
+            }
+        }
+    }
+
+    async fn found_many(self, members: usize, at_once: usize) {
+        for round in 0.. {
+            let genesis =
+                |at| self.genesis(name(format_args!("of{members}-{round}-{at}")), members);
+            self.flood((0..at_once).map(|at| Request::Found(genesis(at).into()))).await;
+        }
+    }
+
+    /// Each vote's reply is the whole proposal.
+    async fn rotate_a_crowd(self) {
+        let mut committee = self.found("crowd", MAX_MEMBERS).await;
+        loop {
+            let proposal =
+                propose(&committee, &successor(&committee, committee.epoch.config().clone()));
+            let (id, epoch) = (proposal.body.id(), committee.epoch.clone());
+            let approve = |key| Vote::sign(Subject::Proposal, &epoch, id, Choice::Approve, key);
+            self.flood([Request::Propose(proposal.into())]).await;
+            sockets::ask_for_a_huge_reply(&self.abuser, &approve(&KEYS[0]));
+            self.flood(KEYS.iter().map(approve).map(Request::Vote)).await;
+            committee = self.client.committee(epoch.committee()).await.unwrap_or(committee);
+        }
+    }
+
+    async fn list(self) {
+        let (key, committee) = (KEYS[0].public_key(), name("open1-0"));
+        loop {
+            let shards = self.client.network().await.map_or(1, |it| it.shards.len() as ShardId);
+            let mut requests = Vec::new();
+            for (shard, limit) in (0..shards).flat_map(|shard| [(shard, 1), (shard, MAX_PAGE)]) {
+                let (topic, after) = (Topic::Inbox { key, shard }, None);
+                requests.extend([
+                    Request::Committees { key: Some(key), after: None, limit },
+                    Request::Committees { key: None, after: None, limit },
+                    Request::Pending { topic, after, limit },
+                    Request::Pending { topic: Topic::Committee(committee), after, limit },
+                    Request::History { committee, after, limit },
+                    Request::Chain { committee: name("crowd"), from: 1, limit, times: false },
+                ]);
+                let present =
+                    self.client.call(Request::Events { topic, after: None, wait_ms: 0 }).await;
+                if let Ok(Reply::Events(page)) = present.answer {
+                    let old = Cursor {
+                        sequence: page.cursor.sequence.saturating_sub(4000),
+                        ..page.cursor
+                    };
+                    requests
+                        .extend(vec![Request::Events { topic, after: Some(old), wait_ms: 0 }; 20]);
+                }
+            }
+            self.flood(requests).await;
+        }
+    }
+
+    async fn wait(self) {
+        let committee = self.found("waits", 3).await;
+        let lasting = open(&committee, &Payload(vec![0].into()));
+        let (committee, id, subject) =
+            (committee.epoch.committee(), lasting.body.id(), Subject::Decision);
+        loop {
+            self.flood([Request::Open(lasting.clone().into())]).await;
+            self.flood(vec![Request::Item { committee, subject, id, wait_ms: 5000 }; 100_000])
+                .await;
+        }
+    }
+
+    /// A forgery spoils its batch, and each key is new to the verifier.
+    async fn forge(self) {
+        let epoch = self.found("forged", 1).await.epoch;
+        let sound = Vote::sign(Subject::Decision, &epoch, Id::ZERO, Choice::Approve, &KEYS[0]);
+        loop {
+            let forged =
+                KEYS[1..].iter().map(|key| Vote { voter: key.public_key(), ..sound.clone() });
+            self.flood(forged.cycle().take(10_000).map(Request::Vote)).await;
+        }
+    }
+
+    /// None of these may be `done`.
+    async fn trespass(self) {
+        loop {
+            let read = |number| {
+                format!("c{number}").parse().map(|committee| Request::Committee { committee })
+            };
+            self.flood((0..1000).flat_map(read)).await;
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    }
+}
