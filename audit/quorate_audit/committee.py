@@ -37,11 +37,13 @@ class Pending:
 
 
 class Committee:
-    def __init__(self, network: str, name: str, client: Client, rng: Random) -> None:
+    def __init__(
+        self, network: str, name: str, client: Client, rng: Random, short_windows: bool
+    ) -> None:
         self.name = name
         self._client = client
         self._rng = rng
-        self._keys = Keyring(rng)
+        self._keys = Keyring(rng, short_windows)
         self.live = configs.genesis(network, name, self._keys, rng)
         self._genesis = self.live
         self._generation = 0

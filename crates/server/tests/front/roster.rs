@@ -5,6 +5,7 @@ use crate::fixtures::key;
 use crate::mock::{self, Setup, TestNode};
 use quorate_client::{Client, ClusterFile};
 use quorate_protocol::fleet::*;
+use quorate_protocol::proof::{Chain, ProofError};
 use quorate_protocol::reply::NetworkView;
 use quorate_protocol::*;
 use std::sync::Arc;
@@ -41,7 +42,14 @@ fn history(joining: &[u8], by: u8) -> RosterHistory {
     history
 }
 
+fn fleet_chain(receipt_by: u8) -> Chain {
+    let link = Link::found(charter().fleet_genesis(), [&key(1)]);
+    let receipt = Endorsement::new(&key(receipt_by), &Chain::receipt_message(link.epoch()));
+    Chain { links: vec![link.into()], receipt, live: 1, time_receipts: Vec::new() }
+}
+
 /// The founder and the heir with these histories, and a client of the founding file that prefers the heir.
+/// The heir's chain has a stranger's receipt.
 async fn network(histories: [RosterHistory; 2]) -> (Vec<TestNode>, Client) {
     let (network, mut nodes) = (charter().network(), Vec::new());
     for _ in &histories {
@@ -65,6 +73,9 @@ async fn network(histories: [RosterHistory; 2]) -> (Vec<TestNode>, Client) {
         node.mock.script(move |request| {
             let reply = match request {
                 Request::Roster => Reply::Roster(history.clone().into()),
+                Request::Chain { .. } => {
+                    Reply::Chain(fleet_chain([FOUNDER, STRANGER][served_by as usize]).into())
+                }
                 _ => Reply::Network(map.clone().into()),
             };
             Some(Response { answer: Ok(reply), served_by })
@@ -98,6 +109,14 @@ async fn a_trusted_node_is_asked_to_vouch_for_an_order_with_no_kept_receipt() {
 async fn a_signed_order_that_no_trusted_node_took_brings_in_nobody() {
     let (_nodes, client) = network([history(&[], FOUNDER), history(&[STRANGER], STRANGER)]).await;
     assert!(!trusts(&client, STRANGER).await);
+}
+
+#[tokio::test]
+async fn a_chain_with_a_strangers_receipt_is_refused_though_the_history_is_true() {
+    let (_nodes, client) = network([history(&[HEIR], FOUNDER), history(&[HEIR], FOUNDER)]).await;
+    let fleet = || "fleet".parse().unwrap();
+    assert_eq!(client.chain(fleet(), None).await, Err(ProofError::Receipt.into()));
+    assert_eq!(client.via(0).chain(fleet(), None).await, Ok(fleet_chain(FOUNDER)));
 }
 
 #[test]
