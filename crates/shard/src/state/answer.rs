@@ -213,7 +213,7 @@ impl ShardState {
         if let Some(decision) = self.ended.find(slot, &id) {
             return found(&decision, 0);
         }
-        let is_new = self.could_be_accepted(&id) && !self.spent.contains(&id);
+        let is_new = self.is_known_unarchived(&id);
         let otherwise = match request {
             // It shares its fingerprint with another, and waits to be too late.
             Request::Open(_) if self.could_be_accepted(&id) && !is_new => Unknown::Busy.into(),
@@ -230,6 +230,13 @@ impl ShardState {
         self.lookup(committee, search, self.reveals(Some(committee)))
     }
 
+    /// Whether an item that is not in memory has surely never existed.
+    fn is_known_unarchived(&self, id: &Id) -> bool {
+        id.generation() == self.saved.generation
+            && self.spent.covers(id)
+            && !self.spent.contains(id)
+    }
+
     fn answer_proposal_item(
         &self,
         request: &Request,
@@ -239,6 +246,10 @@ impl ShardState {
     ) -> Result<Answering, Refusal> {
         let reveals = self.reveals(Some(committee));
         let Some(proposal) = self.proposal_of(committee, &id) else {
+            if self.is_known_unarchived(&id) {
+                self.slot_of(committee)?;
+                return Err(otherwise);
+            }
             let search =
                 Search::Archived { subject: Subject::Proposal, id, otherwise: otherwise.into() };
             return self.lookup(committee, search, reveals);

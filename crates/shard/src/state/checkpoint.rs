@@ -80,6 +80,11 @@ impl ShardState {
             self.ended.archive(committed);
         }
         let retired = self.retire_proposals();
+        for id in retired.iter().map(Item::id) {
+            if id.generation() == self.saved.generation && self.spent.covers(id) {
+                self.spent.insert(id);
+            }
+        }
         let (now, retention) = (self.saved.time_ms, &mut self.saved.retention);
         for submit_by_ms in retired.iter().map(|item| item.id().submit_by_ms()) {
             retention.released.include(Horizon { submit_by_ms, opened_ms: submit_by_ms.min(now) });

@@ -43,7 +43,8 @@ impl ShardState {
 
     pub(super) fn advance_time(&mut self, time_ms: Millis) {
         self.saved.time_ms = self.saved.time_ms.max(time_ms);
-        self.spent.forget_too_late(self.saved.time_ms);
+        self.spent
+            .forget_too_late(self.saved.time_ms.saturating_sub(self.saved.retention.ids_linger_ms));
         self.refund_lapsed_ids();
         while let Some((deadline_ms, serial)) = self.deadlines.first()
             && deadline_ms <= self.saved.time_ms

@@ -64,7 +64,8 @@ impl<P: Copy + PartialEq> IdIndex<P> {
     }
 }
 
-/// The decisions that have opened and whose request is still in time, so that none opens twice.
+/// The decisions that have opened and whose request is still in time, so that none opens twice. It
+/// also lists archived proposals, so an id that it lacks and could have is not in the archive.
 ///
 /// Eight bytes stand for each. Should a new id share them with another that is due in the same
 /// second, it is never opened and ends as too late. That is safe, and at 50,000 decisions a second
@@ -74,6 +75,8 @@ pub(super) struct Spent {
     /// By the second at whose start they are all too late. A checkpoint shares the sets.
     by_second: BTreeMap<u64, Arc<HashSet<u64>>>,
     len: usize,
+    /// Ids that were too late by this time may have been forgotten.
+    pub complete_after_ms: Millis,
 }
 
 fn second_of(id: &Id) -> u64 {
@@ -89,6 +92,11 @@ impl Spent {
         self.by_second.get(&second_of(id)).is_some_and(|set| set.contains(&fingerprint(id)))
     }
 
+    /// Whether it would still have this id, had that been inserted.
+    pub fn covers(&self, id: &Id) -> bool {
+        second_of(id) > self.complete_after_ms / 1000
+    }
+
     /// Returns whether it is new.
     pub fn insert(&mut self, id: &Id) -> bool {
         let set = Arc::make_mut(self.by_second.entry(second_of(id)).or_default());
@@ -98,6 +106,7 @@ impl Spent {
     }
 
     pub fn forget_too_late(&mut self, time_ms: Millis) {
+        self.complete_after_ms = self.complete_after_ms.max(time_ms);
         while let Some(first) =
             self.by_second.first_entry().filter(|it| *it.key() <= time_ms / 1000)
         {
@@ -114,9 +123,12 @@ impl Spent {
         })
     }
 
-    pub fn from_sorted(seconds: impl Iterator<Item = (u64, Vec<u64>)>) -> Self {
+    pub fn from_sorted(
+        complete_after_ms: Millis,
+        seconds: impl Iterator<Item = (u64, Vec<u64>)>,
+    ) -> Self {
         let sets = seconds.map(|(second, all)| (second, Arc::new(HashSet::from_iter(all))));
         let by_second = BTreeMap::from_iter(sets);
-        Self { len: by_second.values().map(|set| set.len()).sum(), by_second }
+        Self { len: by_second.values().map(|set| set.len()).sum(), by_second, complete_after_ms }
     }
 }

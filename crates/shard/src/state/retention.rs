@@ -6,6 +6,10 @@
 //!
 //! Each checkpoint is stamped with the age. The log says which stamps are past the retention, so
 //! all replicas drop the same history, and all know which ids they can no longer speak for.
+//!
+//! Those are known only by their latest submit-by time, which may lie ahead when an item is archived.
+//! A late request that never ran must not read as past the retention. So history waits until that
+//! time is a retention old too. A short retention would drown in that wait, and keeps the ids instead.
 
 use super::{Lookup, ShardState};
 use quorate_protocol::reply::{Gap, GapCause};
@@ -14,12 +18,16 @@ use std::collections::VecDeque;
 
 /// History is dropped in about this many parts of the retention.
 pub const PARTS_OF_RETENTION: u64 = 16;
+/// The longest retention under which ids are kept.
+const SHORT_RETENTION_MS: Millis = 120_000;
 
 #[derive(Default, Clone)]
 pub(super) struct Retention {
     pub age_ms: Millis,
     /// The log's time when the age last rose.
     pub aged_at_ms: Millis,
+    /// How long spent ids are kept after they are too late.
+    pub ids_linger_ms: Millis,
     /// Everything that has left for the archive, or is about to.
     pub released: Horizon,
     /// What has been archived since the age rose, if there was a checkpoint.
@@ -40,7 +48,7 @@ pub(super) struct Cohort {
     pub began_ms: Millis,
     /// The stamp of its last checkpoint.
     pub stamp: u64,
-    /// An age that the shard reached only after that checkpoint, and after its requests were too late.
+    /// An age that the shard reached only after that checkpoint.
     pub since_ms: Millis,
     pub horizon: Horizon,
 }
@@ -67,9 +75,14 @@ impl Retention {
         Self { age_ms: time_ms, aged_at_ms: time_ms, fresh, inherited, ..Self::default() }
     }
 
-    fn grow_older(&mut self, now: Millis, lived_ms: Millis, retention_ms: Millis) {
-        let last_aged_ms = std::mem::replace(&mut self.aged_at_ms, now);
-        let by_the_clocks = now.saturating_sub(last_aged_ms);
+    fn grow_older(
+        &mut self,
+        now: Millis,
+        lived_ms: Millis,
+        retention_ms: Millis,
+        ids_known_after_ms: Millis,
+    ) {
+        let by_the_clocks = now.saturating_sub(std::mem::replace(&mut self.aged_at_ms, now));
         let stamp = self.age_ms;
         // By one at least, so that later checkpoints have a later stamp.
         self.age_ms += lived_ms.min(by_the_clocks).max(1);
@@ -82,13 +95,15 @@ impl Retention {
             let began_ms = last.map_or(age_ms, |last| last.began_ms);
             self.cohorts.push_back(Cohort { began_ms, stamp, since_ms: age_ms, horizon });
         }
-        // Dropped ids are known only by their latest submit-by time. Were that recent, requests that
-        // never ran would read as past the retention. Only a time that was set back is further ahead.
-        let in_time = last_aged_ms + 1..now + 2 * MAX_SUBMIT_WINDOW_MS;
-        let unripe =
-            self.cohorts.iter_mut().filter(|it| in_time.contains(&it.horizon.submit_by_ms));
-        unripe.for_each(|cohort| cohort.since_ms = age_ms);
-        while let Some(old) = self.cohorts.pop_front_if(|it| it.since_ms + retention_ms <= age_ms) {
+        self.ids_linger_ms = if retention_ms <= SHORT_RETENTION_MS { retention_ms } else { 0 };
+        // Only a time that was set back leaves a horizon further ahead than this.
+        let recent = now.saturating_sub(retention_ms) + 1..now + 2 * MAX_SUBMIT_WINDOW_MS;
+        let is_past = |it: &mut Cohort| {
+            let is_exact =
+                !recent.contains(&it.horizon.submit_by_ms) || ids_known_after_ms < recent.start;
+            it.since_ms + retention_ms <= age_ms && is_exact
+        };
+        while let Some(old) = self.cohorts.pop_front_if(is_past) {
             self.forgotten_before = old.stamp + 1;
             self.forgotten.include(old.horizon);
         }
@@ -102,7 +117,12 @@ impl ShardState {
             fresh.opened_ms = fresh.opened_ms.max(likely_ms.min(fresh.submit_by_ms));
         }
         let before = self.forgotten_before();
-        self.saved.retention.grow_older(self.saved.time_ms, lived_ms, retention_ms);
+        self.saved.retention.grow_older(
+            self.saved.time_ms,
+            lived_ms,
+            retention_ms,
+            self.spent.complete_after_ms,
+        );
         // A replica that catches up would otherwise answer from memory what the others have dropped.
         if self.forgotten_before() > before {
             self.forget_archived(self.outcomes());

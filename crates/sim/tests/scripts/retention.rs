@@ -147,3 +147,18 @@ fn a_flood_of_reads_of_the_archive_is_answered_though_history_is_trimmed_meanwhi
     }
     assert!(answered >= 2000, "{answered} answers");
 }
+
+#[test]
+fn a_request_with_a_long_window_holds_back_no_history_and_does_not_run_again() {
+    let mut script = keeping(None);
+    let (long, old) = (script.open(0, DAY_MS / 2), script.approved(0));
+    assert_eq!(script.send(0, long.vote(Choice::Approve)), Ok(Outcome::Approved));
+    assert!(long.id.submit_by_ms() > old.id.submit_by_ms() + 50_000);
+    set_retention(&mut script, 0, Some(5000));
+    script.world.sleep(20_000);
+    let late = script.sign_open(0, 100);
+    script.world.sleep(1500);
+    assert_eq!(script.outcome(0, &old), Err(Refusal::PastRetention));
+    assert_eq!(script.send(0, long.request.clone()), Err(Refusal::PastRetention));
+    assert!(matches!(script.send(0, late.request), Err(Refusal::TooLate { .. })));
+}

@@ -141,14 +141,21 @@ struct StoredImage {
 fn write_spent<S: Serializer>(spent: &Spent, to: S) -> Result<S::Ok, S::Error> {
     let bytes =
         |all: Vec<u64>| ByteBuf::from(Vec::from_iter(all.iter().flat_map(|it| it.to_le_bytes())));
-    Vec::from_iter(spent.sorted().map(|(second, all)| (second, bytes(all)))).serialize(to)
+    (
+        spent.complete_after_ms,
+        Vec::from_iter(spent.sorted().map(|(second, all)| (second, bytes(all)))),
+    )
+        .serialize(to)
 }
 
 fn read_spent<'de, D: Deserializer<'de>>(from: D) -> Result<Spent, D::Error> {
     let numbers =
         |bytes: ByteBuf| bytes.as_chunks().0.iter().map(|it| u64::from_le_bytes(*it)).collect();
-    let seconds = Vec::<(u64, ByteBuf)>::deserialize(from)?.into_iter();
-    Ok(Spent::from_sorted(seconds.map(|(second, bytes)| (second, numbers(bytes)))))
+    let (complete_after_ms, seconds) = <(u64, Vec<(u64, ByteBuf)>)>::deserialize(from)?;
+    Ok(Spent::from_sorted(
+        complete_after_ms,
+        seconds.into_iter().map(|(second, bytes)| (second, numbers(bytes))),
+    ))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -323,6 +330,7 @@ struct Recovery {
 struct Retention {
     age_ms: u64,
     aged_at_ms: u64,
+    ids_linger_ms: u64,
     #[serde(with = "V2")]
     released: retention::Horizon,
     #[serde(with = "V2")]
