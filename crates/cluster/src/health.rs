@@ -1,6 +1,10 @@
 //! From every node's report to what an operator must know. `quorate fleet status` shows this, and
 //! `quorate cluster` waits on it.
 
+mod stopping;
+
+pub use stopping::Obstacle;
+
 use quorate_protocol::reply::{FleetView, NodeReport, ReplicaReport, ShardView};
 use quorate_protocol::{Millis, NodeId, ShardId};
 use serde::Serialize;
@@ -27,6 +31,8 @@ pub struct Health {
     pub bare_majority: bool,
     /// Nodes whose witness has not caught up since they started.
     pub catching_up: Vec<NodeId>,
+    /// Nodes that are copying history, each with about how many old log entries it still lacks.
+    pub entries_to_copy: BTreeMap<NodeId, u64>,
     /// Nodes with records that await repair.
     pub damaged: Vec<NodeId>,
     pub disk_low: Vec<NodeId>,
@@ -51,6 +57,8 @@ pub struct ShardHealth {
     pub leaving: Vec<NodeId>,
     /// Replicas that restarted, and whose votes do not count yet.
     pub unsure: Vec<NodeId>,
+    /// Replicas that vote, but are no copy of its history yet.
+    pub copying: Vec<NodeId>,
     /// Replicas that must come back, or be written off, before it can serve.
     pub waiting_for: Vec<NodeId>,
     /// Replicas that are up, but that another replica does not hear.
@@ -112,6 +120,8 @@ impl Health {
         let reporting = |ails: fn(&NodeReport) -> bool| {
             Vec::from_iter(reports.iter().filter(|it| ails(it)).map(|it| it.node))
         };
+        let to_copy =
+            |it: &NodeReport| (it.node, it.replicas.iter().map(|it| it.entries_to_copy).sum());
         let written_off: Vec<_> = nodes.roster.intersection(&nodes.gone).copied().collect();
         let size = nodes.roster.len();
         let mut health = Self {
@@ -125,6 +135,7 @@ impl Health {
             bare_majority: !written_off.is_empty() && 2 * (written_off.len() + 1) >= size,
             written_off,
             catching_up: reporting(|it| !it.witness_sure),
+            entries_to_copy: reports.iter().map(to_copy).filter(|(_, left)| *left > 0).collect(),
             damaged: reporting(|it| it.damaged > 0),
             disk_low: reporting(|it| it.disk_low),
             near_limits: reports.iter().flat_map(|it| it.near_limits.clone()).collect(),
@@ -161,12 +172,15 @@ impl Health {
                 _ => return Err(format!("shard {shard} has no serving leader")),
             }
         }
-        for ShardHealth { shard, unsure, unheard, .. } in &self.shards {
+        for ShardHealth { shard, unsure, copying, unheard, .. } in &self.shards {
             if let Some(node) = first_of(unheard) {
                 return Err(format!("shard {shard} does not hear node {node}"));
             }
             if let Some(node) = first_of(unsure) {
                 return Err(format!("node {node} is catching up on shard {shard}"));
+            }
+            if let Some(node) = first_of(copying) {
+                return Err(format!("node {node} is copying the history of shard {shard}"));
             }
         }
         if let Some(node) = first_of(&self.catching_up) {
@@ -218,6 +232,10 @@ impl ShardHealth {
         };
         waiting_for.retain(|_| state == ShardState::Waiting);
         lacking.extend(among(&|node| up.contains(node) && !sure(node)));
+        let copies = |node: &NodeId| {
+            reports.iter().any(|(by, it)| by == node && it.sure && it.entries_to_copy > 0)
+        };
+        let (copying, unsure) = lacking.into_iter().partition(copies);
         let leaving = among(&|node| !roster.contains(node));
         let is_behind = |it: &ReplicaReport| it.moving || it.roster_version < nodes.roster_version;
         Self {
@@ -225,7 +243,8 @@ impl ShardHealth {
             state,
             leader: leader.map(|(node, _)| *node),
             missing: among(&is_missing),
-            unsure: lacking.into_iter().collect(),
+            unsure,
+            copying,
             waiting_for: waiting_for.into_iter().collect(),
             unheard: among(&|node| up.contains(node) && named(node)),
             moving: !leaving.is_empty() || leader.is_some_and(|(_, report)| is_behind(report)),
@@ -236,7 +255,7 @@ impl ShardHealth {
 
     /// It serves where it belongs, with every replica counting.
     pub fn is_sound(&self) -> bool {
-        let ailing = [&self.missing, &self.unsure, &self.unheard];
+        let ailing = [&self.missing, &self.unsure, &self.copying, &self.unheard];
         self.state == ShardState::Serving && !self.moving && ailing.iter().all(|it| it.is_empty())
     }
 }

@@ -33,7 +33,7 @@ mod retention;
 pub use backup::{BackupSummary, read_chains, take_backup, verify_backup};
 pub use command::{Args, run};
 pub use founding::LocalOptions;
-pub use health::{Health, ShardHealth, ShardState};
+pub use health::{Health, Obstacle, ShardHealth, ShardState};
 pub use local::{LocalCluster, NodeStatus};
 pub use ports::reserve_ports;
 pub use retention::Retention;

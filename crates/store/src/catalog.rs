@@ -406,13 +406,11 @@ impl Catalog {
         })
     }
 
-    /// The files that no group needs since the last call.
-    pub fn take_garbage(&mut self) -> Vec<Name> {
-        let mut garbage = std::mem::take(&mut self.released);
-        garbage.retain(|name| match *name {
+    /// The files that were let go since the last call: those that no group needs, and the rest.
+    pub fn take_released(&mut self) -> (Vec<Name>, Vec<Name>) {
+        std::mem::take(&mut self.released).into_iter().partition(|name| match *name {
             Name::Segment(segment) => !self.needs_segment(segment),
             _ => true,
-        });
-        garbage
+        })
     }
 }

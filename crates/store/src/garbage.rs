@@ -3,11 +3,20 @@
 //! The change that let a file go must be durable, and no reader on another thread may still need it.
 
 use crate::files::Name;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 /// While a clone of this lives, no file is deleted that the store had when it was made.
 #[derive(Clone, Debug, Default)]
 pub struct Pin(Arc<()>);
+
+/// Passed once a batch is durable, and the readers that began before it have gone.
+pub struct Fence(Weak<()>);
+
+impl Fence {
+    pub fn is_passed(&self) -> bool {
+        self.0.strong_count() == 0
+    }
+}
 
 #[derive(Default)]
 pub struct Garbage {
@@ -39,6 +48,13 @@ impl Garbage {
         if !names.is_empty() {
             self.released.push(Release { names, batch, pin: std::mem::take(&mut self.current) });
         }
+    }
+
+    pub fn fence(&mut self, batch: u64) -> Fence {
+        let pin = std::mem::take(&mut self.current);
+        let fence = Fence(Arc::downgrade(&pin.0));
+        self.released.push(Release { names: Vec::new(), batch, pin });
+        fence
     }
 
     /// The files that the log, as far as it is durable, may still name, and a pin that keeps them too.

@@ -4,7 +4,7 @@ use crate::archive::{self, Volume};
 use crate::backfill::{Content, Draft, Step};
 use crate::catalog::CheckpointFile;
 use crate::files::{Dir, Name};
-use crate::log::Write;
+use crate::log::{Compaction, Write};
 use crate::repair::{Finding, Inspection, Repair, Repaired, Tally};
 use crate::{Error, File, Run, checkpoint};
 use bytes::Bytes;
@@ -26,6 +26,7 @@ pub(crate) enum Work {
     Checkpoint { file: CheckpointFile, state: Bytes, run: Arc<Run>, volume: Option<Volume> },
     Delete(Vec<Name>),
     Backfill(Box<Draft>, Content),
+    Compact(Box<Compaction>),
     Inspect(Box<Inspection>),
     Repair { name: Name, repair: Box<Repair>, tail: Option<Arc<dyn File>> },
 }
@@ -35,6 +36,7 @@ pub(crate) enum Outcome {
     Checkpoint(Result<Option<Volume>, Error>),
     Delete(io::Result<()>),
     Backfill(Box<Draft>, Result<Option<Step>, Error>),
+    Compact(Box<Compaction>, Result<bool, Error>),
     Inspect(Box<Inspection>, Tally, Result<Option<Finding>, Error>),
     Repair(Box<Repair>, Result<Option<Repaired>, Error>),
 }
@@ -52,6 +54,10 @@ impl Job {
             Work::Backfill(mut draft, content) => {
                 let result = draft.write(&dir.unsuspecting(), &content);
                 Outcome::Backfill(draft, result)
+            }
+            Work::Compact(mut compaction) => {
+                let result = compaction.step(dir);
+                Outcome::Compact(compaction, result)
             }
             Work::Inspect(mut inspection) => {
                 let mut tally = Tally::default();

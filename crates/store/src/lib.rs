@@ -40,8 +40,8 @@
 //!
 //! The log is the only manifest. A checkpoint or a run exists once a log record names its file, and
 //! a file is deleted once the record that lets it go is durable. So every change of any kind is one
-//! atomic batch, and there is one recovery procedure. Nothing is compacted, and only a repair
-//! rewrites anything.
+//! atomic batch, and there is one recovery procedure. Runs are never merged, and a
+//! segment is rewritten only to repair it, or when a few groups hold it far past the retention.
 
 mod archive;
 mod aside;

@@ -86,3 +86,31 @@ fn written_off_nodes_in_the_roster_count_against_the_next_failure() {
     let bare = writing_off(&[3, 4]);
     assert!(bare.serving && bare.bare_majority && !bare.healthy);
 }
+
+fn start_copying(fleet: &mut FleetView, node: usize) {
+    (fleet.reports[node].lacks, fleet.reports[node].replicas[0].entries_to_copy) = (vec![0], 7);
+}
+
+#[test]
+fn a_replica_without_its_history_votes_but_is_no_copy() {
+    let health = health_after(|it| start_copying(it, 2));
+    assert!(!health.healthy && health.check_ready(&[2]).is_err());
+    assert_eq!((health.entries_to_copy[&2], &health.shards[0].copying[..]), (7, &[2][..]));
+    assert_eq!(health.obstacles_to_stopping(&[1], false), []);
+    assert_eq!(health.obstacles_to_stopping(&[1], true), [Obstacle::FewCopies { shard: 0 }]);
+    assert_eq!(health.obstacles_to_stopping(&[2], true), []);
+
+    let one_copy = health_after(|it| [1, 2].into_iter().for_each(|node| start_copying(it, node)));
+    assert_eq!(one_copy.obstacles_to_stopping(&[0], false), [Obstacle::FewCopies { shard: 0 }]);
+}
+
+#[test]
+fn nodes_may_stop_while_every_majority_stays() {
+    let sound = health_after(|_| ());
+    assert_eq!(sound.obstacles_to_stopping(&[0, 3], true), []);
+    assert_eq!(sound.obstacles_to_stopping(&[0, 1], false), [Obstacle::FewVoters { shard: 0 }]);
+    assert_eq!(sound.obstacles_to_stopping(&[0, 3, 4], false), [Obstacle::FewWitnesses]);
+    let restarted = health_after(|it| it.reports[2].replicas[0].sure = false);
+    assert_eq!(restarted.obstacles_to_stopping(&[1], false), [Obstacle::FewVoters { shard: 0 }]);
+    assert_eq!(restarted.obstacles_to_stopping(&[2, 3], false), []);
+}

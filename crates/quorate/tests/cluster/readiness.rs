@@ -30,6 +30,8 @@ fn replacing_every_disk_in_turn_and_waiting_for_readyz_loses_nothing() {
     network.work(&mut committees);
     for id in 3..6 {
         let others = || (3..6).filter(|other| *other != id);
+        let verdict = network.quorate(&format!("fleet can-stop {id} --wipe --wait 90s"));
+        assert!(verdict.starts_with("yes"), "{verdict}");
         network.cluster.stop(id).unwrap();
         fs::remove_dir_all(network.data_dir(id)).unwrap();
         // With nobody to refill it, it stays as empty as it is in its first moments.

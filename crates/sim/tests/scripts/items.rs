@@ -55,9 +55,12 @@ impl Script {
     }
 
     pub fn sign_open(&mut self, node: NodeId, life_ms: u64) -> Item {
+        self.sign_open_of(node, life_ms, Payload::default())
+    }
+
+    pub fn sign_open_of(&mut self, node: NodeId, life_ms: u64, payload: Payload) -> Item {
         let (terms, epoch) = (self.terms_for(node, life_ms), self.epoch.clone());
         let (committee, genesis, key) = (self.name, epoch.genesis(), member_of(&epoch));
-        let payload = Payload::default();
         let open = Open { committee, genesis, opener: key.public_key(), terms, payload };
         let (id, request) = (open.id(), Request::Open(Box::new(open.sign(key))));
         Item { request, id, subject: Subject::Decision, epoch }

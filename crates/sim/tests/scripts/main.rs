@@ -3,6 +3,7 @@
 mod clocks;
 mod fleet;
 mod items;
+mod refills;
 mod refusals;
 mod retention;
 mod rollbacks;

@@ -53,3 +53,28 @@ fn a_zone_that_returns_brings_no_second_wave_of_waits() {
         assert_eq!(script.world.ids().find(unready), None, "seed {seed}");
     }
 }
+
+#[test]
+fn two_plain_restarts_do_not_stall_a_shard_for_a_whole_refill() {
+    // A narrow window and a slow disk stand for a long history.
+    let mut scenario = Scenario::calm(5, 5, 1);
+    scenario.tuning.consensus.append_bytes = 1 << 10;
+    scenario.tuning.consensus.in_flight_bytes = 2 << 10;
+    let mut script = Script::new(scenario);
+    let shard = script.replicas(0);
+    (0..2000).for_each(|_| script.decide(shard[0]));
+    script.cut_power(&shard[4..]);
+    script.world.machine(shard[4]).disk.wipe();
+    script.world.machine(shard[4]).slow_disk_ms = 30;
+    script.start(&shard[4..]);
+    script.world.sleep(500);
+
+    script.restart(&shard[2..4]);
+    let start = script.world.now();
+    // Three of five have restarted, so the first open may be signed for the old generation.
+    let first = script.decision(shard[1]).0;
+    assert!(matches!(script.insist(shard[1], first), Ok(_) | Err(Refusal::Interrupted)));
+    script.decide(shard[1]);
+    let wait = script.world.now() - start;
+    assert!(wait < 3000, "{wait} ms");
+}

@@ -8,6 +8,7 @@
 //! staged batch, the batch being written, the tail or a sealed segment, whichever holds it.
 
 mod batch;
+mod compaction;
 mod entries;
 mod inspect;
 mod ranges;
@@ -17,6 +18,7 @@ mod sealed;
 mod write;
 
 pub use batch::{Location, Spoilt};
+pub use compaction::Compaction;
 pub use entries::Entries;
 pub use inspect::Walk;
 pub use recover::{Tail, find_tail};

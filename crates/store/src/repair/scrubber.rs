@@ -50,13 +50,16 @@ impl Scrubber {
 
     /// The file to work on, if it is time.
     pub fn due(&self, now_ms: u64) -> Option<Name> {
-        self.left.front().copied().filter(|_| now_ms >= self.next_job_ms)
+        self.left.front().copied().filter(|_| self.is_due(now_ms))
+    }
+
+    pub fn is_due(&self, now_ms: u64) -> bool {
+        now_ms >= self.next_job_ms
     }
 
     pub fn charge(&mut self, now_ms: u64, pace: Scrub, bytes: u64) {
         let cost_ms = (bytes.max(LEAST_CHARGE_BYTES) * 1000).div_ceil(pace.bytes_per_s.max(1));
         self.next_job_ms = self.next_job_ms.max(now_ms.saturating_sub(CATCH_UP_MS)) + cost_ms;
-        self.bytes += bytes;
     }
 
     pub fn finish_file(&mut self) {

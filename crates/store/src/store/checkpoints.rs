@@ -141,6 +141,7 @@ impl Store {
         if base.is_some() || group.volumes.first().is_some_and(|v| v.last_index <= runs_through) {
             self.stage(id, Change::Trim { runs_through, base });
         }
+        self.compactions.note_trim(id, &self.log.catalog.groups[&id], before_time_ms);
         Ok(())
     }
 

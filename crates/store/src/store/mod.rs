@@ -3,6 +3,7 @@
 mod backfills;
 mod backup;
 mod checkpoints;
+mod compactions;
 mod lend;
 mod open;
 mod repairs;
@@ -13,13 +14,14 @@ pub use open::{Checkpoint, Recovered, RecoveredGroup};
 
 use crate::catalog::{Change, CheckpointFile, Group};
 use crate::files::{Dir, Name};
-use crate::garbage::Garbage;
+use crate::garbage::{Fence, Garbage};
 use crate::job::{Outcome, Work};
 use crate::log::Log;
 use crate::{Done, Error, FileSet, GroupId, Job, Scrub, Snapshot, aside};
 use backfills::Backfill;
 use bytes::Bytes;
 use checkpoints::{Placement, Queued};
+use compactions::Compactions;
 use repairs::{Mending, Repairs};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -65,6 +67,7 @@ pub struct Store {
     next_file: u64,
     failed: bool,
     repairs: Repairs,
+    compactions: Compactions,
     backfills: BTreeMap<GroupId, Backfill>,
     /// The last index of each group that the latest copy set aside still stands for.
     kept_aside: BTreeMap<GroupId, u64>,
@@ -75,6 +78,7 @@ enum Background {
     Deleting,
     Checkpointing(Placement),
     Backfilling(GroupId),
+    Compacting(Fence),
     Mending(Mending),
 }
 
@@ -233,7 +237,7 @@ impl Store {
         Some(Job { dir: self.dir.clone(), work: Work::Write(write) })
     }
 
-    /// A job that deletes, repairs, copies or scrubs files or writes a checkpoint, unless one is already out.
+    /// A job that deletes, repairs, copies, compacts or scrubs files or writes a checkpoint, unless one is already out.
     pub fn take_background(&mut self) -> Option<Job> {
         if self.background.is_some() || self.failed {
             return None;
@@ -244,6 +248,7 @@ impl Store {
             self.place_repair()
                 .or_else(|| self.place_checkpoint())
                 .or_else(|| self.place_backfill())
+                .or_else(|| self.place_compaction())
                 .or_else(|| self.place_scrub())?
         } else {
             if names.iter().any(|name| matches!(name, Name::Segment(_))) {
@@ -270,6 +275,7 @@ impl Store {
             }
             Outcome::Checkpoint(result) => self.finish_checkpoint(result),
             Outcome::Backfill(draft, result) => self.finish_backfill(*draft, result),
+            Outcome::Compact(compaction, result) => self.finish_compaction(*compaction, result),
             Outcome::Inspect(inspection, tally, result) => {
                 self.finish_inspection(*inspection, tally, result)
             }
@@ -306,6 +312,8 @@ impl Store {
     }
 
     fn collect_garbage(&mut self) {
-        self.garbage.release(self.staged(), self.log.catalog.take_garbage());
+        let (garbage, shared) = self.log.catalog.take_released();
+        self.garbage.release(self.staged(), garbage);
+        self.compactions.note_shared(shared);
     }
 }

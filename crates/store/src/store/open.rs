@@ -76,7 +76,7 @@ impl Store {
                 recovered.set_aside = Some(to);
             }
             recovered.torn_bytes = tail.settle()?;
-            tail.catalog.take_garbage();
+            tail.catalog.take_released();
             // A missing file's number must not be given to a new one.
             names.extend(&needed);
             // The next rollover uses these two names again, perhaps before a deletion could run.
@@ -99,6 +99,7 @@ impl Store {
                 .unwrap_or(0),
             failed: false,
             repairs,
+            compactions: Default::default(),
             backfills: BTreeMap::new(),
             kept_aside: BTreeMap::new(),
         };

@@ -10,7 +10,7 @@ use crate::files::Name;
 use crate::job::Work;
 use crate::log::{Rewrite, Spoilt};
 use crate::repair::{CheckpointRepair, Finding, Inspection, Repair, Repaired, Scrubber, Tally};
-use crate::{Error, GroupId, Health, Supply, Want, checkpoint, unless_damaged};
+use crate::{Error, GroupId, Health, Scrub, Supply, Want, checkpoint, unless_damaged};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A repair that found the disk full waits this long.
@@ -31,6 +31,21 @@ pub(super) struct Repairs {
     abandoned: BTreeSet<GroupId>,
     retry_ms: u64,
     pub repaired: u64,
+}
+
+impl Repairs {
+    pub fn is_scrubber_due(&self) -> bool {
+        self.now_ms.is_some_and(|now_ms| self.scrubber.is_due(now_ms))
+    }
+
+    pub fn charge_scrubber(&mut self, pace: Scrub, bytes: u64) {
+        self.scrubber.charge(self.now_ms.unwrap_or(0), pace, bytes);
+    }
+
+    /// The file has been replaced, so its inspection must start again.
+    pub fn forget_progress_in(&mut self, name: Name) {
+        self.scrubbing.take_if(|it| it.name == name);
+    }
 }
 
 /// What the background lane has been given.
@@ -230,7 +245,8 @@ impl Store {
             self.log.close_sealed_segments();
         }
         if is_scrub {
-            repairs.scrubber.charge(repairs.now_ms.unwrap_or(0), self.options.scrub, tally.bytes);
+            repairs.charge_scrubber(self.options.scrub, tally.bytes);
+            repairs.scrubber.bytes += tally.bytes;
         }
         let finding = match result {
             Ok(None) => {
@@ -249,6 +265,7 @@ impl Store {
         if self.inspection(name).is_some()
             && let Some(repair) = self.plan_repair(name, finding)?
         {
+            self.call_off_compaction_of(name);
             self.repairs.open.insert(name, repair);
             self.prune_repairs();
         }
@@ -364,7 +381,7 @@ impl Store {
 
     fn note_replaced(&mut self, name: Name) {
         self.repairs.repaired += 1;
-        self.repairs.scrubbing.take_if(|it| it.name == name);
+        self.repairs.forget_progress_in(name);
     }
 
     fn call_off(&mut self, name: Name, repair: &Repair) {

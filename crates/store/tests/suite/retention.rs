@@ -2,7 +2,7 @@
 
 use crate::model::Player;
 use crate::{entry, files_ending, fill, open, run_of, stamped};
-use quorate_store::{Error, SimDisk, Store};
+use quorate_store::{Error, Run, SimDisk, Store};
 
 /// Adds ten entries and a checkpoint whose time is its index, and which needs the last fifteen.
 fn advance(store: &mut Store) -> u64 {
@@ -58,5 +58,65 @@ fn no_file_outlives_the_groups_that_needed_it() {
         player.flush().unwrap();
         let files = files_ending(&player.disk, "");
         assert_eq!(files.len(), 1, "seed {seed} left more than the tail: {files:?}");
+    }
+}
+
+/// Group 1 logs little, and keeps referring to its first entry. Group 2 logs much.
+fn held_back(disk: &SimDisk) -> Store {
+    let mut store = open(disk);
+    for time in 1..=60 {
+        fill(&mut store, 1, time);
+        fill(&mut store, 2, 7 * time);
+        store.checkpoint(1, time, 10 * time, 1, entry(time), Run::new());
+        store.checkpoint(2, 7 * time, 10 * time, 7 * time + 1, entry(time), Run::new());
+        store.flush().unwrap();
+    }
+    store
+}
+
+fn trim_and_rest(store: &mut Store, ticks: std::ops::Range<u64>) -> Result<(), Error> {
+    ticks.into_iter().try_for_each(|tick| {
+        store.tick(100 * tick);
+        [1, 2].into_iter().try_for_each(|group| store.trim(group, 560))?;
+        store.flush()
+    })
+}
+
+fn log_bytes(disk: &SimDisk) -> u64 {
+    disk.files().iter().filter(|(path, _)| path.ends_with(".log")).map(|(_, size)| size).sum()
+}
+
+#[test]
+fn one_groups_old_entry_does_not_keep_what_the_others_have_trimmed() {
+    let disk = SimDisk::new(1);
+    let mut store = held_back(&disk);
+    let (before, reader) = (log_bytes(&disk), store.snapshot(2));
+    trim_and_rest(&mut store, 0..50).unwrap();
+    assert_eq!(reader.entry(1).unwrap(), entry(1), "an earlier reader holds it off");
+    drop(reader);
+    trim_and_rest(&mut store, 50..400).unwrap();
+    assert!(log_bytes(&disk) < before / 3, "{} of {before} bytes", log_bytes(&disk));
+    assert_eq!((store.health().damaged, store.health().repaired), (0, 0));
+    assert!(store.health().scrub_passes > 0);
+    assert_eq!(store.read(1, 1, usize::MAX).unwrap(), Vec::from_iter((1..=60).map(entry)));
+}
+
+#[test]
+fn a_crash_during_a_compaction_loses_nothing_that_is_kept() {
+    let disk = SimDisk::new(1);
+    held_back(&disk);
+    let image = disk.snapshot();
+    for writes in 0..120 {
+        disk.restore(&image);
+        let mut store = open(&disk);
+        disk.crash_after(writes);
+        trim_and_rest(&mut store, 0..400).unwrap_err();
+        disk.power_loss();
+        let store = open(&disk);
+        for (group, last) in [(1, 60), (2, 420)] {
+            let first = store.first_index(group);
+            let expected = Vec::from_iter((first..=last).map(entry));
+            assert_eq!(store.read(group, first, usize::MAX).unwrap(), expected, "{writes}");
+        }
     }
 }

@@ -64,6 +64,9 @@ fn describe(health: &Health) -> String {
         let label = if near.used < near.limit { "near a limit" } else { "at a limit" };
         (label, format!("{} has {} of {} `{}`", near.whose, near.used, near.limit, near.name))
     }));
+    for (node, left) in &health.entries_to_copy {
+        facts.push(("copying history", format!("node {node}, about {left} log entries to go")));
+    }
     let mut text = format!(
         "{}: {up} of {} up, {} of {} serving, roster version {}\n{}",
         if health.healthy { "healthy" } else { "NEEDS ATTENTION" },
@@ -105,6 +108,7 @@ fn trouble(shard: &ShardHealth) -> String {
     let ailing = [
         ("short of", &shard.missing),
         ("unsure on", &shard.unsure),
+        ("history not yet on", &shard.copying),
         ("not hearing", &shard.unheard),
         ("still needs removed", &shard.leaving),
     ];

@@ -1,6 +1,7 @@
 //! `quorate fleet`: the health of the nodes, and the orders of the fleet committee.
 
 mod backup;
+mod can_stop;
 mod health;
 mod limits;
 mod rebuild;
@@ -27,6 +28,8 @@ const PROBE_TIME: Duration = Duration::from_secs(2);
 pub enum Command {
     /// Show what is down, unsure, short of replicas, moving or waiting, and for whom
     Status(health::Args),
+    /// Say whether nodes may be stopped now; exit with code 6 if not
+    CanStop(can_stop::Args),
     /// List the roster, and the release that each node runs
     Nodes,
     /// Back up the running fleet to a directory, or verify a backup
@@ -118,6 +121,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     match command {
         Command::Backup(_) => unreachable!("it has been run"),
         Command::Status(args) => health::run(session, args).await,
+        Command::CanStop(args) => can_stop::run(session, args).await,
         Command::Retention(args) => retention::run(session, args).await,
         Command::Limits(args) => limits::run(session, args).await,
         Command::Nodes => nodes(session, &client.fleet().await?),

@@ -1,0 +1,52 @@
+//! Whether some nodes may be stopped now, or even lose their disks.
+
+use super::{Health, ShardHealth, ShardState};
+use quorate_protocol::{NodeId, ShardId};
+use serde::Serialize;
+
+/// Why they may not.
+#[derive(Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case", tag = "obstacle")]
+pub enum Obstacle {
+    /// Rotations would stop, for want of a majority of sure witnesses.
+    FewWitnesses,
+    /// The shard does not serve as it is.
+    NotServing { shard: ShardId },
+    /// It would be left without a majority of sure replicas.
+    FewVoters { shard: ShardId },
+    /// No running replica would have its history. If disks are to go: no majority would.
+    FewCopies { shard: ShardId },
+}
+
+impl Health {
+    /// A node that does not report is taken to be down, and its disk to be lost.
+    pub fn obstacles_to_stopping(&self, nodes: &[NodeId], loses_disks: bool) -> Vec<Obstacle> {
+        let absent = [nodes, &self.down, &self.written_off, &self.catching_up].concat();
+        let witnesses = self.roster.iter().filter(|node| !absent.contains(node)).count();
+        let is_witness = nodes.iter().any(|node| self.roster.contains(node));
+        let fleet = (is_witness && 2 * witnesses <= self.nodes).then_some(Obstacle::FewWitnesses);
+        let touched =
+            self.shards.iter().filter(|it| it.replicas.iter().any(|it| nodes.contains(it)));
+        fleet
+            .into_iter()
+            .chain(touched.filter_map(|it| self.obstacle(it, nodes, loses_disks)))
+            .collect()
+    }
+
+    fn obstacle(&self, it: &ShardHealth, nodes: &[NodeId], loses_disks: bool) -> Option<Obstacle> {
+        let ShardHealth { shard, ref replicas, .. } = *it;
+        // Halfway through a move it has more replicas, and needs a majority of the old and of the new.
+        let minority = (replicas.len().min(self.replicas as usize).max(1) - 1) / 2;
+        let among = |nodes: &[NodeId]| replicas.iter().filter(|node| nodes.contains(node)).count();
+        let voteless = [nodes, &it.missing, &it.leaving, &it.unsure, &it.unheard].concat();
+        let copyless = among(&[&voteless[..], &it.copying, &self.damaged].concat());
+        if it.state != ShardState::Serving {
+            Some(Obstacle::NotServing { shard })
+        } else if among(&voteless) > minority {
+            Some(Obstacle::FewVoters { shard })
+        } else {
+            let are_few = copyless == replicas.len() || loses_disks && copyless > minority;
+            are_few.then_some(Obstacle::FewCopies { shard })
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! A replica with an empty disk votes at once, and counts as a copy only when it has the history.
+
+use crate::items::Item;
+use crate::script::Script;
+use quorate_protocol::reply::{GapCause, Outcome};
+use quorate_protocol::*;
+use quorate_sim::Scenario;
+
+/// A megabyte of history takes this long to write on a disk that was replaced.
+const SLOW_DISK_MS: u64 = 40;
+
+/// Returns the oldest decision. Each of the others adds 100 kB.
+fn with_history(nodes: u32, replicas: u32, decisions: usize) -> (Script, Item) {
+    let mut scenario = Scenario::calm(nodes, replicas, 1);
+    (scenario.tuning.checkpoint_ms, scenario.tuning.heal_after_ms) = (1000, 1500);
+    let mut script = Script::new(scenario);
+    let oldest = script.approved(0);
+    for _ in 0..decisions {
+        let item = script.sign_open_of(0, 2000, Payload(vec![7; 100_000].into()));
+        script.send(0, item.request.clone()).unwrap();
+        assert_eq!(script.send(0, item.vote(Choice::Approve)), Ok(Outcome::Approved));
+    }
+    script.world.sleep(5000);
+    (script, oldest)
+}
+
+impl Script {
+    fn replace_disk(&mut self, node: NodeId) {
+        self.world.kill(node);
+        self.world.machine(node).disk.wipe();
+        self.world.machine(node).slow_disk_ms = SLOW_DISK_MS;
+        self.world.start(node);
+    }
+
+    /// Runs until the node is unready for this reason, or ready, and returns how long that took.
+    fn await_standing(&mut self, node: NodeId, unready: Option<&str>) -> u64 {
+        let start = self.world.now();
+        while self.world.metrics(node).unwrap().unready != unready {
+            assert!(self.world.now() < start + 60_000, "node {node} never became {unready:?}");
+            self.world.sleep(5);
+        }
+        self.world.now() - start
+    }
+
+    fn certify(&mut self, node: NodeId, item: &Item) -> Result<Outcome, Refusal> {
+        let reply =
+            self.insist(node, Request::Certificate { committee: self.name, id: item.id })?;
+        let Reply::Certificate(certificate) = reply else { panic!("{reply:?}") };
+        Ok(certificate.outcome)
+    }
+
+    /// Nodes 1 and 2 vote, and only node 0, which is then killed, has the history.
+    fn leave_the_history_on_a_dead_node(&mut self) {
+        for node in [1, 2] {
+            self.replace_disk(node);
+            self.await_standing(node, Some("copying_history"));
+        }
+        self.world.kill(0);
+        self.world.sleep(20_000);
+    }
+}
+
+#[test]
+fn ten_times_the_history_does_not_delay_the_vote() {
+    let [short, long] = [30, 300].map(|decisions| {
+        let (mut script, _) = with_history(3, 3, decisions);
+        let leader = script.replicas(0)[0];
+        script.replace_disk(leader);
+        let votes_after = script.await_standing(leader, Some("copying_history"));
+        let report = &script.fleet(leader).reports[leader as usize];
+        assert!(decisions == 30 || report.lacks == [0] && report.replicas[0].entries_to_copy > 0);
+        (votes_after, script.await_standing(leader, None))
+    });
+    assert!(long.0 <= short.0 + 200 && long.1 > 2 * short.1, "{short:?}, {long:?}");
+}
+
+#[test]
+fn a_ready_replica_is_a_whole_copy_and_leads_only_then() {
+    let (mut script, oldest) = with_history(3, 3, 300);
+    let preferred = script.replicas(0)[0];
+    for node in 0..3 {
+        script.replace_disk(node);
+        script.await_standing(node, Some("copying_history"));
+        while !script.world.metrics(node).unwrap().ready {
+            assert_eq!(script.world.metrics(node).unwrap().leading, 0);
+            script.world.sleep(5);
+        }
+        script.world.machine(node).slow_disk_ms = 0;
+    }
+    script.world.sleep(5000);
+    assert_eq!(script.replicas(0)[0], preferred);
+    assert_eq!((script.certify(0, &oldest), script.gaps(0)), (Ok(Outcome::Approved), vec![]));
+}
+
+#[test]
+fn a_leader_that_lacks_the_history_serves_but_denies_none_of_it() {
+    let (mut script, oldest) = with_history(3, 3, 600);
+    script.leave_the_history_on_a_dead_node();
+    script.approved(1);
+    let (committee, id) = (script.name, oldest.id);
+    let history = Request::History { committee, after: None, limit: 1 };
+    for request in [Request::Certificate { committee, id }, history] {
+        assert!(matches!(script.world.call(1, request), Err(Failure::Unknown(_))));
+    }
+    assert_eq!(script.world.metrics(1).unwrap().unready, Some("copying_history"));
+
+    script.world.start(0);
+    assert_eq!(script.certify(1, &oldest), Ok(Outcome::Approved));
+    (0..3).for_each(|node| _ = script.await_standing(node, None));
+}
+
+#[test]
+fn history_that_no_replica_has_reads_interrupted_and_holds_nobody_back() {
+    let (mut script, oldest) = with_history(3, 3, 600);
+    let never_sent = script.sign_open(0, 2000);
+    script.leave_the_history_on_a_dead_node();
+    script.replace_disk(0);
+    (0..3).for_each(|node| _ = script.await_standing(node, None));
+    assert_eq!(script.certify(1, &oldest), Err(Refusal::Interrupted));
+    for request in [oldest.reading(), oldest.request.clone()] {
+        let outcome = script.send(1, request);
+        assert!(
+            matches!(outcome, Ok(Outcome::Approved) | Err(Refusal::Interrupted)),
+            "{outcome:?}"
+        );
+    }
+    assert!(script.gaps(1).iter().any(|gap| gap.cause == GapCause::Loss));
+    assert!((0..3).all(|node| script.world.metrics(node).unwrap().lost_histories == 1));
+    let fresh = script.approved(1);
+    script.world.sleep(5000);
+    assert_eq!(script.certify(1, &fresh), Ok(Outcome::Approved));
+    assert_eq!(script.outcome(1, &never_sent), Err(Refusal::Interrupted), "it cannot tell");
+}
+
+#[test]
+fn a_move_keeps_a_living_replica_until_the_new_one_has_the_history() {
+    let (mut script, _) = with_history(4, 3, 300);
+    let planned = script.replicas(0);
+    let (mover, asked) = (planned[2], planned[0]);
+    script.world.kill(mover);
+    script.world.sleep(20_000);
+    assert!(!script.replicas(asked).contains(&mover), "a stand-in has taken its place");
+
+    script.replace_disk(mover);
+    let mut was_seen_copying = false;
+    for _ in 0..2000 {
+        script.world.sleep(10);
+        let metrics = script.world.metrics(mover).unwrap();
+        assert_ne!(metrics.unready, Some("copying_history"), "it votes without the history");
+        was_seen_copying |= metrics.entries_to_copy > 0;
+    }
+    assert!(was_seen_copying && script.replicas(asked).contains(&mover));
+}
+
+#[test]
+fn a_replica_that_was_only_away_keeps_its_log_however_far_behind() {
+    let (mut script, oldest) = with_history(3, 3, 10);
+    let away = script.replicas(0)[2];
+    let others = script.others(&[away]);
+    script.world.kill(away);
+    for _ in 0..10 {
+        script.approved(others[0]);
+        script.world.sleep(1500);
+    }
+    // The leader's memory no longer holds what it lacks.
+    for &node in &others {
+        script.world.kill(node);
+    }
+    script.start(&[0, 1, 2]);
+    while !script.world.metrics(away).unwrap().ready {
+        assert_eq!(script.world.metrics(away).unwrap().entries_to_copy, 0);
+        script.world.sleep(1);
+    }
+    assert_eq!(script.certify(away, &oldest), Ok(Outcome::Approved));
+}

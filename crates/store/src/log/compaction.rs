@@ -1,0 +1,55 @@
+//! Rewrites a sealed segment without the entries that have been trimmed, if they are most of it.
+
+use super::Rewrite;
+use super::sealed::Sealed;
+use crate::files::{Dir, Name};
+use crate::{Error, GroupId};
+use std::ops::Range;
+
+pub struct Compaction {
+    pub segment: u64,
+    /// For each group, a range that includes all the entries that it keeps there.
+    kept: Vec<(GroupId, Range<u64>)>,
+    rewrite: Option<Rewrite>,
+}
+
+impl Compaction {
+    pub fn new(segment: u64, kept: Vec<(GroupId, Range<u64>)>) -> Self {
+        Self { segment, kept, rewrite: None }
+    }
+
+    /// Whether the next step puts the new file in place of the old.
+    pub fn is_written(&self) -> bool {
+        self.rewrite.as_ref().is_some_and(Rewrite::is_complete)
+    }
+
+    /// Does a little work, and says whether that was the last.
+    pub fn step(&mut self, dir: &Dir) -> Result<bool, Error> {
+        let name = Name::Segment(self.segment);
+        match &mut self.rewrite {
+            None => {
+                self.rewrite = self.plan(&Sealed::open(dir.open(name)?)?)?;
+                Ok(self.rewrite.is_none())
+            }
+            Some(rewrite) if rewrite.is_complete() => rewrite.install(dir).map(|()| true),
+            Some(rewrite) if rewrite.can_copy() => rewrite.copy(dir).map(|()| false),
+            Some(_) => Err(dir.damaged(name, "an entry is corrupt")),
+        }
+    }
+
+    fn plan(&self, sealed: &Sealed) -> Result<Option<Rewrite>, Error> {
+        let (mut ranges, mut bytes) = (Vec::new(), 0);
+        for (group, held) in sealed.ranges() {
+            let Some((_, kept)) = self.kept.iter().find(|(id, _)| *id == group) else { continue };
+            let end = held.end.min(kept.end);
+            let start = held.start.max(kept.start).min(end);
+            if start < end {
+                let locations = sealed.locations(group, start, end - start)?;
+                bytes += locations.iter().map(|it| u64::from(it.len)).sum::<u64>();
+            }
+            ranges.push((group, start..end));
+        }
+        let is_worth_it = ranges.len() < sealed.ranges().count() && 2 * bytes < sealed.start();
+        Ok(is_worth_it.then(|| Rewrite::new(self.segment, ranges.into_iter())))
+    }
+}

@@ -1,0 +1,129 @@
+//! Keeps one group's long-lived decision from holding every group's trimmed entries on the disk.
+//!
+//! Segments are shared, and are deleted only when no group needs them. Groups normally let a segment
+//! go at about the same time, so rewriting it for the last of them would be waste. But a group is *held
+//! back* if its state refers to entries that are long past the retention, and a segment that only such
+//! groups need is rewritten without the rest. It goes at the scrubber's pace, and in its place.
+
+use super::{Background, Store};
+use crate::catalog::Group;
+use crate::files::Name;
+use crate::garbage::Fence;
+use crate::job::Work;
+use crate::log::Compaction;
+use crate::repair::STEP_BYTES;
+use crate::{Error, GroupId, unless_damaged};
+use std::collections::BTreeSet;
+
+/// A group is held back if it keeps this many checkpoints that are past the retention, beside its base.
+const OVERDUE_CHECKPOINTS: usize = 3;
+const CANDIDATES_PER_CALL: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Compactions {
+    held_back: BTreeSet<GroupId>,
+    /// Segments that may be left to those groups alone.
+    candidates: BTreeSet<u64>,
+    /// The new file lacks what was trimmed before the fence, so it waits for that to be final.
+    under_way: Option<(Compaction, Fence)>,
+}
+
+impl Compactions {
+    pub fn note_trim(&mut self, id: GroupId, group: &Group, before_time_ms: u64) {
+        let overdue = group.checkpoints.iter().filter(|file| file.time_ms < before_time_ms);
+        if overdue.count() < OVERDUE_CHECKPOINTS {
+            self.held_back.remove(&id);
+        } else if self.held_back.insert(id) {
+            self.candidates.extend(group.spans.iter().flat_map(|span| span.segments.clone()));
+        }
+    }
+
+    /// Takes files that one group has let go, and another still needs.
+    pub fn note_shared(&mut self, segments: Vec<Name>) {
+        if !self.held_back.is_empty() {
+            self.candidates.extend(segments.into_iter().map(Name::number));
+        }
+    }
+}
+
+impl Store {
+    pub(super) fn place_compaction(&mut self) -> Option<(Background, Work)> {
+        if self.compactions.under_way.is_none() {
+            let compaction = self.next_compaction()?;
+            self.compactions.under_way = Some((compaction, self.garbage.fence(self.staged())));
+        }
+        let is_ready =
+            |(it, fence): &mut (Compaction, Fence)| !it.is_written() || fence.is_passed();
+        let is_due = self.repairs.is_scrubber_due();
+        let (compaction, fence) =
+            self.compactions.under_way.take_if(|it| is_due && is_ready(it))?;
+        if !self.log.catalog.needs_segment(compaction.segment) {
+            self.end_compaction(&compaction);
+            return None;
+        }
+        Some((Background::Compacting(fence), Work::Compact(compaction.into())))
+    }
+
+    fn next_compaction(&mut self) -> Option<Compaction> {
+        for _ in 0..CANDIDATES_PER_CALL {
+            let oldest = *self.compactions.candidates.first()?;
+            // Recovery may step back into the segment before the tail.
+            let segment = self
+                .log
+                .tail()
+                .and_then(|(tail, ..)| (oldest + 1 < tail.number()).then_some(oldest))?;
+            self.compactions.candidates.remove(&segment);
+            let needing =
+                self.log.catalog.groups.iter().filter(|(_, it)| it.span_with(segment).is_some());
+            let kept: Vec<_> =
+                needing.map(|(id, _)| (*id, self.log.kept_in(segment, *id))).collect();
+            if !kept.is_empty()
+                && kept.iter().all(|(id, _)| self.compactions.held_back.contains(id))
+                && !self.is_suspect(Name::Segment(segment))
+            {
+                return Some(Compaction::new(segment, kept));
+            }
+        }
+        None
+    }
+
+    pub(super) fn finish_compaction(
+        &mut self,
+        compaction: Compaction,
+        result: Result<bool, Error>,
+    ) -> Result<(), Error> {
+        let Some(Background::Compacting(fence)) = self.background.take() else {
+            panic!("the job is another store's");
+        };
+        let bytes = if matches!(result, Ok(false)) { STEP_BYTES } else { 0 };
+        self.repairs.charge_scrubber(self.options.scrub, bytes);
+        match result {
+            Ok(false) => self.compactions.under_way = Some((compaction, fence)),
+            Ok(true) => {
+                self.log.close_sealed_segments();
+                self.repairs.forget_progress_in(Name::Segment(compaction.segment));
+            }
+            Err(error) => {
+                self.end_compaction(&compaction);
+                // Nothing waits for it, so a full disk need not hold up the log.
+                match error {
+                    Error::Full => _ = self.compactions.candidates.insert(compaction.segment),
+                    error => _ = unless_damaged::<()>(Err(error))?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A repair of the same segment would use the same draft.
+    pub(super) fn call_off_compaction_of(&mut self, name: Name) {
+        let is_it = |(it, _): &mut (Compaction, _)| Name::Segment(it.segment) == name;
+        if let Some((compaction, _)) = self.compactions.under_way.take_if(is_it) {
+            self.end_compaction(&compaction);
+        }
+    }
+
+    fn end_compaction(&mut self, compaction: &Compaction) {
+        self.garbage.discard([Name::Draft(compaction.segment)]);
+    }
+}
