@@ -59,6 +59,13 @@ export const itemsOf = ({ proposals, decisions }) => [...proposals, ...decisions
 /** @type {(item: Item) => Outcome} */
 export const outcomeOf = (item) => ("proposal" in item ? item.outcome : item.tally.outcome);
 
+/**
+ * The earliest time at which a proposal executes, while it waits out its delay.
+ * @type {(view: ProposalView) => number | null}
+ */
+export const executesAt = ({ outcome, lock }) =>
+  outcome === "open" && lock?.approved_ms ? lock.approved_ms + lock.delay_ms : null;
+
 /** One committee's routes. */
 export class Committee {
   /** @type {Map<string, Promise<unknown>>} */
@@ -114,7 +121,7 @@ export class Committee {
       const links = [];
       for (let from = first; from <= last; from = first + links.length) {
         /** @type {{links: Link[]}} */
-        const page = await this.get("/chain", { from, limit: last - from + 1 });
+        const page = await this.get("/chain", { from, limit: last - from + 1, times: "true" });
         links.push(...page.links);
       }
       return links;

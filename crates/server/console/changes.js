@@ -2,7 +2,7 @@
 
 import { badge, div, muted } from "./dom.js";
 import { duration } from "./format.js";
-import { seatOf, wholeKey } from "./members.js";
+import { seatOf, seats, weightOf, wholeKey } from "./members.js";
 
 /** @type {(tone: Tone, what: string, ...keys: Content[]) => HTMLElement} */
 const change = (tone, what, ...keys) => div("change", badge(tone, what), keys);
@@ -14,8 +14,10 @@ const compare = (what, from, to) => from !== to && change("info", `${what} ${fro
  * @param {Member} member
  * @param {Member | undefined} old Its seat before: that of the same key, or of the key it replaces.
  */
-function memberChanges({ name, key, weight, may_open }, old) {
+function memberChanges(member, old) {
+  const { name, key, weight, may_open, isGuardian } = member;
   if (!old) {
+    if (isGuardian) return change("good", `+ ${name}, guardian`, wholeKey(key));
     const terms = (weight === 1 ? "" : `, weight ${weight}`) + (may_open ? "" : ", may not open");
     return change("good", `+ ${name}${terms}`, wholeKey(key));
   }
@@ -27,7 +29,7 @@ function memberChanges({ name, key, weight, may_open }, old) {
         div("swap", muted("from"), wholeKey(old.key), muted("to"), wholeKey(key)),
       ),
     old.name !== name && change("info", `renamed ${old.name} → ${name}`, wholeKey(key)),
-    compare(`${name}: weight`, old.weight, weight),
+    compare(`${name}: weight`, weightOf(old), weightOf(member)),
     old.may_open !== may_open && change("info", `${name}: may${may_open ? "" : " not"} open`),
   ];
 }
@@ -38,6 +40,23 @@ const lifeChange = (from, to) =>
     ? compare("longest life", duration(from), duration(to))
     : change("plain", "longest life: too long to compare");
 
+/** @type {(before?: Safeguards, after?: Safeguards) => Content} */
+function safeguardChanges(before, after) {
+  /** @type {(ms?: number) => string} */
+  const span = (ms) => (ms ? duration(ms) : "none");
+  /** @type {[string, (safeguards?: Safeguards) => string | number][]} */
+  const settings = [
+    ["time lock", (it) => span(it?.rotation_delay_ms)],
+    ["to veto", (it) => it?.veto_threshold ?? "none"],
+    ["guardians to recover", (it) => it?.recovery?.threshold ?? "none"],
+    ["recovery delay", (it) => span(it?.recovery?.delay_ms)],
+  ];
+  return settings.map(
+    ([what, of]) =>
+      of(before) !== of(after) && change("warn", `${what} ${of(before)} → ${of(after)}`),
+  );
+}
+
 /**
  * Members are matched by key, and failing that by name, which is a replaced key.
  * @param {Config} before
@@ -45,9 +64,11 @@ const lifeChange = (from, to) =>
  */
 export function changes(before, after) {
   const leaving = new Map(
-    before.members.filter(({ key }) => !seatOf(after, key)).map((it) => [it.name, it]),
+    seats(before)
+      .filter(({ key }) => !seatOf(after, key))
+      .map((it) => [it.name, it]),
   );
-  const members = after.members.map((member) => {
+  const members = seats(after).map((member) => {
     const old = seatOf(before, member.key) ?? leaving.get(member.name);
     if (old && old.key !== member.key) leaving.delete(old.name);
     return memberChanges(member, old);
@@ -60,6 +81,7 @@ export function changes(before, after) {
     compare("to rotate", before.rotation_threshold, after.rotation_threshold),
     lifeChange(before.max_life_ms, after.max_life_ms),
     before.frozen !== after.frozen && change("warn", after.frozen ? "frozen" : "unfrozen"),
+    safeguardChanges(before.safeguards, after.safeguards),
   );
   if (!found.hasChildNodes()) found.append(change("plain", "same members and rules"));
   return found;

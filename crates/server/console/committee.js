@@ -1,7 +1,7 @@
 // One committee. Its members and thresholds all come from one read, so they are never of two epochs.
 
 import { addressWith, committeeAddress, numberIn } from "./addresses.js";
-import { itemsOf } from "./api.js";
+import { executesAt, itemsOf } from "./api.js";
 import {
   attempt,
   badge,
@@ -20,9 +20,9 @@ import {
   title,
 } from "./dom.js";
 import { epochField, ruleTiles, timeline } from "./epochs.js";
-import { number } from "./format.js";
+import { number, time } from "./format.js";
 import { endedRows, itemRows } from "./history.js";
-import { memberTable } from "./members.js";
+import { memberTable, seats } from "./members.js";
 import { Endings, newestFirst } from "./past.js";
 
 /** @typedef {import("./api.js").Committee} Committee */
@@ -75,6 +75,7 @@ async function pendingCards(committee, live, query) {
         step("First page", after !== null && addressWith("after", null)),
         step("Next page", page.next && addressWith("after", page.next)),
       ),
+    typeof page === "object" && waitingNotice(page.proposals),
     await Promise.all([
       list("Pending proposals", "proposals"),
       list("Open decisions", "decisions"),
@@ -82,8 +83,28 @@ async function pendingCards(committee, live, query) {
   ];
 }
 
+/**
+ * A flood of other proposals must not push one that waits out of sight.
+ * @param {ProposalView[]} proposals
+ */
+function waitingNotice(proposals) {
+  const [first, ...rest] = proposals
+    .filter(executesAt)
+    .sort((a, b) => Number(executesAt(a)) - Number(executesAt(b)));
+  if (!first) return null;
+  const address = committeeAddress(first.proposal.body.next.committee, "proposals", first.id);
+  return notice(
+    "warn",
+    link(address, `An approved ${first.lock?.recovery ? "recovery" : "rotation"}`),
+    ` executes from ${time(Number(executesAt(first)))}, unless it is vetoed.`,
+    rest.length > 0 && ` So may ${number(rest.length)} more.`,
+  );
+}
+
 /** @param {LiveEpoch} live */
-function membersCard({ committee, epoch, members }) {
+function membersCard(live) {
+  const { committee, epoch } = live;
+  const members = seats(live);
   const all = link(committeeAddress(committee, "epochs", epoch), `All ${number(members.length)}`);
   const more = members.length - SHOWN;
   return card(

@@ -70,12 +70,16 @@ function row({ committee, number: epoch, config }, key) {
   const more = config.members.length - names.length;
   const seat = key ? seatOf(config, key) : undefined;
   return [
-    [link(committeeAddress(committee), committee), config.frozen && [" ", badge("warn", "frozen")]],
+    [
+      link(committeeAddress(committee), committee),
+      config.frozen && [" ", badge("warn", "frozen")],
+      Boolean(config.safeguards?.rotation_delay_ms) && [" ", badge("plain", "time lock")],
+    ],
     number(epoch),
     `${config.threshold} of ${votingWeight(config)}`,
     `${config.rotation_threshold} of ${votingWeight(config)}`,
     seat
-      ? `${seat.name}, weight ${seat.weight}${seat.may_open ? "" : ", may not open"}`
+      ? `${seat.name}, ${seat.isGuardian ? "guardian" : `weight ${seat.weight}${seat.may_open ? "" : ", may not open"}`}`
       : muted(names.join(", "), more > 0 && ` and ${more} more`),
   ];
 }

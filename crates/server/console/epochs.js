@@ -25,6 +25,7 @@ import {
   nameCell,
   parties,
   roll,
+  seats,
   votingWeight,
   who,
   wholeKey,
@@ -66,6 +67,26 @@ export async function ruleTiles(committee, config) {
       `${config.rotation_threshold} of ${total}`,
       `Survives ${count(spareKeys(config), "lost key")}`,
     ),
+    safeguardTiles(config.safeguards, total),
+  ];
+}
+
+/**
+ * @param {Safeguards | undefined} safeguards
+ * @param {number} total The members' voting weight.
+ */
+function safeguardTiles(safeguards, total) {
+  if (!safeguards) return null;
+  const { rotation_delay_ms, veto_threshold, recovery } = safeguards;
+  const veto = `${veto_threshold} of ${total} can veto`;
+  return [
+    rotation_delay_ms > 0 && tile("Time lock", duration(rotation_delay_ms), veto),
+    recovery &&
+      tile(
+        "To recover",
+        `${recovery.threshold} of ${count(recovery.guardians.length, "guardian")}`,
+        `Waits ${duration(recovery.delay_ms)}; ${veto}`,
+      ),
   ];
 }
 
@@ -73,24 +94,38 @@ export async function ruleTiles(committee, config) {
  * Who made an epoch, and what it changed.
  * @param {Link} made
  * @param {Link | undefined} parent
+ * @returns {{story: Content, signers: Signer[]}}
  */
 function makingOf(made, parent) {
   const { config } = epochOf(made);
   if ("genesis" in made || !parent) {
     const keys = new Set("genesis" in made ? made.genesis.founders.map(({ key }) => key) : []);
-    const signers = config.members.filter(({ key }) => keys.has(key));
+    const signers = seats(config).filter(({ key }) => keys.has(key));
     // The fleet committee's first epoch comes from the network's charter.
-    return { story: signers.length === 0 && muted("Set when the network was founded"), signers };
+    const at = "genesis" in made && made.genesis.activated_ms;
+    const story =
+      signers.length === 0 ? "Set when the network was founded" : at && `Founded ${time(at)}`;
+    return { story: story ? muted(story) : false, signers };
   }
-  const { proposal, approvals } = made.rotation;
+  const { proposal, approvals, wait, activated_ms } = made.rotation;
   const before = epochOf(parent).config;
   const everyone = parties(before, config);
   const author = /** @type {Party} */ (everyone.find(({ key }) => key === proposal.body.proposer));
   const keys = new Set(approvals.map(({ key }) => key));
-  // A link holds no time of activation, only the latest at which its proposal could be accepted.
-  const when = `, no later than ${time(proposal.body.terms.submit_by_ms)}`;
+  // Version 0.1.0 recorded only the latest time at which the proposal could be accepted.
+  const when = activated_ms
+    ? `; activated ${time(activated_ms)}`
+    : `, no later than ${time(proposal.body.terms.submit_by_ms)}`;
+  const vetoers = everyone.filter(({ key }) => wait?.vetoes.some((veto) => veto.key === key));
+  const waited =
+    wait &&
+    muted(
+      `It waited from ${time(wait.approved_ms)}`,
+      vetoers.map((it, at) => [at ? ", " : "; vetoed in vain by ", who(it)]),
+    );
+  const kind = author.old?.isGuardian ? "A recovery, proposed by " : "Proposed by ";
   return {
-    story: [changes(before, config), muted("Proposed by ", who(author), when)],
+    story: [changes(before, config), muted(kind, who(author), when), waited],
     signers: everyone.filter(({ key }) => keys.has(key)),
   };
 }

@@ -1,7 +1,7 @@
 // What one key can still vote on. A key that has lost its seat keeps its vote on older decisions.
 
 import { committeeAddress } from "./addresses.js";
-import { get, itemsOf } from "./api.js";
+import { executesAt, get, itemsOf } from "./api.js";
 import { empty, link, muted, notice, short, table } from "./dom.js";
 import { number, numbered, time } from "./format.js";
 
@@ -23,8 +23,10 @@ function facts(item) {
     kind: "proposal",
     committee: next.committee,
     epoch: next.number - 1,
-    approvals: `${item.tally.old_weight} of ${item.tally.old_needed}`,
-    deadline_ms: terms.deadline_ms,
+    approvals: executesAt(item)
+      ? "approved: executes unless vetoed"
+      : `${item.tally.old_weight} of ${item.tally.old_needed}`,
+    deadline_ms: executesAt(item) ?? terms.deadline_ms,
   };
 }
 
@@ -69,7 +71,7 @@ export async function inbox(key, signal) {
   return [
     silent.length > 0 && notice("warn", `Not known for ${shards}, which gave no answer.`),
     isCut && notice("info", "There is more than this. `quorate inbox` lists it all."),
-    rows.length > 0 && table(["Item", "Committee", "Approvals", "Expires"], rows),
+    rows.length > 0 && table(["Item", "Committee", "Approvals", "Ends"], rows),
     rows.length === 0 && silent.length === 0 && empty("Nothing awaits this key."),
   ];
 }

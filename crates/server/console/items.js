@@ -9,6 +9,7 @@ const TONES = {
   approved: "good",
   executed: "good",
   rejected: "bad",
+  vetoed: "bad",
   stale: "warn",
   interrupted: "warn",
   withdrawn: "plain",
@@ -28,6 +29,9 @@ export const interruption = (outcome) =>
       "be missing here. It takes no more votes.",
   );
 
+/** @type {(vote: Cast) => boolean} */
+const isVerdict = ({ choice }) => choice === "approve" || choice === "reject";
+
 /**
  * Those of `signers` whose key made that choice, or with null, neither approved nor rejected.
  * @template {Signer} T
@@ -36,8 +40,7 @@ export const interruption = (outcome) =>
  * @param {Choice | null} choice
  */
 export function whoChose(signers, votes, choice) {
-  const matches = (/** @type {Cast} */ vote) =>
-    choice ? vote.choice === choice : vote.choice !== "withdraw";
+  const matches = (/** @type {Cast} */ vote) => (choice ? vote.choice === choice : isVerdict(vote));
   const keys = new Set(votes.filter(matches).map(({ key }) => key));
   return signers.filter(({ key }) => keys.has(key) === (choice !== null));
 }
@@ -49,7 +52,7 @@ export function whoChose(signers, votes, choice) {
  * @param {Content} otherwise
  */
 export function voteCell({ key }, votes, otherwise) {
-  const vote = votes.find((it) => it.key === key && it.choice !== "withdraw");
+  const vote = votes.find((it) => it.key === key && isVerdict(it));
   if (!vote) return otherwise;
   return vote.choice === "approve" ? badge("good", "✓ approved") : badge("bad", "✕ rejected");
 }

@@ -9,11 +9,24 @@ const NAMES_SHOWN = 12;
 /** @type {(config: Config) => number} */
 export const votingWeight = (config) => config.members.reduce((sum, { weight }) => sum + weight, 0);
 
+/**
+ * The members, and then the guardians.
+ * @type {(config: Config) => Member[]}
+ */
+export function seats({ members, safeguards }) {
+  const role = { weight: 0, may_open: false, isGuardian: true };
+  const guardians = safeguards?.recovery?.guardians;
+  return guardians ? [...members, ...guardians.map((it) => ({ ...it, ...role }))] : members;
+}
+
+/** @type {(seat: Member | undefined) => string | number} */
+export const weightOf = (seat) => (seat?.isGuardian ? "guardian" : (seat?.weight ?? "–"));
+
 /** @type {(config: Config, key: string) => Member | undefined} */
-export const seatOf = (config, key) => config.members.find((member) => member.key === key);
+export const seatOf = (config, key) => seats(config).find((member) => member.key === key);
 
 /** @type {(config: Config, name: string) => boolean} */
-const hasName = (config, name) => config.members.some((member) => member.name === name);
+const hasName = (config, name) => seats(config).some((member) => member.name === name);
 
 /**
  * A whole key, which leads to everywhere that it has a seat.
@@ -42,8 +55,8 @@ export const who = ({ name, key, note }) =>
  */
 export function membersSince({ number, config }, live) {
   // An item may have been read just after a rotation that `live` does not show yet.
-  if (number >= live.epoch) return config.members;
-  return config.members.map((member) => {
+  if (number >= live.epoch) return seats(config);
+  return seats(config).map((member) => {
     const now = seatOf(live, member.key);
     if (now) return now.name === member.name ? member : { ...member, note: `now ${now.name}` };
     const note = hasName(live, member.name) ? "key replaced since" : "removed since";
@@ -58,12 +71,12 @@ export function membersSince({ number, config }, live) {
  * @returns {Party[]}
  */
 export function parties(before, after) {
-  const present = before.members.map((old) => {
+  const present = seats(before).map((old) => {
     const next = seatOf(after, old.key);
     const isReplaced = !next && hasName(after, old.name);
     return { name: old.name, key: old.key, old, next, note: isReplaced ? "old key" : undefined };
   });
-  const added = after.members
+  const added = seats(after)
     .filter(({ key }) => !seatOf(before, key))
     .map((next) => ({ name: next.name, key: next.key, next, note: "new key" }));
   return [...present, ...added];
@@ -102,5 +115,5 @@ export const nameCell = ({ name, note, retired }) => [
 export const memberTable = (members) =>
   table(
     ["Name", "Weight", "Opens", "Key"],
-    members.map((it) => [nameCell(it), it.weight, it.may_open ? "yes" : "no", wholeKey(it.key)]),
+    members.map((it) => [nameCell(it), weightOf(it), it.may_open ? "yes" : "no", wholeKey(it.key)]),
   );

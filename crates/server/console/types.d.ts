@@ -1,15 +1,43 @@
 // The parts of the HTTP API's replies that the console reads. /openapi.json describes them in full.
 
 type Outcome =
-  "open" | "approved" | "rejected" | "withdrawn" | "expired" | "executed" | "stale" | "interrupted";
+  | "open"
+  | "approved"
+  | "rejected"
+  | "withdrawn"
+  | "expired"
+  | "executed"
+  | "stale"
+  | "interrupted"
+  | "vetoed";
 
-type Choice = "approve" | "reject" | "withdraw";
+type Choice = "approve" | "reject" | "withdraw" | "veto";
 
 interface Member {
   name: string;
   key: string;
   weight: number;
   may_open: boolean;
+  /** Set by the console, which lists guardians among the members. */
+  isGuardian?: boolean;
+}
+
+interface Safeguards {
+  rotation_delay_ms: number;
+  veto_threshold: number;
+  recovery: {
+    guardians: { name: string; key: string }[];
+    threshold: number;
+    delay_ms: number;
+  } | null;
+}
+
+interface LockView {
+  recovery: boolean;
+  delay_ms: number;
+  approved_ms: number | null;
+  veto_weight: number;
+  veto_needed: number;
 }
 
 interface Config {
@@ -18,6 +46,7 @@ interface Config {
   rotation_threshold: number;
   max_life_ms: number;
   frozen: boolean;
+  safeguards?: Safeguards;
 }
 
 interface Epoch {
@@ -44,8 +73,15 @@ interface SignedProposal {
 }
 
 type Link =
-  | { genesis: { epoch: Epoch; founders: { key: string }[] } }
-  | { rotation: { proposal: SignedProposal; approvals: { key: string }[] } };
+  | { genesis: { epoch: Epoch; founders: { key: string }[]; activated_ms?: number } }
+  | {
+      rotation: {
+        proposal: SignedProposal;
+        approvals: { key: string }[];
+        wait?: { approved_ms: number; vetoes: { key: string }[] };
+        activated_ms?: number;
+      };
+    };
 
 interface Cast {
   key: string;
@@ -75,6 +111,7 @@ interface ProposalView {
     number
   >;
   votes: Cast[];
+  lock: LockView | null;
 }
 
 interface Cursor {

@@ -13,7 +13,7 @@ pub use review::review;
 pub use signable::{Act, Signable};
 
 use crate::exit::{failure, usage};
-use crate::files::{self, Version};
+use crate::files::{self, Draft, Version};
 use crate::session::{Session, now_ms};
 use crate::{describe, terminal};
 use anyhow::{Context, Result};
@@ -81,6 +81,14 @@ impl Bundle {
 
     pub fn write(path: &Path, items: &[Signable]) -> Result<()> {
         files::write_json(path, &Self { version: Version, items: items.to_vec() })
+    }
+
+    /// Saves a request that is about to be sent. Retiring a key sends thousands, and may safely be
+    /// run again, so those are not worth an fsync each.
+    fn keep(path: &Path, item: &Signable) -> Result<()> {
+        let mut file = Draft::new(path)?;
+        file.append(&serde_json::to_vec(&Self { version: Version, items: vec![item.clone()] })?)?;
+        if item.approve { file.publish_unsynced() } else { file.publish() }
     }
 }
 

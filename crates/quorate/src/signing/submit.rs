@@ -83,7 +83,7 @@ impl Session {
         let name = item.item().map_or(digest, |(_, id)| Hash::of(&id.0));
         let path = self.home.join(format!("unsettled/{name:.16}.json"));
         let sent_before = path.exists();
-        let kept = Bundle::write(&path, std::slice::from_ref(item));
+        let kept = Bundle::keep(&path, item);
         let result = self.send(request).await.map_err(|why| match why.downcast::<Failure>() {
             Ok(why) if sent_before => failure(why.with_copy_in_flight(request)),
             Ok(why) => failure(why),

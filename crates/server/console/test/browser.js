@@ -114,7 +114,7 @@ void test("committees are paged, and found by prefix", async () => {
   assert.deepEqual((await listed()).slice(0, 4), ["board", "escrow", "fleet", "treasury"]);
   await screenshot("list");
   await follow(linkTo("Next"));
-  assert.equal((await listed()).at(-1), "vault-39");
+  assert.equal((await listed()).at(-1), "warden");
   const found = { "vault-2": 10, "VAULT-20 ": 1, t: 1, "vault-": 25, a: 0 };
   for (const [text, count] of Object.entries(found))
     assert.equal((await search(text)).length, count, text);
@@ -203,6 +203,33 @@ void test("a proposal shows whole keys, exact values, and who has yet to sign", 
   const votes = await textOf(card("Votes"));
   assert.ok(votes.includes(`dana old key 1 → – yet to approve ${await keyIn("dana.pub")}`), votes);
   assert.ok(votes.includes(`dana new key – → 1 yet to consent ${await keyIn("carol.pub")}`), votes);
+});
+
+void test("a time lock, its vetoes and the guardians are in plain view", async () => {
+  await visit("committees/warden");
+  await screenshot("locked");
+  const text = await textOf(main);
+  assert.match(text, /Time lock 2 d 2 of 3 can veto To recover 2 of 2 guardians Waits 30 d/);
+  assert.match(text, /A recovery, proposed by notary \w+; activated \d+ .* It waited from \d+/);
+  assert.match(await textOf(card("Members")), /notary guardian/);
+  assert.match(await textOf(item("to sign 2 → 1")), /vetoed.*Vetoed ivan \w+ judy/);
+  const recovery = await textOf(item("− judy"));
+  assert.match(
+    recovery,
+    /recovery by guardians.*Guardians 1\/2.*Yet to approve ivan \w+ frank \w+ insurer \w+$/,
+  );
+  await follow(linkTo("An approved rotation"));
+  await screenshot("waiting");
+  const waiting = await textOf(main);
+  assert.match(waiting, /approved, and waiting.*− ivan.*time lock 2 d → none.*Executes from \d+/);
+  assert.match(
+    waiting,
+    /quorate rotation veto warden [0-9a-f]{80}.*Vetoes 1\/2.*ivan 1 → – ✕ vetoed/,
+  );
+  await visit(`?q=${await keyIn("notary.pub")}`);
+  assert.match(await textOf(card("Seats")), /warden time lock.*notary, guardian/);
+  await search(await keyIn("judy.pub"));
+  assert.match(await textOf(card("It can still vote on")), /executes unless vetoed/);
 });
 
 void test("a decision keeps its captured epoch, and retired keys are marked", async () => {
@@ -331,6 +358,7 @@ void test("at a phone's width nothing is cut off, and the members come first", a
     "fleet",
     "committees/treasury",
     "committees/board",
+    "committees/warden",
     String(proposal).slice(2),
   ];
   for (const [at, route] of routes.entries()) {

@@ -44,6 +44,18 @@ as bob2 rotation reject treasury "$(propose erin --rekey dana=carol.pub)"
 
 as "grace heidi" committee found escrow grace=grace.key.pub heidi=heidi.key.pub --threshold 2
 
+# Recovered once, and now locked, with a vetoed takeover, a waiting one, and a second recovery.
+for who in notary insurer ivan judy; do quorate key generate $who.key; done
+as "ivan notary insurer" committee found warden ivan.pub --threshold 1 \
+  --guardian notary.pub --guardian insurer.pub --recovery-delay 100ms
+recovered=$(as "notary insurer frank judy" rotation propose warden --add frank.pub --add judy.pub \
+  --threshold 2 --rotation-delay 48h --recovery-delay 30d --approve | id)
+quorate rotation wait warden "$recovered"
+takeover() { as "frank judy" rotation propose warden --remove ivan "$@" --approve | id; }
+as "ivan judy" rotation veto warden "$(takeover --threshold 1)"
+as ivan rotation veto warden "$(takeover --rotation-delay none)"
+as notary rotation propose warden --remove judy --approve
+
 board=$(seq -f 'director-with-a-rather-long-name-that-takes-all-the-room-%g' 10 29)
 for who in $board; do quorate key generate "$who.key"; done
 # shellcheck disable=SC2046,SC2086
