@@ -62,6 +62,10 @@ in a loop, and each withdrawn proposal must stay in memory until its `submit_by_
 **Strangers never reach the log.** The log is kept for ever, and anyone can sign 128 KiB with a fresh key.
 The leader logs only what its book would accept, and answers the rest after a ReadIndex round.
 
+**A vote is counted once.** Each vote on a proposal used to recount every member against every vote, and activation verified
+every signature again. Both tallies now move with each vote, and activation recounts without verifying. With 1,000 members, on a
+loaded machine, the last vote is answered in 7 to 28 ms.
+
 ## What we did not solve
 
 A refusal that depends on the moment (frozen, a limit reached, not yet a member) is not remembered. A copy

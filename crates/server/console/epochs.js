@@ -84,8 +84,8 @@ function safeguardTiles(safeguards, total) {
     recovery &&
       tile(
         "To recover",
-        `${recovery.threshold} of ${count(recovery.guardians.length, "guardian")}`,
-        `Waits ${duration(recovery.delay_ms)}; ${veto}`,
+        `${recovery.threshold} of ${recovery.guardians.length}`,
+        `Guardians, after ${duration(recovery.delay_ms)}; ${veto}`,
       ),
   ];
 }

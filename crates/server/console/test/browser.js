@@ -209,7 +209,7 @@ void test("a time lock, its vetoes and the guardians are in plain view", async (
   await visit("committees/warden");
   await screenshot("locked");
   const text = await textOf(main);
-  assert.match(text, /Time lock 2 d 2 of 3 can veto To recover 2 of 2 guardians Waits 30 d/);
+  assert.match(text, /Time lock 2 d 2 of 3 can veto To recover 2 of 2 Guardians, after 30 d/);
   assert.match(text, /A recovery, proposed by notary \w+; activated \d+ .* It waited from \d+/);
   assert.match(await textOf(card("Members")), /notary guardian/);
   assert.match(await textOf(item("to sign 2 → 1")), /vetoed.*Vetoed ivan \w+ judy/);

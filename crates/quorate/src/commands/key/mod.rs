@@ -40,7 +40,7 @@ pub enum Command {
     /// Every member runs this same command, with the same options. It first shows what it would
     /// sign in each committee, and where the key cannot be removed.
     Revoke(retire::Revoke),
-    /// List every founding, proposal and decision that a key has signed
+    /// List every founding, proposal, decision and change of the roster that a key has signed
     Signed(signed::Args),
 }
 

@@ -8,6 +8,7 @@ use crate::verified::{chain_error, epoch_in};
 use crate::{edits, hindsight, terminal};
 use anyhow::Result;
 use quorate_crypto::PublicKey;
+use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::Chain;
 use quorate_protocol::reply::{Cast, DecisionView, Gap, Outcome};
 use quorate_protocol::{Choice, Endorsement, EpochNumber, Id, Link, MAX_PAGE, Millis, Name};
@@ -52,6 +53,10 @@ pub async fn run(session: &Session, Args { signer, mut committees }: Args) -> Re
         let (more, missing) = found?;
         rows.extend(more);
         gaps.extend(Some((*name, missing)).filter(|(_, missing)| !missing.is_empty()));
+    }
+    if committees.contains(&Name::fleet()) {
+        let (roster, _) = session.client()?.roster().await.map_err(chain_error)?;
+        rows.extend(orders(&roster, &signer));
     }
     rows.sort_by_key(|row| row.time_ms);
     session.print(&json!({"signed": rows, "gaps": gaps, "unreachable": unreachable}), || {
@@ -137,6 +142,23 @@ async fn search(
     }
     decisions.append(&mut proposals);
     Ok((decisions, gaps))
+}
+
+/// Those that changed the roster. Write-offs and rebuilds are not in its history.
+fn orders<'a>(roster: &'a RosterHistory, key: &'a PublicKey) -> impl Iterator<Item = Row> + 'a {
+    let signed = roster.orders.iter().filter(|it| it.approvals.iter().any(|by| by.key == *key));
+    signed.map(|order| {
+        let mut epochs = roster.fleet.iter().map(|link| link.epoch());
+        Row {
+            committee: Name::fleet(),
+            kind: "order",
+            id: None,
+            epoch: epochs.find(|it| it.hash() == order.epoch_hash).map_or(1, |it| it.number()),
+            time_ms: None,
+            signed: vec![verb(Choice::Approve)],
+            outcome: Outcome::Executed,
+        }
+    })
 }
 
 fn links<'a>(chain: &'a Chain, key: &'a PublicKey) -> impl Iterator<Item = Row> + 'a {
