@@ -1,8 +1,9 @@
 //! `quorate bench`.
 
 use crate::abuser::Abuser;
-use crate::deal::deal;
+use crate::deal::{deal, shards_of};
 use crate::faults::{FaultKind, Injector, Scripted};
+use crate::followers::Followers;
 use crate::lane::{Cues, Plan};
 use crate::layout::Layout;
 use crate::measures::Count;
@@ -81,6 +82,9 @@ pub struct Args {
     /// Wait this long after the read-back before the last look at the nodes' memory
     #[arg(long, default_value_t = 0, value_name = "SECONDS")]
     settle: u16,
+    /// Spread the operators over this many inbox streams, and collect every certificate from the feed
+    #[arg(long, value_name = "C", value_parser = value_parser!(u32).range(1..), conflicts_with = "shed")]
+    signers: Option<u32>,
     /// Inject faults of these kinds at random, into a cluster on this machine
     #[arg(long, value_delimiter = ',', value_name = "KIND,...")]
     faults: Vec<FaultKind>,
@@ -122,7 +126,8 @@ pub struct Args {
     json: bool,
 }
 
-fn parse_part(text: &str) -> Result<(u32, u32), &'static str> {
+/// Reads `I/N`.
+pub fn parse_part(text: &str) -> Result<(u32, u32), &'static str> {
     let (part, parts) = text.split_once('/').unwrap_or_default();
     let numbers = part.parse().ok().zip(parts.parse().ok());
     numbers.filter(|(part, parts)| part < parts).ok_or("a part is I/N, with I from 0 to N - 1")
@@ -210,10 +215,17 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
         replicas,
         shards: network.shards.len() as u32,
         parts: part.1,
+        signers: args.signers,
     };
     let read_back = if injector.is_some() { READ_BACK_UNDER_FAULTS } else { READ_BACK };
     let expected = workload.mean_rate() * workload.duration_s / f64::from(part.1);
-    let lanes = deal(&layout, &network, part, args.threads(workload, part.1)?);
+    let lanes =
+        deal(&layout, &network, part, args.threads(workload, part.1)?, args.signers.is_some());
+    let followers = args.signers.map(|signers| {
+        let (connections, shards) =
+            (signers.div_ceil(part.1), shards_of(&lanes, &layout, setting.shards));
+        Followers::new(connections, shards, part.0, lanes.len(), injector.is_some())
+    });
     let observed = Network {
         trust: target.file.trust(),
         shards: setting.shards,
@@ -243,6 +255,7 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
             .chain(args.retention.map(|kept| u64::from(kept) * 1000))
             .min(),
         rotations,
+        followers,
         cues,
     };
     let (threads, start_unix_us) = (lanes.len(), args.start_at.map(micros));

@@ -4,7 +4,7 @@
 //! lane also has *guests*: the other lanes take turns with the home at its decisions.
 
 use crate::layout::Layout;
-use quorate_protocol::reply::NetworkView;
+use quorate_protocol::{ShardId, reply::NetworkView};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A committee is shared if it alone would be this much of a lane's, or a machine's, fair share.
@@ -35,7 +35,15 @@ impl Turn {
 }
 
 /// Neighbours share a leader, so each lane talks to few nodes, in large batches.
-pub fn deal(layout: &Layout, map: &NetworkView, part: (u32, u32), lanes: usize) -> Vec<Hand> {
+///
+/// With `by_shard`, machines take whole shards if there are enough, so that no two follow the same.
+pub fn deal(
+    layout: &Layout,
+    map: &NetworkView,
+    part: (u32, u32),
+    lanes: usize,
+    by_shard: bool,
+) -> Vec<Hand> {
     fn share(all: &[u32], index: usize, of: usize) -> &[u32] {
         &all[all.len() * index / of..all.len() * (index + 1) / of]
     }
@@ -45,6 +53,10 @@ pub fn deal(layout: &Layout, map: &NetworkView, part: (u32, u32), lanes: usize) 
     // Machines may see different leaders, so only the shard decides between them.
     committees.sort_by_cached_key(shard);
     let mut ours = share(&committees, part, parts).to_vec();
+    if by_shard && map.shards.len() >= parts {
+        ours = committees;
+        ours.retain(|committee| shard(committee) * parts / map.shards.len() == part);
+    }
     ours.sort_by_cached_key(|committee| map.shards[shard(committee)].replicas.first());
 
     let among_machines = too_busy(layout, parts);
@@ -58,6 +70,12 @@ pub fn deal(layout: &Layout, map: &NetworkView, part: (u32, u32), lanes: usize) 
         Hand { homes: share(&ours, lane, lanes).to_vec(), turns: local.chain(global).collect() }
     };
     (0..lanes).map(hand).collect()
+}
+
+/// The shards on which any of `hands` opens decisions.
+pub fn shards_of(hands: &[Hand], layout: &Layout, shards: u32) -> Vec<ShardId> {
+    let committees = hands.iter().flat_map(|hand| hand.homes.iter().chain(hand.turns.keys()));
+    BTreeSet::from_iter(committees.map(|&it| layout.name(it).shard(shards))).into_iter().collect()
 }
 
 /// The committees that are, at some time, too busy for one of so many players.

@@ -15,6 +15,7 @@ mod deal;
 mod draw;
 mod driver;
 mod faults;
+mod followers;
 mod keys;
 mod lane;
 mod layout;
@@ -27,7 +28,7 @@ mod usage;
 mod wheel;
 mod workload;
 
-pub use command::{Args, run};
+pub use command::{Args, parse_part, run};
 pub use workload::Workload;
 
 use quorate_check::record::Micros;

@@ -17,11 +17,21 @@ pub enum Kind {
     Read,
     Propose,
     Rotation,
+    Notify,
+    Deliver,
 }
 
 impl Kind {
-    pub const ALL: [Self; 6] =
-        [Self::Open, Self::Vote, Self::Outcome, Self::Read, Self::Propose, Self::Rotation];
+    pub const ALL: [Self; 8] = [
+        Self::Open,
+        Self::Vote,
+        Self::Outcome,
+        Self::Read,
+        Self::Propose,
+        Self::Rotation,
+        Self::Notify,
+        Self::Deliver,
+    ];
 }
 
 /// Waits, kept to within 1%. They are stored as `(wait, count)` pairs.
@@ -150,6 +160,12 @@ pub enum Count {
     Generations,
     ReadBack,
     Proofs,
+    /// Outcomes that the executor got from the feed.
+    Collected,
+    NoticesMissed,
+    ApprovalsMissed,
+    /// Approvals that the executor never got, after the feed had told of a gap.
+    ApprovalsInGaps,
 }
 
 /// Times are from the start of the workload.

@@ -26,6 +26,7 @@ pub struct Setting {
     pub replicas: usize,
     pub shards: u32,
     pub parts: u32,
+    pub signers: Option<u32>,
 }
 
 /// Everything measured, in a form that adds up.
@@ -95,6 +96,7 @@ pub struct Report<'a> {
     rounds: Vec<Rounds>,
     pub violations: u64,
     pub unanswered: u64,
+    missed: u64,
     faults_injected: usize,
     verdict: &'a Verdict,
     counts: &'a BTreeMap<Count, u64>,
@@ -233,6 +235,7 @@ impl<'a> From<&'a Raw> for Report<'a> {
                 .collect(),
             violations: verdict.violations,
             unanswered: measures.total(Count::Unanswered),
+            missed: measures.total(Count::NoticesMissed) + measures.total(Count::ApprovalsMissed),
             faults_injected: faults.steps.iter().filter(|step| step.is_fault).count(),
             verdict,
             counts: &measures.counts,
@@ -308,6 +311,7 @@ impl fmt::Display for Report<'_> {
         for crash in self.crashes {
             writeln!(f, "CRASH       {crash}")?;
         }
+        self.setting.signers.iter().try_for_each(|_| writeln!(f, "missed      {}", self.missed))?;
         self.elections.iter().try_for_each(|count| writeln!(f, "elections   {count}"))?;
         self.abuses.iter().try_for_each(|(name, it)| writeln!(f, "abuser      {name} {it:?}"))?;
         writeln!(f, "faults      {}\nunanswered  {}", self.faults_injected, self.unanswered)?;

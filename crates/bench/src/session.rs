@@ -4,14 +4,14 @@ use crate::deal::Hand;
 use crate::driver::drive;
 use crate::faults::{FaultLog, Injector};
 use crate::lane::{Lane, Plan, Recorder};
-use crate::measures::Measures;
+use crate::measures::{Count, Measures};
 use crate::target::Target;
 use crate::usage::{Meter, Usage};
 use crate::{MILLISECOND, Micros, SECOND, micros, seconds};
 use anyhow::{Context, Result, bail, ensure};
 use quorate_check::file::{Chunk, Writer};
 use quorate_check::record::Header;
-use quorate_check::{Verdict, judge};
+use quorate_check::{Promise, Verdict, Violation, judge};
 use quorate_protocol::ShardId;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
@@ -23,9 +23,12 @@ use std::{fs::File, io::BufWriter, io::IsTerminal};
 /// Chunks of history that may wait for the disk before the lanes do.
 const HISTORY_BACKLOG: usize = 8192;
 const SURVEY_PATIENCE: Duration = Duration::from_secs(5);
+/// An election by every replica leaps far ahead in terms, and hides the others of its shard.
+const LEAP: u64 = 1000;
 const POLL: Micros = 10 * MILLISECOND;
 
 /// A steady clock, and the wall time at which it read zero.
+#[derive(Clone, Copy)]
 pub struct Clock {
     pub origin: Instant,
     pub origin_unix_us: u64,
@@ -81,6 +84,7 @@ impl Session<'_> {
                     scope.spawn(move || {
                         let mut lane = Lane::new(self.plan, number, hand, recorder);
                         self.guard(drive(&mut lane, self.plan, &self.target.file, self.clock))?;
+                        cues.done.fetch_add(1, SeqCst);
                         anyhow::Ok(lane.finish())
                     })
                 })
@@ -90,6 +94,17 @@ impl Session<'_> {
             let workload = &self.plan.layout.workload;
             tell_terminal(format!("founding {} committees", workload.committees));
             self.await_founding();
+            let followers = self.plan.followers.as_ref().map(|followers| {
+                let is_over =
+                    || cues.done.load(SeqCst) == self.lanes.len() || cues.abort.load(SeqCst);
+                let running = scope.spawn(move || {
+                    self.guard(followers.run(self.plan, &self.target.file, self.clock, is_over))
+                });
+                while !followers.have_caught_up() && !cues.abort.load(SeqCst) {
+                    self.clock.nap(Micros::MAX);
+                }
+                running
+            });
             let terms_before = self.terms();
             let start = self.guard(self.set_start())?;
             tell_terminal(format!("playing for {} s, then reading back", workload.duration_s));
@@ -107,15 +122,25 @@ impl Session<'_> {
                 findings.push(found);
             }
             let faults = join(faults)?.unwrap_or_default();
+            let flaws = followers.map(join).transpose()?.unwrap_or_default();
             writer.map(join).transpose()?;
             ensure!(!cues.abort.load(SeqCst), "interrupted");
             let elections = terms_before.zip(self.terms()).map(|(before, after)| {
                 let rise = |(shard, term): (&ShardId, &u64)| {
                     Some(term.saturating_sub(*before.get(shard)?))
                 };
-                after.iter().filter_map(rise).sum()
+                after.iter().filter_map(rise).map(|rise| if rise > LEAP { 1 } else { rise }).sum()
             });
-            Ok(Results { measures, verdict: judge(findings, 0), usage, faults, elections })
+            let mut verdict = judge(findings, 0);
+            let missed = measures.total(Count::ApprovalsMissed);
+            let silent_gap = (missed > 0).then(|| Violation {
+                promise: Promise::O,
+                committee: "any".into(),
+                unix_s: seconds(self.clock.origin_unix_us + self.clock.now()),
+                detail: format!("{missed} approvals never came, and the feed told of no gap"),
+            });
+            flaws.into_iter().chain(silent_gap).for_each(|violation| verdict.add(violation));
+            Ok(Results { measures, verdict, usage, faults, elections })
         })
     }
 

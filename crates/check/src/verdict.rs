@@ -24,7 +24,7 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    pub(crate) fn add(&mut self, violation: Violation) {
+    pub fn add(&mut self, violation: Violation) {
         self.violations += 1;
         *self.by_promise.entry(violation.promise).or_default() += 1;
         self.describe(violation);

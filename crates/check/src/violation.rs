@@ -21,6 +21,8 @@ pub enum Promise {
     F,
     /// A proposal that has to wait does not run early, nor against enough vetoes.
     L,
+    /// The feed gives every outcome, once and in one order, or says that it cannot.
+    O,
     /// Whatever was acknowledged stays.
     Durability,
     /// An outcome never changes, and a late vote never counts.

@@ -20,13 +20,13 @@ pub struct FeedOptions {
     pub after: Bookmarks,
     /// A shard with no bookmark starts after its newest outcome, and not with its oldest.
     pub from_now: bool,
-    /// Consumer `part.0` of `part.1`, counted from 0. Each takes whole shards.
-    pub part: (u32, u32),
+    /// Only these, so that several consumers can share the work.
+    pub shards: Option<Vec<ShardId>>,
 }
 
 impl FeedOptions {
     pub fn new(selection: Selection) -> Self {
-        Self { selection, after: Bookmarks::new(), from_now: false, part: (0, 1) }
+        Self { selection, after: Bookmarks::new(), from_now: false, shards: None }
     }
 }
 
@@ -47,9 +47,11 @@ impl Client {
 
     /// Each shard's first page comes at once, even if it is empty.
     pub async fn feed(&self, options: FeedOptions) -> Result<Feed, Failure> {
-        let FeedOptions { selection, after, from_now, part: (part, parts) } = options;
+        let FeedOptions { selection, after, from_now, shards } = options;
         let all = selection.shards(self.network().await?.shards.len() as u32);
-        let shards = Vec::from_iter(all.filter(|shard| shard % parts.max(1) == part));
+        let shards = Vec::from_iter(
+            all.filter(|shard| shards.as_ref().is_none_or(|only| only.contains(shard))),
+        );
         let feed = Feed { client: self.clone(), shards, asked: FuturesUnordered::new() };
         for &shard in &feed.shards {
             let (selection, after) = (selection.clone(), after.get(&shard).copied());

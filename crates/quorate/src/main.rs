@@ -5,6 +5,8 @@
 //! from a pinned genesis ([`verified`]), and shown before a key touches it.
 
 mod commands;
+mod coprocess;
+mod daemon;
 mod describe;
 mod edits;
 mod exit;
@@ -21,8 +23,8 @@ mod visible;
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
 use commands::{
-    audit, committee, decision, demo, fleet, inbox, key, offline, profile, rotation, signer,
-    verify, watch,
+    audit, committee, decision, demo, executor, fleet, inbox, key, offline, profile, rotation,
+    signer, verify, watch,
 };
 use session::{Options, Session};
 use std::process::ExitCode;
@@ -50,6 +52,8 @@ enum Command {
     Watch(Single<watch::Args>),
     /// Vote on each decision in the inbox as a policy program says
     Signer(Single<signer::Args>),
+    /// Hand each approved decision to a program
+    Executor(Single<executor::Args>),
     /// Review a file made with --out and add a signature, offline
     Sign(Single<offline::Sign>),
     /// Send signed files to the cluster
@@ -110,6 +114,7 @@ fn main() -> ExitCode {
         Command::Inbox(it) => in_session(it.options, it.args, inbox::run),
         Command::Watch(it) => in_session(it.options, it.args, watch::run),
         Command::Signer(it) => in_session(it.options, it.args, signer::run),
+        Command::Executor(it) => in_session(it.options, it.args, executor::run),
         Command::Sign(it) => in_session(it.options, it.args, offline::sign),
         Command::Submit(it) => in_session(it.options, it.args, offline::submit),
         Command::Audit(it) => in_session(it.options, it.command, audit::run),

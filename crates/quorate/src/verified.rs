@@ -1,6 +1,8 @@
 //! Reads that do not take the server's word: each result descends from the pinned genesis, and
 //! each id is recomputed from the request that it names.
 
+pub mod epochs;
+pub mod feed;
 pub mod portable;
 
 use crate::describe::SHOWN_DIGITS;

@@ -108,6 +108,24 @@ fn random_faults_cost_only_time() {
 }
 
 #[test]
+fn signers_and_an_executor_miss_nothing_across_a_failover_and_a_full_restart() {
+    alone(|dir| {
+        let script = "2:kill-leader,3:heal,5:kill-all,6:heal";
+        let report = clean(
+            dir,
+            &format!("@smoke.toml --nodes 5 --duration 9 --signers 7 --fault-at {script}"),
+        );
+        assert_eq!(report["missed"], 0);
+        let approved = report["decisions"]["approved"].as_u64();
+        assert!(
+            approved > Some(0) && report["counts"]["collected"].as_u64() >= approved,
+            "{report}"
+        );
+        assert!(report["measured"]["notify"].as_u64() > report["measured"]["deliver"].as_u64());
+    });
+}
+
+#[test]
 fn killing_two_nodes_and_then_all_loses_nothing() {
     alone(|dir| {
         let script = "2:kill-leader,2:kill-leader,4:heal,7:kill-all,8:heal";

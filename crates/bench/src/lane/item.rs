@@ -1,6 +1,7 @@
 //! The life that decisions and proposals share: sent, accepted, voted on, ended, forgotten.
 
 use super::committee::Seating;
+use super::delivery::Deliveries;
 use super::news::News;
 use super::{Lane, Stage, Task, Timer};
 use crate::layout::Operator;
@@ -44,6 +45,7 @@ pub struct Item {
     holds: u32,
     /// Sends of `request` that are in flight or due later.
     pub submissions: u8,
+    pub deliveries: Deliveries,
 }
 
 #[derive(Clone)]
@@ -111,9 +113,13 @@ impl Lane<'_> {
     pub(super) fn terms(&mut self, committee: u32, pace: u32) -> Terms {
         let unix_us = self.plan.origin_unix_us + self.now;
         let deadline_ms = (unix_us + self.life(pace)).div_ceil(MILLISECOND);
+        let mut nonce = Nonce(self.rng.random());
+        if let Some(followers) = &self.plan.followers {
+            followers.address(&mut nonce, self.number, self.items.vacant_key());
+        }
         Terms {
             generation: self.generation(committee),
-            nonce: Nonce(self.rng.random()),
+            nonce,
             submit_by_ms: deadline_ms.min(unix_us / MILLISECOND + SUBMIT_WINDOW_MS),
             deadline_ms,
         }
@@ -155,6 +161,7 @@ impl Lane<'_> {
             timed: false,
             kept: self.chance(self.plan.read_back_share),
             holds: 0,
+            deliveries: Deliveries::of(due),
             submissions: 1 + u8::from(duplicated),
         };
         let (kind, is_probe) = (item.submit_kind(), item.is_probe());
@@ -186,26 +193,33 @@ impl Lane<'_> {
     }
 
     pub(super) fn cast_due_votes(&mut self, slot: Slot) {
-        let (workload, now) = (&self.plan.layout.workload, self.now);
-        let Item { ended, pace, .. } = self.items[slot];
-        if ended {
+        let now = self.now;
+        if self.items[slot].ended {
             self.items[slot].planned.retain(|vote| vote.even_if_late);
         }
         while let Some(planned) = self.items[slot].planned.pop_if(|vote| vote.due <= now) {
-            let Planned { due, voter, choice, .. } = planned;
-            if self.items[slot].subject() == Subject::Decision
-                && self.chance(workload.bad_signature_share)
-            {
-                self.cast(slot, Vote { voter, choice: Choice::Approve, forged: true }, due, false);
-            }
-            let vote = Vote { voter, choice, forged: false };
-            self.cast(slot, vote, due, false);
-            if self.chance(workload.duplicate_share) {
-                let again = self.after_delay(pace);
-                self.set_timer(again, Timer::Send(Task::Vote(slot, vote), Some(Kind::Vote)));
-            }
+            self.cast_planned(slot, planned);
         }
         self.await_next_vote(slot);
+    }
+
+    pub(super) fn cast_planned(&mut self, slot: Slot, planned: Planned) {
+        if self.defer(slot, planned) {
+            return;
+        }
+        let (workload, pace) = (&self.plan.layout.workload, self.items[slot].pace);
+        let Planned { due, voter, choice, .. } = planned;
+        if self.items[slot].subject() == Subject::Decision
+            && self.chance(workload.bad_signature_share)
+        {
+            self.cast(slot, Vote { voter, choice: Choice::Approve, forged: true }, due, false);
+        }
+        let vote = Vote { voter, choice, forged: false };
+        self.cast(slot, vote, due, false);
+        if self.chance(workload.duplicate_share) {
+            let again = self.after_delay(pace);
+            self.set_timer(again, Timer::Send(Task::Vote(slot, vote), Some(Kind::Vote)));
+        }
     }
 
     pub(super) fn cast(&mut self, slot: Slot, vote: Vote, due: Micros, anywhere: bool) {
@@ -292,7 +306,9 @@ impl Lane<'_> {
             _ => return,
         };
         if !std::mem::replace(&mut item.timed, true) {
+            item.deliveries.deciding_due = (outcome == Outcome::Approved).then_some(due);
             self.measure(kind, due);
+            self.time_collection(slot);
         }
     }
 
@@ -302,7 +318,9 @@ impl Lane<'_> {
         if std::mem::replace(&mut item.ended, true) {
             return;
         }
-        match item.role.clone() {
+        let role = item.role.clone();
+        self.await_collection(slot, outcome);
+        match role {
             Role::Decision { .. } => self.measures.end_decision(outcome, self.now - self.start),
             Role::Proposal { next, round, .. } => {
                 self.measures.rounds[round].add(outcome);
@@ -350,7 +368,10 @@ impl Lane<'_> {
     /// Frees an item, here and in the checker, once nothing can name it again.
     pub(super) fn retire_if_unused(&mut self, slot: Slot) {
         let Item { committee, holds, kept, .. } = self.items[slot];
-        let is_needed = holds > 0 || kept || self.stage == Stage::ReadingBack;
+        let is_needed = holds > 0
+            || self.items[slot].deliveries.is_awaited
+            || kept
+            || self.stage == Stage::ReadingBack;
         if !is_needed && self.committee(committee).latest != Some(slot) {
             let item = self.items.remove(slot);
             self.observer.forget(self.now, item.epoch.epoch.committee(), item.subject(), &item.id);

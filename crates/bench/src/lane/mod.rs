@@ -7,6 +7,7 @@
 mod audit;
 mod committee;
 mod decision;
+mod delivery;
 mod flight;
 mod guest;
 mod item;
@@ -19,6 +20,7 @@ pub use recorder::Recorder;
 
 use crate::announcements::{Announcement, Announcements};
 use crate::deal::{Hand, Turn};
+use crate::followers::Followers;
 use crate::layout::Layout;
 use crate::measures::{Count, Kind, Measures};
 use crate::schedule::{Arrival, Schedule, What};
@@ -64,6 +66,7 @@ pub struct Plan {
     pub retention_ms: Option<Millis>,
     /// Told in advance when the deciding vote of a rotation is due.
     pub rotations: SyncSender<(ShardId, Micros)>,
+    pub followers: Option<Arc<Followers>>,
     pub cues: Cues,
 }
 
@@ -72,6 +75,8 @@ pub struct Plan {
 pub struct Cues {
     /// Lanes whose committees all exist.
     pub ready: AtomicUsize,
+    /// Lanes that have finished.
+    pub done: AtomicUsize,
     /// Time 0 of the workload.
     pub start: OnceLock<Micros>,
     /// When the last fault was undone.
@@ -102,7 +107,7 @@ enum Timer {
 pub struct Lane<'a> {
     plan: &'a Plan,
     /// The first lane of a machine makes its reads of other machines' committees.
-    is_first: bool,
+    number: u16,
     stage: Stage,
     now: Micros,
     start: Micros,
@@ -124,6 +129,8 @@ pub struct Lane<'a> {
     next_serial: u64,
     /// Items with a request in flight or a timer set.
     active_items: usize,
+    /// Approvals that the executor has yet to get.
+    uncollected: u64,
     flights: Slab<Flight>,
     /// Flights that are long polls of a watch.
     polls: usize,
@@ -148,7 +155,7 @@ impl<'a> Lane<'a> {
         observer.retention(plan.retention_ms);
         Self {
             plan,
-            is_first: number == 0,
+            number,
             stage: Stage::Founding,
             now: 0,
             start: 0,
@@ -165,6 +172,7 @@ impl<'a> Lane<'a> {
             items: Slab::new(),
             next_serial: 0,
             active_items: 0,
+            uncollected: 0,
             flights: Slab::new(),
             polls: 0,
             outbox: Vec::new(),
@@ -207,6 +215,7 @@ impl<'a> Lane<'a> {
             self.roster_due = Micros::MAX;
             self.send(Task::Roster { last: false }, self.now, None);
         }
+        self.handle_deliveries();
         let timers = self.timers.take_due(self.now);
         self.warm(timers.iter().filter_map(|(_, timer)| timer.slot()));
         for (due, timer) in timers {
@@ -245,6 +254,9 @@ impl<'a> Lane<'a> {
                 // A probe's decision starts as late as a rotation can end, so two lives may remain.
                 let overdue = self.now > end + 2 * layout.workload.longest_life() + patience;
                 if self.now > end && waiting + self.active_items == 0 {
+                    if !self.has_done_collecting() {
+                        return Ok(());
+                    }
                     (self.stage, self.heard) = (Stage::ReadingBack, self.now);
                     self.send(Task::Roster { last: true }, self.now, None);
                 } else if overdue {
@@ -269,7 +281,8 @@ impl<'a> Lane<'a> {
         let (part, parts) = self.plan.part;
         let mine = match what {
             What::Read(number) if parts > 1 && number % (2 * SHARED_READS) == 0 => {
-                self.is_first && number / (2 * SHARED_READS) % u64::from(parts) == u64::from(part)
+                self.number == 0
+                    && number / (2 * SHARED_READS) % u64::from(parts) == u64::from(part)
             }
             What::Decision => {
                 let turn = self.turns[committee as usize].as_mut();

@@ -213,15 +213,30 @@ pub fn votes(certificate: &Certificate) -> Vec<Cast> {
         .collect()
 }
 
-pub fn to_json(certificate: &Certificate) -> Value {
-    let (open, epoch) = (&certificate.open.body, &*certificate.epoch);
-    let mut json = json!({
+fn request_json(open: &Open, epoch: &Epoch, opened_ms: u64) -> Value {
+    json!({
         "committee": open.committee, "genesis": open.genesis, "id": open.id(), "epoch_hash": epoch.hash(),
         "opener": holder(&open.opener, [epoch]), "opener_key": open.opener,
-        "opened_ms": certificate.opened_ms, "deadline_ms": open.terms.deadline_ms,
+        "opened_ms": opened_ms, "deadline_ms": open.terms.deadline_ms,
         "payload": open.payload, "payload_text": str::from_utf8(&open.payload.0).ok(),
-        "votes": votes(certificate),
-    });
+    })
+}
+
+/// As [`with_hindsight`] while `captured` is live, but with no votes and no counts.
+pub fn invitation_json(
+    invitation: &quorate_protocol::stream::Invitation,
+    captured: &Epoch,
+) -> Value {
+    let mut json = request_json(&invitation.open.body, captured, invitation.opened_ms);
+    (json["epoch"], json["live_epoch"]) = (captured.number().into(), captured.number().into());
+    json["threshold"] = captured.config().threshold.into();
+    (json["frozen"], json["opener_retired"]) = (false.into(), false.into());
+    json
+}
+
+pub fn to_json(certificate: &Certificate) -> Value {
+    let mut json = request_json(&certificate.open.body, &certificate.epoch, certificate.opened_ms);
+    json["votes"] = json!(votes(certificate));
     if let (Value::Object(json), Value::Object(tally)) = (&mut json, json!(tally(certificate))) {
         json.extend(tally);
     }

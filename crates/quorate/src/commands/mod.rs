@@ -4,6 +4,7 @@ pub mod audit;
 pub mod committee;
 pub mod decision;
 pub mod demo;
+pub mod executor;
 pub mod fleet;
 pub mod inbox;
 pub mod key;

@@ -1,53 +1,54 @@
 //! `quorate signer`: follows one key's inbox and votes on each decision as a policy program says.
 //!
 //! It keeps nothing on disk, because the service already knows what this key has yet to vote on.
-//! Each shard is listed and then watched from the list's cursor, which leaves no gap; any trouble
-//! starts that shard again from a new list. Seeing a decision twice is harmless: votes are final
-//! and counted once, so two signers may even share a key. It never votes on a rotation.
+//! Its inbox begins with that whenever it connects. Seeing a decision twice is harmless: votes are
+//! final and counted once, so two signers may even share a key. It never votes on a rotation.
 //!
 //! A policy that knows members by name would finish what a thief began with a key that has since
 //! been replaced. So an approval is held back while [`Hindsight`] has any doubt about the decision.
 
+mod direct;
+mod monitor;
 mod policy;
 
 use super::decision;
+use crate::daemon::{self, FIRST_PAUSE, LONGEST_PAUSE, pauses};
 use crate::describe::{self, short};
 use crate::exit::{self, usage};
 use crate::hindsight::Hindsight;
 use crate::session::{IN_FLIGHT, Session, now_ms};
 use crate::signing::{Act, Signable};
+use crate::verified::epochs::Epochs;
 use crate::{edits, terminal};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::future::{self, LocalBoxFuture};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use monitor::Monitor;
 use policy::Policy;
+use quorate_crypto::BulkVerifier;
 use quorate_keys::Signer;
 use quorate_protocol::proof::Certificate;
-use quorate_protocol::reply::{Change, Outcome};
-use quorate_protocol::{
-    Choice, EpochNumber, Failure, Id, Millis, Name, Refusal, Reply, Request, ShardId, Subject,
-    Topic,
-};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::stream::{Invitation, Notice};
+use quorate_protocol::{Choice, EpochNumber, Failure, Id, Millis, Name, Refusal, ShardId};
 use serde_json::json;
-use std::collections::HashSet;
-use std::convert::Infallible;
-use std::{sync::Arc, time::Duration};
-use tokio::signal::unix::{SignalKind, signal};
+use std::collections::{HashMap, HashSet};
+use std::sync::atomic::Ordering::Relaxed;
+use std::{cell::RefCell, net::SocketAddr, sync::Arc};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::sleep;
 
-/// Decisions in hand, which are mostly those waiting to be tried again. Past this, shards wait.
+/// Decisions in hand, which are mostly those waiting to be tried again. Past this, the inbox waits.
 const MAX_IN_HAND: usize = 100_000;
-const WATCH_WAIT_MS: u32 = 20_000;
-const FIRST_PAUSE: Duration = Duration::from_millis(500);
-const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+/// Decisions that are with a long-lived policy, or on their way to a vote.
+const MOST_DIRECT: usize = 4096;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// Vote only in this committee; may be repeated [default: all]
     #[arg(long = "committee", value_name = "NAME", value_parser = edits::name)]
     committees: Vec<Name>,
-    /// Policy programs run at once
+    /// Policy programs run at once, and signatures made at once
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..))]
     jobs: u16,
     /// Judge what is waiting now, and exit
@@ -56,11 +57,19 @@ pub struct Args {
     /// Approve as the policy says, even if a retired key opened or approved, or the committee is frozen
     #[arg(long)]
     trust_policy: bool,
+    /// Serve /healthz and /metrics here, such as 127.0.0.1:9400
+    #[arg(long, value_name = "ADDRESS", conflicts_with = "once")]
+    listen: Option<SocketAddr>,
     #[command(flatten)]
-    policy: Policy,
+    policy: policy::Args,
 }
 
-type Found = (Name, Id);
+struct Found {
+    committee: Name,
+    id: Id,
+    /// If it may be judged from this alone.
+    invitation: Option<Arc<Invitation>>,
+}
 
 enum Verdict {
     /// It has ended, or has this key's vote.
@@ -83,23 +92,42 @@ struct Daemon<'a> {
     active: Semaphore,
     /// Of those, the ones with the policy or the key.
     jobs: Semaphore,
+    direct: Semaphore,
+    policy: Arc<Policy>,
+    epochs: Epochs<'a>,
+    verifier: Arc<BulkVerifier>,
+    /// What the inbox has told since it last connected.
+    live: RefCell<HashMap<Name, EpochNumber>>,
+    monitor: Arc<Monitor>,
 }
 
 pub async fn run(session: &Session, args: Args) -> Result<()> {
     let [signer] = session.signers()? else { return Err(usage("a signer takes one --key")) };
     let jobs = Semaphore::new(args.jobs.into());
     let active = Semaphore::new(IN_FLIGHT.max(args.jobs.into()));
-    let daemon = Daemon { session, signer: signer.clone(), args, active, jobs };
+    let daemon = Daemon {
+        session,
+        signer: signer.clone(),
+        policy: Policy::start(args.policy.clone())?.into(),
+        args,
+        active,
+        jobs,
+        direct: Semaphore::new(MOST_DIRECT),
+        epochs: Epochs::new(session),
+        verifier: Arc::default(),
+        live: RefCell::default(),
+        monitor: Arc::default(),
+    };
     if daemon.args.once {
         return daemon.run_once().await;
     }
-    let (mut terminate, mut interrupt) =
-        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    tokio::select! {
-        stopped = daemon.run_for_ever() => stopped.map(|never| match never {}),
-        _ = terminate.recv() => Ok(()),
-        _ = interrupt.recv() => Ok(()),
+    if let Some(address) = daemon.args.listen {
+        terminal::note(format!(
+            "health and metrics are at http://{}",
+            daemon.monitor.serve(address).await?
+        ));
     }
+    daemon::until_stopped(daemon.run_for_ever()).await
 }
 
 impl Daemon<'_> {
@@ -110,14 +138,17 @@ impl Daemon<'_> {
     async fn run_once(&self) -> Result<()> {
         let inbox = self.session.client()?.inbox(self.signer.public_key()).await?;
         let found = inbox.decisions.iter().filter(|view| self.covers(view.committee));
-        let results =
-            future::join_all(found.map(|view| self.judge_and_log((view.committee, view.id)))).await;
+        let results = future::join_all(found.map(async |view| {
+            self.judge_and_log(&Found { committee: view.committee, id: view.id, invitation: None })
+                .await
+        }))
+        .await;
         super::all_reached(&inbox.unreachable)?;
         let acted = |result: &&Result<Verdict>| matches!(result, Ok(Verdict::Voted(_)) | Err(_));
         exit::conclude(results.iter().filter(acted).map(exit::code_of))
     }
 
-    async fn run_for_ever(&self) -> Result<Infallible> {
+    async fn run_for_ever(&self) -> Result<()> {
         let client = self.session.client()?;
         let shards = loop {
             match client.network().await {
@@ -130,78 +161,71 @@ impl Daemon<'_> {
         };
         terminal::note(format!("following the inbox of {}", self.signer.public_key()));
         let (sender, mut found) = mpsc::channel(1024);
-        let followed = |shard: &ShardId| {
-            let committees = &self.args.committees;
-            committees.is_empty() || committees.iter().any(|name| name.shard(shards) == *shard)
-        };
-        let mut followers: FuturesUnordered<_> =
-            (0..shards).filter(followed).map(|shard| self.follow(shard, &sender)).collect();
+        let mut follower = Box::pin(self.follow(shards, sender));
         let mut in_hand = HashSet::new();
         let mut work = FuturesUnordered::<LocalBoxFuture<Id>>::new();
         loop {
             tokio::select! {
-                Some(why) = followers.next() => return Err(why),
+                ended = &mut follower => return ended.context("the signer cannot read its inbox, and stops"),
                 Some(id) = work.next() => drop(in_hand.remove(&id)),
-                Some(decision @ (committee, id)) = found.recv(), if in_hand.len() < MAX_IN_HAND => {
-                    if self.covers(committee) && in_hand.insert(id) {
+                Some(decision @ Found { id, .. }) = found.recv(), if in_hand.len() < MAX_IN_HAND => {
+                    if in_hand.insert(id) {
                         work.push(self.settle(decision).map(move |()| id).boxed_local());
                     }
                 }
             }
+            self.monitor.in_hand.store(in_hand.len() as u64, Relaxed);
         }
     }
 
     /// Returns only if this signer is turned away, as for a wrong token. Running on would look like work.
-    async fn follow(&self, shard: ShardId, found: &mpsc::Sender<Found>) -> anyhow::Error {
+    async fn follow(&self, shards: u32, found: mpsc::Sender<Found>) -> Result<()> {
+        let followed = self.args.committees.iter().map(|name| name.shard(shards)).collect();
+        let inbox = self.session.client()?.follow_inbox(&[self.signer.public_key()]);
+        let (mut inbox, monitor) = (inbox.on_shards(followed), &self.monitor);
         loop {
-            let Err(why) = self.list_and_watch(shard, found).await;
-            if is_turned_away(&why) {
-                return why.context("the signer cannot read its inbox, and stops");
-            }
-            terminal::note(format!("shard {shard}: {why:#}; listing it again"));
-            sleep(FIRST_PAUSE).await;
-        }
-    }
-
-    async fn list_and_watch(
-        &self,
-        shard: ShardId,
-        found: &mpsc::Sender<Found>,
-    ) -> Result<Infallible> {
-        let client = self.session.client()?;
-        let topic = Topic::Inbox { key: self.signer.public_key(), shard };
-        let listed = client.pending(topic).await?;
-        for view in listed.decisions {
-            found.send((view.committee, view.id)).await?;
-        }
-        let mut cursor = listed.cursor;
-        loop {
-            let request = Request::Events { topic, after: Some(cursor), wait_ms: WATCH_WAIT_MS };
-            let Reply::Events(batch) = client.call(request).await.answer? else {
-                anyhow::bail!("the server answered a watch with something else");
+            let notices = match inbox.next().await {
+                Err(Failure::Unknown(why)) => {
+                    terminal::note(format!("waiting for the cluster: {why}"));
+                    continue;
+                }
+                notices => notices?,
             };
-            for event in batch.events {
-                if let Change::Item { subject: Subject::Decision, id, outcome: Outcome::Open } =
-                    event.change
-                {
-                    found.send((event.committee, id)).await?;
+            monitor.heard_ms.store(now_ms(), Relaxed);
+            if monitor.connections.swap(inbox.connections(), Relaxed) != inbox.connections() {
+                monitor.is_caught_up.store(false, Relaxed);
+                self.live.take();
+            }
+            for notice in notices {
+                match notice {
+                    Notice::Decision(invitation) if self.covers(invitation.open.body.committee) => {
+                        let (committee, id) = (invitation.open.body.committee, invitation.id);
+                        let invitation = self.args.policy.long_lived.then(|| invitation.into());
+                        found.send(Found { committee, id, invitation }).await?;
+                    }
+                    Notice::Epoch(epoch) => {
+                        _ = self.live.borrow_mut().insert(epoch.committee(), epoch.number())
+                    }
+                    Notice::CaughtUp {} => monitor.is_caught_up.store(true, Relaxed),
+                    Notice::Decision(_) | Notice::Proposal(_) => {}
                 }
             }
-            cursor = batch.cursor;
         }
     }
 
     /// Tries until the decision is judged or has ended. A broken policy is never taken for a vote.
-    async fn settle(&self, decision @ (committee, _): Found) {
+    async fn settle(&self, mut decision: Found) {
         let mut pauses = pauses();
         loop {
-            match self.judge_and_log(decision).await {
+            match self.judge_and_log(&decision).await {
                 Ok(Verdict::HeldBack { live, deadline_ms, .. }) => {
-                    self.await_rotation(committee, live, deadline_ms).await;
+                    Box::pin(self.await_rotation(decision.committee, live, deadline_ms)).await;
                 }
                 Err(why) if !is_final(&why) => {}
                 _ => return,
             }
+            // Only a read shows whether it has ended meanwhile.
+            decision.invitation = None;
             sleep(pauses.next().unwrap_or(LONGEST_PAUSE)).await;
         }
     }
@@ -216,9 +240,17 @@ impl Daemon<'_> {
         }
     }
 
-    async fn judge_and_log(&self, (committee, id): Found) -> Result<Verdict> {
-        let _active = self.active.acquire().await?;
-        let result = self.judge(committee, id).await;
+    async fn judge_and_log(&self, found @ &Found { committee, id, .. }: &Found) -> Result<Verdict> {
+        let result = self.judge_any_way(found).await;
+        let counter = match &result {
+            Ok(Verdict::Needless) => None,
+            Ok(Verdict::Voted(Choice::Approve)) => Some(&self.monitor.approved),
+            Ok(Verdict::Voted(_)) => Some(&self.monitor.rejected),
+            Ok(_) => Some(&self.monitor.abstained),
+            Err(_) => Some(&self.monitor.failed),
+        };
+        counter.inspect(|count| _ = count.fetch_add(1, Relaxed));
+        self.monitor.is_failing.store(result.is_err(), Relaxed);
         let mut json = json!({"time_ms": now_ms(), "committee": committee, "id": id});
         let mut act = |action: &str| {
             json["action"] = action.into();
@@ -245,6 +277,17 @@ impl Daemon<'_> {
         result
     }
 
+    async fn judge_any_way(&self, found: &Found) -> Result<Verdict> {
+        if let Some(invitation) = &found.invitation {
+            let _direct = self.direct.acquire().await?;
+            if let Some(verdict) = self.judge_directly(invitation).await? {
+                return Ok(verdict);
+            }
+        }
+        let _active = self.active.acquire().await?;
+        Box::pin(self.judge(found.committee, found.id)).await
+    }
+
     async fn judge(&self, committee: Name, id: Id) -> Result<Verdict> {
         let certificate = self.session.decision(committee, id).await?;
         let key = self.signer.public_key();
@@ -255,7 +298,7 @@ impl Daemon<'_> {
         let input =
             decision::with_hindsight(&certificate, &self.session.live(committee).await?.epoch);
         let job = self.jobs.acquire().await?;
-        let Some(choice) = self.args.policy.ask(&input).await? else {
+        let Some(choice) = self.policy.ask(id, &input).await? else {
             return Ok(Verdict::Abstained);
         };
         drop(job);
@@ -295,10 +338,6 @@ impl Daemon<'_> {
         let doubts = Hindsight::of(&certificate, live).doubts(captured, &open.opener);
         Ok((!doubts.is_empty()).then_some(Verdict::HeldBack { doubts, live: number, deadline_ms }))
     }
-}
-
-fn pauses() -> impl Iterator<Item = Duration> {
-    std::iter::successors(Some(FIRST_PAUSE), |pause| Some(LONGEST_PAUSE.min(*pause * 2)))
 }
 
 fn refusal(error: &anyhow::Error) -> Option<&Refusal> {

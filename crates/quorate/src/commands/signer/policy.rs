@@ -3,9 +3,9 @@
 //! It parses what strangers wrote, so it gets none of the signer's environment that it was not
 //! promised: that is where PINs, the agent's socket and a key service's credentials are.
 
-use crate::edits;
+use crate::{coprocess::Coprocess, edits};
 use anyhow::{Context, Result, bail, ensure};
-use quorate_protocol::Choice;
+use quorate_protocol::{Choice, Id};
 use serde_json::Value;
 use std::{env, ffi::OsString, process::Stdio, time::Duration};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -15,8 +15,12 @@ const MAX_ANSWER_BYTES: u64 = 256;
 const HARMLESS_VARIABLES: [&str; 9] =
     ["HOME", "LANG", "LC_ALL", "LC_CTYPE", "LOGNAME", "PATH", "TMPDIR", "TZ", "USER"];
 
-#[derive(clap::Args)]
-pub struct Policy {
+#[derive(Clone, clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// Start the program once. It reads a line for each decision, and prints the id and its answer
+    #[arg(long)]
+    pub long_lived: bool,
     /// Stop the program after this long, and try again later
     #[arg(long, default_value = "30s", value_name = "DURATION", value_parser = edits::duration)]
     policy_timeout: Duration,
@@ -33,10 +37,38 @@ fn variable_name(text: &str) -> Result<String> {
     Ok(text.into())
 }
 
+impl Args {
+    fn command(&self) -> Command {
+        let names = HARMLESS_VARIABLES.into_iter().chain(self.policy_env.iter().map(|it| &**it));
+        let mut command = Command::new(&self.program[0]);
+        let variables = names.filter_map(|name| Some((name, env::var_os(name)?)));
+        command.args(&self.program[1..]).env_clear().envs(variables);
+        command
+    }
+}
+
+pub struct Policy {
+    args: Args,
+    coprocess: Option<Coprocess>,
+}
+
 impl Policy {
+    pub fn start(args: Args) -> Result<Self> {
+        let own = args.clone();
+        let coprocess = args.long_lived.then(|| Coprocess::new(move || own.command()));
+        coprocess.iter().try_for_each(Coprocess::start)?;
+        Ok(Self { args, coprocess })
+    }
+
     /// No choice means that it abstains.
-    pub async fn ask(&self, decision: &Value) -> Result<Option<Choice>> {
-        let answer = tokio::time::timeout(self.policy_timeout, self.run(decision)).await;
+    pub async fn ask(&self, id: Id, decision: &Value) -> Result<Option<Choice>> {
+        let answer = async {
+            let Some(coprocess) = &self.coprocess else { return self.run(decision).await };
+            coprocess.start()?;
+            coprocess.ask(id, decision.to_string()).await
+        };
+        let answer = tokio::time::timeout(self.args.policy_timeout, answer).await;
+        let answer = answer.inspect_err(|_| self.coprocess.iter().for_each(Coprocess::stop));
         match answer.context("the policy did not answer in time")??.trim() {
             "approve" => Ok(Some(Choice::Approve)),
             "reject" => Ok(Some(Choice::Reject)),
@@ -46,16 +78,14 @@ impl Policy {
     }
 
     async fn run(&self, decision: &Value) -> Result<String> {
-        let names = HARMLESS_VARIABLES.into_iter().chain(self.policy_env.iter().map(|it| &**it));
-        let mut child = Command::new(&self.program[0])
-            .args(&self.program[1..])
-            .env_clear()
-            .envs(names.filter_map(|name| Some((name, env::var_os(name)?))))
+        let mut child = self
+            .args
+            .command()
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .kill_on_drop(true)
             .spawn()
-            .with_context(|| format!("cannot run the policy {}", self.program[0].display()))?;
+            .with_context(|| format!("cannot run the policy {}", self.args.program[0].display()))?;
         let (mut input, output) =
             child.stdin.take().zip(child.stdout.take()).expect("both are piped");
         let (mut output, mut answer) = (output.take(MAX_ANSWER_BYTES + 1), String::new());

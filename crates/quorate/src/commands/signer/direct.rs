@@ -1,0 +1,70 @@
+//! Votes on a decision with no read at all: the inbox has told everything.
+//!
+//! That is enough only while its captured epoch is the live one, since then no key in it is retired.
+
+use super::{Daemon, Verdict};
+use crate::commands::decision;
+use crate::exit::unverified;
+use anyhow::{Result, ensure};
+use quorate_crypto::Claim;
+use quorate_protocol::stream::Invitation;
+use quorate_protocol::{Choice, Epoch, Failure, Refusal, Signed, Subject, Vote};
+use std::sync::Arc;
+
+impl Daemon<'_> {
+    /// By the newest that the inbox has told.
+    fn is_live(&self, invitation: &Invitation) -> bool {
+        self.live.borrow().get(&invitation.open.body.committee) == Some(&invitation.epoch)
+    }
+
+    /// `None` if the committee has rotated since it opened.
+    pub(super) async fn judge_directly(
+        &self,
+        invitation: &Arc<Invitation>,
+    ) -> Result<Option<Verdict>> {
+        if !self.is_live(invitation) {
+            return Ok(None);
+        }
+        let (committee, id) = (invitation.open.body.committee, invitation.id);
+        let captured = self.epochs.get(committee, invitation.epoch).await?;
+        let epoch_hash = captured.hash();
+        // This task has only one thread, so the costly parts run on others.
+        let (policy, verifier, asked) =
+            (self.policy.clone(), self.verifier.clone(), invitation.clone());
+        let judgment = tokio::spawn(async move {
+            verify(&asked, &captured, &verifier)?;
+            policy.ask(id, &decision::invitation_json(&asked, &captured)).await
+        });
+        let Some(choice) = judgment.await?? else { return Ok(Some(Verdict::Abstained)) };
+        if choice == Choice::Approve && !self.is_live(invitation) {
+            return Ok(None);
+        }
+        let (signer, job) = (self.signer.clone(), self.jobs.acquire().await?);
+        let (subject, voter) = (Subject::Decision, signer.public_key());
+        let sign = move || signer.sign(&Vote::message_for(subject, &epoch_hash, &id, choice));
+        let signature = tokio::task::spawn_blocking(sign).await??;
+        drop(job);
+        let vote = Vote { committee, subject, id, epoch_hash, choice, voter, signature };
+        Ok(Some(match self.session.client()?.vote(vote).await {
+            Err(Failure::Refused(Refusal::DecisionEnded { .. } | Refusal::AlreadyVoted { .. })) => {
+                Verdict::Needless
+            }
+            sent => sent.map(|_| Verdict::Voted(choice))?,
+        }))
+    }
+}
+
+fn verify(
+    invitation: &Invitation,
+    captured: &Epoch,
+    verifier: &quorate_crypto::BulkVerifier,
+) -> Result<()> {
+    let Signed { body: open, signature } = &invitation.open;
+    let claim = Claim { key: &open.opener, message: &open.message(), signature };
+    let is_sound = open.id() == invitation.id
+        && open.genesis == captured.genesis()
+        && crate::hindsight::may_open(captured, &open.opener)
+        && verifier.verify(&[claim]) == [true];
+    ensure!(is_sound, unverified("the inbox shows a request that no opener of its epoch signed"));
+    Ok(())
+}
