@@ -19,6 +19,7 @@ from .errors import (
     StillOpen,
     Unknown,
 )
+from .follow import Feed, FeedPage
 from .items import Decision, Rotation
 from .keys import PrivateKey, Signer, load_public_key
 from .lists import History, Listing
@@ -56,6 +57,8 @@ __all__ = [
     "Epoch",
     "Event",
     "Failure",
+    "Feed",
+    "FeedPage",
     "Gap",
     "Genesis",
     "Guardian",

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import os
-from collections.abc import Iterable
+from collections.abc import Generator, Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from functools import cached_property
@@ -14,7 +14,9 @@ from .committee import Committee
 from .encoding import check_key, check_name
 from .epochs import Config, Epoch
 from .errors import Failure, Invalid, Unknown
+from .follow import Feed, follow_inbox
 from .follower import RosterFollower
+from .items import Decision, Rotation
 from .keys import Signer
 from .lists import Listing, all_committees, chain_page
 from .messages import Genesis, Request
@@ -138,6 +140,31 @@ class Client:
     def watch(self, position: Position) -> Watch:
         """Events after the `position` of an inbox, a pending list or an earlier watch."""
         return Watch(self, position)
+
+    def follow_inbox(
+        self, keys: Iterable[str], *, pinned: Iterable[Committee] = ()
+    ) -> Generator[list[Decision | Rotation], None, None]:
+        """Batches of what `keys` can vote on: first what is waiting, and then whatever opens.
+
+        An item may come twice. An empty batch comes each second in which there is no other.
+        """
+        return follow_inbox(self, keys, pinned)
+
+    def feed(
+        self,
+        *,
+        committee: str | None = None,
+        prefix: str | None = None,
+        after: Mapping[int, str] | None = None,
+        from_now: bool = False,
+        shards: Iterable[int] | None = None,
+        pinned: Iterable[Committee] = (),
+    ) -> Feed:
+        """The certificates of decisions as they end, after a bookmark for each shard.
+
+        A shard with no bookmark starts with the oldest that it keeps, unless `from_now`.
+        """
+        return Feed(self, after or {}, pinned, shards, committee, prefix, from_now)
 
     def submit(self, request: Request) -> Reply:
         """Sends a signed request. Sending it again is always safe."""

@@ -123,6 +123,11 @@ class Committee:
         certificate = self._certificate(id)
         return replace(certificate, roster=self.client.roster.history_for(certificate.receipt))
 
+    def verify(self, certificate: Certificate) -> None:
+        """Raises `Invalid` unless it is a sound certificate of this committee."""
+        chain = self._reach(certificate.epoch.number)
+        verify_certificate(certificate, chain, self.client.roster.trust_for(certificate.receipt))
+
     def propose(self, next: Epoch, proposer: Signer, *, life: timedelta | None = None) -> Rotation:
         """Proposes `committee.epoch.successor(config)`. This is not a vote.
 
@@ -142,6 +147,10 @@ class Committee:
         signed = self.client.transport.get(path, ProposalView).proposal
         if signed.body.id != id:
             raise Invalid("the answer holds another proposal")
+        return self.rotation_of(signed)
+
+    def rotation_of(self, signed: SignedProposal) -> Rotation:
+        """Verifies a proposal that came some other way."""
         check_signature(signed.body.proposer, signed.body.message, signed.signature)
         return self._rotation(signed.body)
 
@@ -176,8 +185,7 @@ class Committee:
         certificate = self.client.transport.get(path, Certificate)
         if certificate.id != id:
             raise Invalid("the certificate is that of another decision")
-        chain = self._reach(certificate.epoch.number)
-        verify_certificate(certificate, chain, self.client.roster.trust_for(certificate.receipt))
+        self.verify(certificate)
         return certificate
 
     def _sign_open(

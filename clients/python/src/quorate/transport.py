@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import random
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from contextlib import suppress
 from typing import Any, Literal, TypeVar
 from urllib.parse import urlencode
@@ -41,6 +41,8 @@ FIRST_PAUSE_S = 0.02
 LONGEST_PAUSE_S = 1.0
 LONG_POLL_S = 10.0
 FOLLOW_NODES_EVERY_S = 20.0
+SILENCE_S = 2.5
+"""A node sends something on a stream each second."""
 MAX_ANSWER_BYTES = 256 << 20
 
 _REFUSALS = {
@@ -127,6 +129,50 @@ class Transport:
     ) -> T:
         """Calls `on_doubt` for each attempt that may yet take effect."""
         return self._call(path, body, kind, deadline, 0, on_doubt)
+
+    def events(self, path: str, **query: str) -> Generator[list[bytes], None, None]:
+        """The data of server-sent events, as many at a time as have come, from node after node.
+
+        It raises only if no node has served it for the timeout, or for a refusal.
+        """
+        target = f"/v1{path}?{urlencode(query)}"
+        while True:
+            for _ in attempts(self.deadline()):
+                node, was_served = self._nodes.current, False
+                try:
+                    for events in self._stream(node, target):
+                        was_served = True
+                        yield events
+                except Failure as failure:
+                    if isinstance(failure, Refused) and failure.code not in TURNED_AWAY:
+                        raise
+                    last = failure
+                self._nodes.leave(node)
+                if was_served:
+                    break
+            else:
+                raise last
+
+    def _stream(self, node: Node, target: str) -> Iterator[list[bytes]]:
+        """Ends only by a failure."""
+        if self._closed:
+            raise RuntimeError("the client is closed")
+        try:
+            options: dict[str, Any] = {"retries": False, "redirect": False, "timeout": SILENCE_S}
+            with node.urlopen(
+                "GET", target, None, self._headers, preload_content=False, **options
+            ) as response:
+                if response.status != 200:
+                    raise from_json(response.read(MAX_ANSWER_BYTES), ErrorBody).failure()
+                unread = b""
+                for chunk in response.stream(None):
+                    *events, unread = (unread + chunk).split(b"\n\n")
+                    self._follow_nodes(node)
+                    yield [it.removeprefix(b"data: ") for it in events if it.startswith(b"data: ")]
+            reason = "the stream ended"
+        except (urllib3.exceptions.HTTPError, Invalid) as error:
+            reason = str(error)
+        raise Unknown("disconnected", f"{node.host}:{node.port}: {reason}")
 
     def move_on(self) -> None:
         self._nodes.leave(self._nodes.current)

@@ -213,7 +213,7 @@ pub fn votes(certificate: &Certificate) -> Vec<Cast> {
         .collect()
 }
 
-fn request_json(open: &Open, epoch: &Epoch, opened_ms: u64) -> Value {
+fn request_json(open: &quorate_protocol::Open, epoch: &Epoch, opened_ms: u64) -> Value {
     json!({
         "committee": open.committee, "genesis": open.genesis, "id": open.id(), "epoch_hash": epoch.hash(),
         "opener": holder(&open.opener, [epoch]), "opener_key": open.opener,

@@ -8,7 +8,7 @@ mod state;
 use super::decision;
 use crate::coprocess::Coprocess;
 use crate::daemon::{self, FIRST_PAUSE, pauses};
-use crate::exit::{self, failure};
+use crate::exit::{self, Stop};
 use crate::session::Session;
 use crate::verified::feed::Prover;
 use crate::{edits, terminal};
@@ -18,7 +18,7 @@ use quorate_client::{Feed, FeedOptions};
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, Outcomes, Selection};
-use quorate_protocol::{Id, Name, Refusal, ShardId};
+use quorate_protocol::{Id, Name, ShardId};
 use serde_json::json;
 use state::{Followed, State};
 use std::collections::{BTreeMap, BTreeSet};
@@ -216,7 +216,7 @@ impl Executor<'_> {
     }
 
     fn check_gap(&self, Batch { shard, gap, .. }: &Batch) -> Result<()> {
-        let (refusal, what) = match gap {
+        let what = match gap {
             None => return Ok(()),
             Some(GapCause::Restart) => {
                 terminal::note(format!(
@@ -224,16 +224,13 @@ impl Executor<'_> {
                 ));
                 return Ok(());
             }
-            Some(GapCause::Retention) => {
-                (Refusal::PastRetention, "has dropped approvals that were not executed")
-            }
-            Some(GapCause::Loss) => {
-                (Refusal::Interrupted, "has lost outcomes, which may include approvals")
-            }
+            Some(GapCause::Retention) => "has dropped outcomes that this executor had not reached",
+            Some(GapCause::Loss) => "has lost outcomes, which may include approvals",
         };
         let summary = format!("GAP: shard {shard} {what}");
         if !self.args.allow_gaps {
-            return Err(failure(refusal).context(format!("{summary}; to go on, pass --allow-gaps")));
+            let summary = format!("{summary}; to go on, pass --allow-gaps");
+            return Err(Stop::Partly { code: exit::UNKNOWN, summary }.into());
         }
         terminal::note(summary);
         Ok(())

@@ -1,0 +1,44 @@
+"""Times the inbox stream and the feed: python bench/streams.py CLUSTER_TOML"""
+
+from __future__ import annotations
+
+import secrets
+import sys
+import time
+
+from quorate import Client, Config, Decision, Member, PrivateKey
+
+DECISIONS = 5_000
+MEMBERS, THRESHOLD = 5, 3
+
+
+def report(what: str, began: float) -> None:
+    print(f"{what}: {DECISIONS / (time.perf_counter() - began):,.0f} a second")
+
+
+def main() -> None:
+    keys = [PrivateKey.generate() for _ in range(MEMBERS)]
+    members = (Member.voter(f"m{seat}", key.public_key) for seat, key in enumerate(keys))
+    with Client(sys.argv[1]) as client:
+        config = Config.of(members, threshold=THRESHOLD)
+        committee = client.found("c" + secrets.token_hex(8), config, keys)
+        committee.open_many((secrets.token_bytes(100) for _ in range(DECISIONS)), keys[0])
+
+        began = time.perf_counter()
+        decisions: list[Decision] = []
+        for batch in client.follow_inbox([keys[0].public_key]):
+            decisions += (item for item in batch if isinstance(item, Decision))
+            if len(decisions) >= DECISIONS:
+                break
+        report("decisions from the inbox, verified", began)
+
+        client.batch(it.sign_vote("approve", key) for it in decisions for key in keys[:THRESHOLD])
+        began, collected = time.perf_counter(), 0
+        with client.feed(committee=committee.name) as feed:
+            while collected < DECISIONS:
+                collected += len(next(feed).certificates)
+        report("certificates from the feed, verified", began)
+
+
+if __name__ == "__main__":
+    main()
