@@ -163,7 +163,7 @@ pub enum Ask {
     Vote(ItemId, Vote),
     /// Send anything with a bad signature.
     Forgery,
-    /// Read a decision or proposal, or a decision's certificate.
+    /// Read a decision or proposal.
     Item(ItemId),
     /// Read the live epoch.
     Committee,
@@ -180,6 +180,8 @@ pub enum Ask {
         inbox: Option<Key>,
         after: Option<Cursor>,
     },
+    /// Read a decision with its signatures.
+    Certificate(ItemId),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -185,7 +185,7 @@ impl Observer {
             Request::Chain { .. } => read(Ask::Chain),
             Request::Item { subject, id, .. } => read(Ask::Item(translate::item(*subject, id))),
             Request::Certificate { id, .. } => {
-                read(Ask::Item(translate::item(Subject::Decision, id)))
+                read(Ask::Certificate(translate::item(Subject::Decision, id)))
             }
             Request::Pending { topic, after, .. } => {
                 page(owner(topic).map_or(List::Pending, List::Inbox), after)
@@ -229,7 +229,7 @@ impl Observer {
     fn reply(&self, name: &Name, ask: Ask, reply: &Reply) -> record::Answer {
         use record::Answer as To;
         let Network { trust, verifier, .. } = &self.network;
-        let is_asked = |subject, id: &Id| matches!(ask, Ask::Submit(item) | Ask::Vote(item, _) | Ask::Item(item) if item == translate::item(subject, id));
+        let is_asked = |subject, id: &Id| matches!(ask, Ask::Submit(item) | Ask::Vote(item, _) | Ask::Item(item) | Ask::Certificate(item) if item == translate::item(subject, id));
         match reply {
             Reply::Voted(tally) => To::Voted(translate::tally(tally)),
             Reply::Opened(opened) => To::Opened {

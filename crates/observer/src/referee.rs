@@ -5,7 +5,7 @@ use quorate_check::record::{Header, Micros, Upset};
 use quorate_check::{Checker, Violation};
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::fleet::Charter;
-use quorate_protocol::proof::Trust;
+use quorate_protocol::proof::{Certificate, Trust};
 use quorate_protocol::{Answer, Millis, Request, ShardId};
 use std::sync::Arc;
 
@@ -34,6 +34,11 @@ impl Referee {
     /// Says whose receipts count from now on.
     pub fn trust(&mut self, trust: Trust) {
         self.observer.network.trust = trust;
+    }
+
+    pub fn verifies(&self, certificate: &Certificate) -> bool {
+        let Network { trust, verifier, .. } = &self.observer.network;
+        certificate.verify(trust, &certificate.epoch, verifier).is_ok()
     }
 
     /// The checker orders what happens by its time, so no two things may share one.

@@ -9,7 +9,7 @@
 //! cargo run --profile simulate -p quorate-sim --example seeds -- --first 17 --count 1 --trace
 //! ```
 //!
-//! `load` plays the members, `orders` the fleet committee, and `client` takes their requests to the
+//! `load` plays the members, `orders` the fleet committee, `executor` collects outcomes, and `client` takes their requests to the
 //! `world`. `faults` breaks it, and tells the checker through `upsets` what it must allow for.
 //!
 //! A [`World`] can also be driven by hand, for scripted schedules.
@@ -17,6 +17,7 @@
 mod batch;
 mod client;
 mod configs;
+mod executor;
 mod faults;
 mod keys;
 mod load;

@@ -1,11 +1,13 @@
 //! The members of the committees: what they ask for, and what they do with the answers.
 
 use crate::client::Client;
+use crate::executor::Executor;
 use crate::keys::secret;
 use crate::orders::Orders;
-use crate::{World, configs, pick};
+use crate::{Losses, World, configs, pick};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{Items, Outcome, ProposalView};
+use quorate_protocol::stream::Outcomes;
 use quorate_protocol::{
     Answer, Choice, Cursor, Epoch, Failure, Generation, Id, Link, MAX_PAYLOAD_BYTES,
     MAX_SUBMIT_WINDOW_MS, Member, Millis, Name, Nonce, Open, Payload, Proposal, Refusal, Reply,
@@ -33,6 +35,8 @@ pub(crate) struct Load {
     pub outcomes: BTreeMap<Id, Outcome>,
     /// In the end, everyone approves at once and nobody watches.
     pub is_calm: bool,
+    /// One for each shard, or none.
+    pub executors: Vec<Executor>,
     /// Every epoch that was founded or proposed.
     epochs: BTreeMap<Hash, Arc<Epoch>>,
     /// Items, each with an epoch under which its votes have been cast.
@@ -59,6 +63,7 @@ impl Load {
             items: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             is_calm: false,
+            executors: Vec::new(),
             epochs: BTreeMap::new(),
             voted: BTreeSet::new(),
             awaited: BTreeSet::new(),
@@ -75,7 +80,56 @@ impl Load {
             load.client.send(world, 0, founding.clone());
             load.committees.insert(name, Committee { founding, known: None });
         }
+        if world.rng.random() && world.scenario.losses != Losses::OfEverything {
+            load.hire_executors(world);
+        }
         load
+    }
+
+    /// Each starts from its shard's oldest outcome. Once the run is calm, it stops when it has caught up.
+    pub fn hire_executors(&mut self, world: &mut World) {
+        let hire = |shard| Executor::new(shard, world.rng.random());
+        self.executors = (0..world.scenario.shards).map(hire).collect();
+        self.wake_executors(world);
+    }
+
+    pub fn wake_executors(&mut self, world: &mut World) {
+        self.executors.iter().for_each(|executor| self.client.send(world, 0, executor.poll(0)));
+    }
+
+    /// The executors have caught up since `outcomes` were reported.
+    pub fn check_executors(&self, world: &World, outcomes: &BTreeMap<Id, Outcome>) {
+        for (id, outcome) in outcomes {
+            let (committee, subject) = self.items[id];
+            let executor = self.executors.get(committee.shard(world.scenario.shards) as usize);
+            if let Some(executor) = executor.filter(|_| subject == Subject::Decision) {
+                executor.check_has(id, *outcome, &self.client);
+            }
+        }
+    }
+
+    fn collect(&mut self, world: &mut World, page: Outcomes) {
+        let executor = &mut self.executors[page.shard as usize];
+        executor.collect(&page, &self.client);
+        self.client.summary.add("runs", "collected", page.endings.len() as u64);
+        page.gap.iter().for_each(|cause| self.client.summary.note("feed_gaps", cause));
+        if !self.is_calm {
+            // Now and then it is off for so long that what it missed has left memory.
+            let within_ms = if world.rng.random_bool(0.05) { 8000 } else { 200 };
+            self.client.send(world, within_ms, executor.poll(2000));
+        } else if !page.is_caught_up() {
+            self.client.send(world, 0, executor.poll(0));
+        }
+        for ending in page.endings.into_iter().filter(|it| it.proof.is_some()) {
+            let is_captured = |it: &&Arc<Epoch>| {
+                (it.committee(), it.number()) == (ending.committee, ending.tally.epoch)
+            };
+            let rivals = self.epochs.values().filter(is_captured);
+            let mut certificates =
+                rivals.filter_map(|it| ending.clone().into_certificate(it.clone()));
+            let verifies = certificates.any(|it| self.client.referee.verifies(&it));
+            assert!(verifies, "the proof in {ending:?} does not verify");
+        }
     }
 
     pub fn is_founded(&self) -> bool {
@@ -324,6 +378,7 @@ impl Load {
                 let known = Some((view.epoch, view.generation));
                 self.committees.entry(committee).and_modify(|it| it.known = known);
             }
+            (_, Reply::Outcomes(page)) => self.collect(world, *page),
             (request, Reply::Items(page)) => self.turn_page(world, request, &page),
             (Request::Events { topic, .. }, Reply::Events(page)) => {
                 self.watched.retain(|it| *it != topic);

@@ -52,6 +52,7 @@ pub fn simulate(seed: u64) -> Summary {
         run.prove_haste();
     }
     run.prove_memory();
+    run.prove_feed();
     run.await_fleet("repair its damage", |fleet| fleet.reports.iter().all(|it| it.damaged == 0));
     run.summarize()
 }
@@ -280,6 +281,21 @@ impl Run {
             self.send(Request::History { committee, after: None, limit: 1000 });
         }
         self.drain("give back what it acknowledged");
+    }
+
+    /// The executors catch up, and then new ones read the whole feed.
+    fn prove_feed(&mut self) {
+        let reported = self.load.outcomes.clone();
+        // An outcome enters the feed with the entry that notes that its ending is witnessed.
+        (0..1000 / TICK_MS).for_each(|_| self.tick());
+        for is_new in [false, true] {
+            match is_new {
+                false => self.load.wake_executors(&mut self.world),
+                true => self.load.hire_executors(&mut self.world),
+            }
+            self.drain("give its outcomes");
+            self.load.check_executors(&self.world, &reported);
+        }
     }
 
     fn summarize(self) -> Summary {

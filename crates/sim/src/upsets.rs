@@ -5,7 +5,10 @@ use quorate_observer::{Referee, Upset};
 use quorate_protocol::{Request, Route, ShardId};
 
 #[derive(Default)]
-pub(crate) struct Upsets(Vec<Window>);
+pub(crate) struct Upsets {
+    windows: Vec<Window>,
+    ever: Vec<(ShardId, Upset)>,
+}
 
 struct Window {
     shard: ShardId,
@@ -22,7 +25,7 @@ impl Upsets {
         world: &World,
         causes: Vec<(ShardId, Upset)>,
     ) -> Vec<Upset> {
-        for window in &mut self.0 {
+        for window in &mut self.windows {
             if window.has_cause {
                 window.cause_seen_at = world.now();
             }
@@ -30,14 +33,24 @@ impl Upsets {
         }
         let mut begun = Vec::new();
         for (shard, upset) in causes {
-            if self.0.iter().all(|window| (window.shard, window.upset) != (shard, upset)) {
+            if self.windows.iter().all(|window| (window.shard, window.upset) != (shard, upset)) {
                 tracing::debug!(now = world.now(), shard, ?upset, "upset");
                 referee.upset(world.time_of_day(), shard, upset);
-                self.0.push(Window { shard, upset, cause_seen_at: world.now(), has_cause: true });
+                self.windows.push(Window {
+                    shard,
+                    upset,
+                    cause_seen_at: world.now(),
+                    has_cause: true,
+                });
+                self.ever.push((shard, upset));
                 begun.push(upset);
             }
         }
         begun
+    }
+
+    pub fn has_befallen(&self, shard: ShardId, upset: Upset) -> bool {
+        self.ever.contains(&(shard, upset))
     }
 
     /// An upset is over once the shard has served a request that was sent after its cause had gone.
@@ -56,7 +69,7 @@ impl Upsets {
                 && !window.has_cause
                 && sent_at > window.cause_seen_at
         };
-        for Window { shard, upset, .. } in self.0.extract_if(.., is_over) {
+        for Window { shard, upset, .. } in self.windows.extract_if(.., is_over) {
             tracing::debug!(now = world.now(), shard, ?upset, "calm");
             referee.calm(world.time_of_day(), shard, upset);
         }

@@ -8,7 +8,7 @@ const EXPECTED: &[(&str, &str)] = &[
     ("refusals", "AlreadyVoted BadSignature CursorExpired DecisionEnded Frozen Interrupted"),
     ("refusals", "LimitReached NoSuchItem NotAVoter NotAnOpener NotTheAuthor PastRetention"),
     ("refusals", "ProposalEnded Stale TooFarAhead TooLate WrongEpoch AlreadyApproved"),
-    ("runs", "rotten_bits rewinds"),
+    ("runs", "rotten_bits rewinds collected"),
     ("ailments", "Death Pause Cut Wipe"),
     ("unknowns", "Unsettled"),
     ("orders", "ChangeRoster SetRetention WriteOff Rebuild"),

@@ -113,6 +113,15 @@ impl Committee {
             (Ask::Forgery, _) => Err(breach!(Justification, "a bad signature went unnoticed")),
             (_, Answer::BadProof(_)) => Err(breach!(Proof, "the proof does not verify")),
             (_, Answer::Refused(Refusal::NoSuchCommittee)) => self.handle_absence(ask, moment),
+            // A loss may take a decision's signatures, and leave the rest.
+            (Ask::Certificate(item), Answer::Refused(Refusal::Interrupted))
+                if self
+                    .item(item)
+                    .is_some_and(|it| it.held.since.is_some() && it.may_be_lost(moment)) =>
+            {
+                Ok(())
+            }
+            (Ask::Certificate(item), _) => self.handle_answer(Ask::Item(item), answer, moment),
             (Ask::Submit(item) | Ask::Vote(item, _) | Ask::Item(item), _) => {
                 self.on_item(item, moment, |this| this.handle_item(item, ask, answer, moment))
             }

@@ -123,6 +123,16 @@ fn a_loss_may_take_votes_and_items() {
 }
 
 #[test]
+fn only_a_loss_takes_a_certificate_and_leaves_the_outcome() {
+    let read = |kind| {
+        let mut story = approved().upset(kind).read(ITEM, shown(Approved, &[1, 2])).clone();
+        story.ask("", Ask::Certificate(ITEM), GONE).read(ITEM, shown(Approved, &[1, 2])).clone()
+    };
+    read(Loss).passes();
+    read(Restart).breaks_as(Durability, "gone");
+}
+
+#[test]
 fn a_loss_never_gives_a_second_outcome_or_epoch() {
     let expired = || pending().wait(999).read(ITEM, shown(Expired, &[1])).clone();
     approved().upset(Loss).wait(999).read(ITEM, shown(Expired, &[1])).breaks(F);

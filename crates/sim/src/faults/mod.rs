@@ -12,6 +12,7 @@ use disks::{Fate, Image};
 use quorate_core::Stop;
 use quorate_observer::Upset;
 use quorate_protocol::{NodeId, ShardId};
+use quorate_store::Error;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use rot::Rot;
@@ -318,6 +319,9 @@ impl Faults {
                     if world.rng.random() { disk.power_loss() } else { disk.clear_faults() }
                 }
                 Some(Stop::Rewound { .. }) if self.rewound.remove(&id) => {}
+                // A start may have to write a damaged file anew.
+                Some(Stop::Disk(Error::Full))
+                    if world.scenario.rots || self.flipped.contains(&id) => {}
                 Some(stop) => panic!("node {id} stopped without cause: {stop}"),
                 None => {}
             }

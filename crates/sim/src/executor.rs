@@ -1,0 +1,91 @@
+//! Follows one shard's feed of outcomes from a saved bookmark, and holds it to promise O.
+
+use crate::client::Client;
+use quorate_observer::Upset;
+use quorate_protocol::reply::{GapCause, Outcome};
+use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes, Selection};
+use quorate_protocol::{Id, Request, ShardId};
+use std::collections::{BTreeMap, BTreeSet};
+
+pub(crate) struct Executor {
+    shard: ShardId,
+    wants_proofs: bool,
+    bookmark: Option<Bookmark>,
+    collected: BTreeMap<Id, Outcome>,
+    /// What has come since the last loss, before which nothing may come twice.
+    since_loss: BTreeSet<Id>,
+    /// It was told of a gap, or began after something may have been dropped or lost.
+    may_have_missed: bool,
+}
+
+impl Executor {
+    pub fn new(shard: ShardId, wants_proofs: bool) -> Self {
+        Self {
+            shard,
+            wants_proofs,
+            bookmark: None,
+            collected: BTreeMap::new(),
+            since_loss: BTreeSet::new(),
+            may_have_missed: false,
+        }
+    }
+
+    pub fn poll(&self, wait_ms: u32) -> Request {
+        let selection = Selection { proofs: self.wants_proofs, ..Selection::default() };
+        let (shard, after) = (self.shard, self.bookmark);
+        Request::Outcomes(Box::new(FeedQuery { shard, selection, after, from_now: false, wait_ms }))
+    }
+
+    /// # Panics
+    /// If the page repeats or reorders outcomes, or claims a gap that has no cause.
+    pub fn collect(&mut self, page: &Outcomes, client: &Client) {
+        let may_be_lost = client.upsets.has_befallen(self.shard, Upset::Loss);
+        let has_cause = match page.gap {
+            None => true,
+            Some(GapCause::Retention) => client.has_retention,
+            Some(GapCause::Loss) => may_be_lost,
+            Some(GapCause::Restart) => [Upset::Restart, Upset::Loss, Upset::Clocks]
+                .into_iter()
+                .any(|upset| client.upsets.has_befallen(self.shard, upset)),
+        };
+        assert!(has_cause, "nothing has happened to cause the gap in {page:?}");
+        self.may_have_missed |= match page.gap {
+            Some(GapCause::Loss | GapCause::Retention) => true,
+            // A restart that lost nothing leaves no gap, though the shard cannot know that.
+            Some(GapCause::Restart) => may_be_lost,
+            None => self.bookmark.is_none() && (client.has_retention || may_be_lost),
+        };
+        let mut last = self.bookmark.map_or(0, |it| it.number);
+        if page.gap == Some(GapCause::Loss) {
+            self.since_loss.clear();
+            last = 0;
+        }
+        for Ending { number, id, tally, proof, .. } in &page.endings {
+            let follows = *number > last && *number <= page.bookmark.number;
+            assert!(follows, "the feed gives outcome {number} after {last}: {page:?}");
+            last = *number;
+            assert!(self.since_loss.insert(*id), "the feed gives {id} twice");
+            self.collected.insert(*id, tally.outcome);
+            let is_excused = !self.wants_proofs || may_be_lost || client.has_retention;
+            assert!(proof.is_some() || is_excused, "the feed gives {id} without its proof");
+        }
+        self.bookmark = Some(page.bookmark);
+    }
+
+    /// It has caught up since `id` was reported to have ended in `outcome`.
+    pub fn check_has(&self, id: &Id, outcome: Outcome, client: &Client) {
+        let has_befallen = |upset| client.upsets.has_befallen(self.shard, upset);
+        match self.collected.get(id) {
+            None => assert!(self.may_have_missed, "the feed skipped {id}, which is {outcome}"),
+            Some(&collected) => {
+                let is_excused = has_befallen(Upset::FleetLoss)
+                    || has_befallen(Upset::Loss)
+                        && [collected, outcome].contains(&Outcome::Interrupted);
+                assert!(
+                    collected == outcome || is_excused,
+                    "{id} is {outcome}, and in the feed {collected}"
+                );
+            }
+        }
+    }
+}
