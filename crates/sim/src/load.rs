@@ -144,6 +144,7 @@ impl Load {
             committee.known = None;
             self.client.send(world, 0, committee.founding.clone());
         }
+        self.outcomes.clear();
         self.resend(world, 6000, 25);
     }
 

@@ -4,6 +4,7 @@ use crate::items::{DAY_MS, FIVE};
 use crate::script::Script;
 use quorate_protocol::fleet::Order;
 use quorate_protocol::reply::{GapCause, Outcome};
+use quorate_protocol::stream::FeedQuery;
 use quorate_protocol::*;
 use quorate_sim::Scenario;
 
@@ -161,4 +162,24 @@ fn a_request_with_a_long_window_holds_back_no_history_and_does_not_run_again() {
     assert_eq!(script.outcome(0, &old), Err(Refusal::PastRetention));
     assert_eq!(script.send(0, long.request.clone()), Err(Refusal::PastRetention));
     assert!(matches!(script.send(0, late.request), Err(Refusal::TooLate { .. })));
+}
+
+#[test]
+fn the_feed_starts_past_what_was_dropped_while_an_open_decision_keeps_the_log_whole() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    script.open(0, DAY_MS);
+    script.approved(0);
+    set_retention(&mut script, 0, Some(2000));
+    script.world.sleep(100_000);
+    let recent = script.approved(0);
+    let mut query = FeedQuery::default();
+    for _ in 0..3 {
+        let reply = script.insist(0, Request::Outcomes(Box::new(query.clone())));
+        let Ok(Reply::Outcomes(page)) = reply else { panic!("{reply:?}") };
+        if let [ending] = &page.endings[..] {
+            return assert_eq!(ending.id, recent.id);
+        }
+        query.after = Some(page.bookmark);
+    }
+    panic!("the feed never reached the newest outcome");
 }

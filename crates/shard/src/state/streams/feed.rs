@@ -31,6 +31,7 @@ enum Source {
         /// The last outcome that it holds, and an index that no checkpoint is after.
         last: OutcomeNumber,
         newest: LogIndex,
+        has_dropped: bool,
     },
 }
 
@@ -90,6 +91,7 @@ impl ShardState {
                 wanted: (0..self.saved.committees.len() as u32).map(Slot).map(wanted).collect(),
                 last: self.ended.archived(),
                 newest: self.saved.ledger.marks.as_ref().map_or(0, |it| it.entry.index),
+                has_dropped: self.forgotten_before() > 0,
             },
         };
         let (shard, bookmark) = (query.shard, Bookmark { number, ..head });
@@ -156,9 +158,9 @@ impl Page {
         let archived;
         let chosen = match &self.source {
             Source::Memory(chosen) => chosen,
-            Source::Archive { wanted, last, newest } => {
+            Source::Archive { wanted, last, newest, has_dropped } => {
                 let passed = &mut reply.bookmark.number;
-                let run = cache.runs.find(*passed + 1, *newest, archive)?;
+                let run = cache.runs.find(*passed + 1, *newest, *has_dropped, archive)?;
                 let kept_after = run.map_or(*last, |run| run.first() - 1);
                 if kept_after > *passed {
                     *passed = kept_after;

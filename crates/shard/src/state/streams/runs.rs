@@ -69,11 +69,12 @@ fn next(
 
 impl Runs {
     /// The run that holds `number`, or if the retention has taken that, the oldest; if any is left.
-    /// No checkpoint is after `newest`.
+    /// No checkpoint is after `newest`, and `has_dropped` says whether any is past the retention.
     pub fn find(
         &mut self,
         number: OutcomeNumber,
         newest: LogIndex,
+        has_dropped: bool,
         archive: &impl ArchiveReader,
     ) -> Result<Option<&Run>, Failure> {
         let holds = |run: &Run| run.place_of(number).is_some();
@@ -84,7 +85,7 @@ impl Runs {
                 let following = before.map(|run| next(archive, run.index, |_| true)).transpose()?;
                 match following.flatten().filter(holds) {
                     Some(run) => run,
-                    None => match search(number, newest, archive)? {
+                    None => match search(number, newest, has_dropped, archive)? {
                         Some(run) => run,
                         None => return Ok(None),
                     },
@@ -105,13 +106,15 @@ impl Runs {
 fn search(
     number: OutcomeNumber,
     newest: LogIndex,
+    has_dropped: bool,
     archive: &impl ArchiveReader,
 ) -> Result<Option<Run>, Failure> {
     let holds = |run: &Run| run.place_of(number).is_some();
     let mut below = match next(archive, 0, |_| true)? {
         Some(oldest) if holds(&oldest) => return Ok(Some(oldest)),
         Some(oldest) if oldest.first() < number => oldest.index,
-        oldest if !archive.is_whole() => return Ok(oldest),
+        // An open decision keeps the log whole, long after the first runs have gone.
+        oldest if has_dropped || !archive.is_whole() => return Ok(oldest),
         _ => newest,
     };
     let mut above = newest;
