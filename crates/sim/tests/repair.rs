@@ -472,3 +472,23 @@ fn two_plain_restarts_do_not_stall_a_shard_for_a_whole_refill() {
     assert!(wait < 3000, "the shard stalled for {wait} ms");
     assert_eq!(script.world.metrics(shard[4]).unwrap().unsure, 1, "the refill is still under way");
 }
+
+/// The same entry rots only after its node has started, and then makes that node's log the longest.
+#[test]
+fn a_leader_gives_up_a_damaged_entry_that_it_alone_has_logged() {
+    let mut aged = Aged::new(1);
+    let leader = aged.script.replicas(0)[0];
+    let (open, _) = aged.script.decision(leader);
+    let Request::Open(signed) = open.clone() else { panic!() };
+    let others = aged.script.others(&[leader]);
+    aged.script.cut_power(&others);
+    aged.script.world.call(leader, open).unwrap_err();
+    aged.script.cut_power(&[leader]);
+    aged.script.start(&[leader]);
+    aged.spoil(leader, "log", &signed.signature.0);
+    aged.script.start(&others);
+    aged.script.world.sleep(20_000);
+    aged.decide();
+    assert_eq!((aged.damaged(), aged.copies_aside()), ([0; 5], vec![leader]));
+    aged.assert_all_reads();
+}

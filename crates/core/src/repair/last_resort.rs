@@ -1,7 +1,7 @@
 //! What a node does when no peer supplies what it wants.
 //!
 //! A checkpoint or an archived record is computed again from the log. An entry is simply asked for
-//! again and again, unless a replica cannot start without it. Only then is anything given up, only
+//! again and again, unless a replica cannot start or lead without it. Only then is anything given up, only
 //! on the other holders' word, and only after the store has been set aside.
 
 use super::errand::Verdict;
@@ -9,7 +9,7 @@ use super::{Place, Repairs};
 use crate::Stop;
 use crate::host::Host;
 use crate::router::Shards;
-use crate::shard::{Group, Replay};
+use crate::shard::{Group, Replay, Shard};
 use crate::stop::unless_damaged;
 use quorate_store::{Run, Supply, Want};
 
@@ -52,6 +52,14 @@ impl Repairs {
                 tracing::warn!(shard = group.shard, "replaying the log to repair a file");
                 self.replays.insert(group, (want, replay));
             }
+            return Ok(());
+        }
+        // A leader that can neither apply an entry nor send it would hold its shard up for ever.
+        let is_stuck =
+            |it: &Shard| it.group() == group && it.leads() && want.entries().start > it.applied();
+        if is_gone && shards.get(&group.shard).is_some_and(is_stuck) {
+            shards.remove(&group.shard).expect("it was just found").close(host)?;
+            self.open_later(group);
             return Ok(());
         }
         // A stalled ledger may name holders that have long been replaced.
