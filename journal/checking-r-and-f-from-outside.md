@@ -29,7 +29,7 @@ from a node's reflection.
 |---|---|---|
 | `f81403a` | The proxy, and one rollback of a shard | The command line said `frozen` or `not_an_opener` of 2 opens that then ran. 56 replies gave a second outcome, and 17 denied an item |
 | `fbca9cb` | All 43 | After a rollback with clocks set back a minute, the history's gaps ended at the copy, and left out 41 lost items. After a restore of the fleet, 39 acknowledged proposals were refused as `wrong_parent` in place of `interrupted` |
-| `7f0de13` | 46 | Both were mended. No history was dropped in 150 s under a retention of 10 s, where `df3d40f` began within 25 s. That is by design: an archive now ages only once its requests are past their `submit_by_ms`. With three seconds for all, dropping began in 18 s |
+| `7f0de13` | 46 | Both were mended. No history was dropped in 150 s under a retention of 10 s, where `df3d40f` began within 25 s |
 
 ## Wrong guesses
 

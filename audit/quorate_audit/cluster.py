@@ -32,8 +32,6 @@ class Shape:
     replicas: int = 5
     heal_after_s: int = 60
     tls: bool = False
-    short_windows: bool = False
-    """Whether every request must be submitted within seconds, so that none delays a retention."""
     clocks: bool = False
     """Whether nodes run under libfaketime, so that their clocks can be set."""
 

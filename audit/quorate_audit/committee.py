@@ -37,13 +37,11 @@ class Pending:
 
 
 class Committee:
-    def __init__(
-        self, network: str, name: str, client: Client, rng: Random, short_windows: bool
-    ) -> None:
+    def __init__(self, network: str, name: str, client: Client, rng: Random) -> None:
         self.name = name
         self._client = client
         self._rng = rng
-        self._keys = Keyring(rng, short_windows)
+        self._keys = Keyring(rng)
         self.live = configs.genesis(network, name, self._keys, rng)
         self._genesis = self.live
         self._generation = 0

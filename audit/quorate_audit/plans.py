@@ -39,7 +39,7 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         rollbacks.roll_back_shard_and_clocks,
         rollbacks.roll_back_shard,
     ],
-    Shape("clocks", nodes=5, clocks=True, short_windows=True): [
+    Shape("clocks", nodes=5, clocks=True): [
         clocks.wrong_minority_clocks,
         clocks.wrong_majority_clocks,
         clocks.shorten_retention,

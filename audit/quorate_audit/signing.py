@@ -20,7 +20,7 @@ from .wire import Json
 LONG_LIFE_MS = 3_600_000
 """Outlasts a run, so that a request can still be retried at its end."""
 SHORT_WINDOW_MS = 3000
-"""The retention of an archive starts once all its requests are past their `submit_by_ms`."""
+"""Half the requests are too late within this, and the others never during a run."""
 P256_SHARE = 0.25
 _ECDSA = ec.ECDSA(SHA256())
 
@@ -28,8 +28,7 @@ _ECDSA = ec.ECDSA(SHA256())
 class Keyring:
     """Every key that the check ever made, so that removed members can go on signing."""
 
-    def __init__(self, rng: Random, short_windows: bool = False) -> None:
-        self._windows_ms = [SHORT_WINDOW_MS] if short_windows else [SHORT_WINDOW_MS, LONG_LIFE_MS]
+    def __init__(self, rng: Random) -> None:
         self._rng = rng
         self._secrets: dict[str, Ed25519PrivateKey | ec.EllipticCurvePrivateKey] = {}
 
@@ -90,7 +89,7 @@ class Keyring:
 
     def _terms(self, generation: int, life_ms: int) -> Json:
         now_ms = time.time_ns() // 1_000_000
-        window_ms = min(life_ms, self._rng.choice(self._windows_ms))
+        window_ms = min(life_ms, self._rng.choice([SHORT_WINDOW_MS, LONG_LIFE_MS]))
         nonce = self._rng.randbytes(16).hex()
         return {
             "generation": generation,

@@ -78,9 +78,7 @@ async def run(
         )
         cleanup.push_async_callback(client.close)
         names = _spread_names(committees, trust.shards)
-        members = [
-            Committee(trust.network, name, client, rng(name), shape.short_windows) for name in names
-        ]
+        members = [Committee(trust.network, name, client, rng(name)) for name in names]
         load = Load(members, trust.shards, client, rng("load"))
         with suppress(Stuck):
             await _play(Stage(cluster, network, client, load, recorder, rng("faults")), plan)
