@@ -184,3 +184,14 @@ tests:
         eval_time: 70m
         exp_samples:
           - { labels: '{alertname="QuorateRefillStalled"}', value: 1 }
+
+  - name: a limit is nearly used up
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x10 }
+      - { series: 'quorate_limit_used_ratio{instance="a",limit="open_per_member of bob"}', values: 0.9x10 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="QuorateLimitNear"}', value: 1 }

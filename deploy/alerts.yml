@@ -102,6 +102,13 @@ groups:
         annotations:
           summary: "Leaders keep changing on {{ $labels.instance }}. Look for a slow disk or network."
 
+      - alert: QuorateLimitNear
+        expr: max by (limit) (quorate_limit_used_ratio) >= 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The limit {{ $labels.limit }} is nearly used up."
+
       - alert: QuorateSheddingLoad
         expr: rate(quorate_api_shed_total[5m]) > 0
         for: 5m

@@ -66,5 +66,5 @@ These are from a shared 32-core machine at a load near 50, with three nodes and 
 | The first start | 1.2 |
 
 At 12,500 decisions a second, the p99 of a vote was 51 ms in a run without a backup and 52 ms in one with two. One earlier pair showed 57 and 233 ms.
-Four more runs, two of them writing to memory, stayed within the range of those without a backup, so we took that pair for noise and added no throttle.
+Four more runs at 2,500 a second, two of them writing to memory, were no slower than the runs without a backup beside them, so we took that pair for noise and added no throttle.
 The receiver syncs every 8 MiB, so that a node on the same disk never waits behind a whole file.

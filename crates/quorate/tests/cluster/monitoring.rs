@@ -64,12 +64,19 @@ impl Drop for Prometheus {
 #[test]
 fn prometheus_scrapes_a_fleet_behind_tls_fills_the_dashboard_and_alerts() {
     let dir = tempfile::tempdir().unwrap();
-    fs::write(dir.path().join("fleet.toml"), fleet_file("replicas = 3\nshards = 2", 3)).unwrap();
+    let head = "replicas = 3\nshards = 2\nlimits = { open_per_member = 5 }";
+    fs::write(dir.path().join("fleet.toml"), fleet_file(head, 3)).unwrap();
     run(BINARY, &["cluster", "found", "fleet.toml", "--out", "net"], dir.path());
     let machine = dir.path().join("net/machines/127.0.0.1");
     let network = Network::of(LocalCluster::open(BINARY.as_ref(), &machine).unwrap(), dir);
     network.heal();
     let (prometheus, mut committees) = (Prometheus::start(&network), network.found_committees());
+
+    let quorate = |line: &str| network.quorate(&format!("{line} --cluster net/cluster.toml --yes"));
+    quorate("key generate busy.key");
+    quorate("committee found busy busy.pub --threshold 1 --key busy.key");
+    (0..5).for_each(|_| drop(quorate("decision open busy pay --key busy.key")));
+    prometheus.wait_for_alerts(&["LimitNear"]);
 
     let dashboard: Value = serde_json::from_str(DASHBOARD).unwrap();
     let panels = dashboard["panels"].as_array().unwrap();
@@ -77,8 +84,8 @@ fn prometheus_scrapes_a_fleet_behind_tls_fills_the_dashboard_and_alerts() {
     let queries = queries.map(|it| it["expr"].as_str().unwrap().replace("$__rate_interval", "1m"));
     // A node has `quorate_unready` only while it is not ready.
     let metrics = Regex::new(r"quorate_\w+").unwrap();
-    let metrics = metrics.find_iter(ALERTS).map(|it| it.as_str().to_owned());
-    for query in queries.chain(metrics.filter(|name| name != "quorate_unready")) {
+    let metrics = metrics.find_iter(ALERTS).map(|it| format!("last_over_time({}[1h])", it.as_str()));
+    for query in queries.chain(metrics.filter(|name| !name.contains("quorate_unready"))) {
         until(&query, || {
             prometheus.has_data(&query) || {
                 network.work(&mut committees[..1]);
