@@ -53,7 +53,12 @@ fn the_example_alerts_name_only_metrics_that_exist() {
     let alerts = include_str!("../../../../deploy/alerts.yml");
     let rules = alerts.lines().filter(|line| !line.contains("summary:"));
     let words = rules.flat_map(|line| line.split(|c: char| !c.is_ascii_alphanumeric() && c != '_'));
-    for name in words.filter(|word| word.starts_with("quorate_")) {
+    // These need TLS, a refusal and a limit in use. The test with a real Prometheus looks for all.
+    let occasional =
+        ["certificate_expiry_timestamp_seconds", "api_failures_total", "limit_used_ratio"];
+    for name in words
+        .filter(|word| word.strip_prefix("quorate_").is_some_and(|it| !occasional.contains(&it)))
+    {
         assert!(metrics.contains(&format!("# TYPE {name} ")), "{name} is not in:\n{metrics}");
     }
 }

@@ -84,7 +84,8 @@ fn prometheus_scrapes_a_fleet_behind_tls_fills_the_dashboard_and_alerts() {
     let queries = queries.map(|it| it["expr"].as_str().unwrap().replace("$__rate_interval", "1m"));
     // A node has `quorate_unready` only while it is not ready.
     let metrics = Regex::new(r"quorate_\w+").unwrap();
-    let metrics = metrics.find_iter(ALERTS).map(|it| format!("last_over_time({}[1h])", it.as_str()));
+    let metrics =
+        metrics.find_iter(ALERTS).map(|it| format!("last_over_time({}[1h])", it.as_str()));
     for query in queries.chain(metrics.filter(|name| !name.contains("quorate_unready"))) {
         until(&query, || {
             prometheus.has_data(&query) || {

@@ -16,23 +16,23 @@ impl Network {
     }
 }
 
-/// A running `quorate signer`, which approves all that the committee `auto` opens.
-struct Signer(Child);
+/// A command that runs until it is dropped.
+struct Daemon(Child);
 
-impl Signer {
-    fn start(network: &Network) -> Self {
-        let signer = Command::new(BINARY)
-            .args(["signer", "--key", "auto.key", "--", "echo", "approve"])
+impl Daemon {
+    fn start(network: &Network, args: &[&str]) -> Self {
+        let child = Command::new(BINARY)
+            .args(args)
             .envs([("QUORATE_HOME", "home"), ("QUORATE_CLUSTER", "copy/cluster.toml")])
             .current_dir(network.dir.path())
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .spawn();
-        Self(signer.unwrap())
+        Self(child.unwrap())
     }
 }
 
-impl Drop for Signer {
+impl Drop for Daemon {
     fn drop(&mut self) {
         self.0.kill().and_then(|()| self.0.wait()).unwrap();
     }
@@ -57,14 +57,20 @@ fn the_token_and_the_authority_are_replaced_under_load_and_no_request_fails() {
         |line: &str| network.quorate(&format!("{line} --cluster copy/cluster.toml --yes"));
     quorate("key generate auto.key");
     quorate("committee found auto auto.pub --threshold 1 --key auto.key");
-    let _signer = Signer::start(&network);
-    let assert_signer_votes = || {
+    let daemons = [
+        Daemon::start(&network, &["signer", "--key", "auto.key", "--", "echo", "approve"]),
+        Daemon::start(
+            &network,
+            &["executor", "--state", "state", "--committee", "auto", "--", "tee", "-a", "done"],
+        ),
+    ];
+    let assert_carried_out = || {
         let opened = quorate("decision open auto pay --key auto.key --json");
         let id = serde_json::from_str::<serde_json::Value>(&opened).unwrap()["id"].take();
-        let show = format!("decision show auto {}", id.as_str().unwrap());
-        until("the signer approves", || quorate(&show).contains("approved"));
+        let done = || fs::read_to_string(root.join("done")).unwrap_or_default();
+        until("it is approved and executed", || done().contains(id.as_str().unwrap()));
     };
-    assert_signer_votes();
+    assert_carried_out();
 
     // Clients read the same files as the node, and present the first token.
     let put = |name: &str, from: &[&str]| {
@@ -81,8 +87,11 @@ fn the_token_and_the_authority_are_replaced_under_load_and_no_request_fails() {
         network.work_during(&mut committees, || {
             step.iter().for_each(|(name, from)| put(name, from));
             network.reload("reloaded the tokens");
+            daemons
+                .iter()
+                .for_each(|it| drop(run("kill", &["-HUP", &it.0.id().to_string()], &root)));
         });
-        assert_signer_votes();
+        assert_carried_out();
     }
 
     let mut stale = ClusterFile::load(network.cluster.cluster_file()).unwrap();
@@ -98,11 +107,11 @@ fn the_token_and_the_authority_are_replaced_under_load_and_no_request_fails() {
     network.work(&mut committees);
     assert_eq!(network.cluster.pid(0), pid);
 
-    // The signer's next connection needs the new authority.
+    // The daemons' next connections need the new authority.
     put("server.key", &["new"]);
     network.kill([0]);
     network.heal();
-    assert_signer_votes();
+    assert_carried_out();
 }
 
 #[test]
