@@ -6,7 +6,7 @@ use crate::keys::OperatorKey;
 use anyhow::{Context, Result};
 use quorate_crypto::{Algorithm, Hash};
 use quorate_observer::digest;
-use quorate_protocol::{Config, Endorsement, Epoch, Link, Member, Name};
+use quorate_protocol::{Config, Endorsement, Epoch, Link, Member, Name, Safeguards};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{sync::Arc, thread};
 
@@ -83,7 +83,7 @@ impl Layout {
         }
     }
 
-    /// Every epoch deals weights and roles anew. The first seat can always vote and open.
+    /// Every epoch deals weights, roles and its time lock anew. The first seat can always vote and open.
     pub fn config(&self, committee: u32, epoch: u64, members: &[Operator], rule: Rule) -> Config {
         let workload = &self.workload;
         let mut rng = workload.rng(&format!("roles/{committee}/{epoch}"));
@@ -101,6 +101,10 @@ impl Layout {
         config.threshold = rule.threshold(total);
         let raised = workload.rotation_threshold.map_or(0, |rule| rule.threshold(total));
         config.rotation_threshold = config.least_rotation_threshold().max(raised);
+        let rotation_delay_ms = workload.rotation_delay_ms.draw(&mut rng).into();
+        let veto_threshold = config.default_veto_threshold();
+        let safeguards = Safeguards { rotation_delay_ms, veto_threshold, recovery: None };
+        config.safeguards = (rotation_delay_ms > 0).then_some(safeguards);
         config
     }
 

@@ -160,6 +160,8 @@ pub enum Count {
     Generations,
     ReadBack,
     Proofs,
+    /// Proposals that were. They also count as rejected.
+    Vetoed,
     /// Outcomes that the executor got from the feed.
     Collected,
     NoticesMissed,

@@ -80,6 +80,10 @@ pub struct Workload {
     pub(crate) rotation_fail_share: f64,
     #[serde(default)]
     pub(crate) freeze_share: f64,
+    #[serde(default = "band::<0, 0>")]
+    pub(crate) rotation_delay_ms: Bands,
+    #[serde(default)]
+    pub(crate) veto_share: f64,
     #[serde(default = "one")]
     pub(crate) rotation_swap: u32,
     #[serde(default = "one")]
@@ -170,10 +174,11 @@ impl Workload {
     }
 
     /// How long after its open a decision may still have something due: a duplicate of a slow vote,
-    /// or its expiry.
+    /// or its expiry. A proposal may then wait out a time lock.
     pub(crate) fn longest_life(&self) -> Micros {
         let millis = (2 * u64::from(self.vote_delay_ms.most())).max(self.ttl_ms.into());
-        millis * u64::from(self.pace.most()) * MILLISECOND
+        (millis * u64::from(self.pace.most()) + u64::from(self.rotation_delay_ms.most()))
+            * MILLISECOND
     }
 
     pub(crate) fn check(&self) -> Result<()> {
@@ -213,6 +218,7 @@ impl Workload {
             ("withdraw_share", self.withdraw_share),
             ("list_share", self.list_share),
             ("freeze_share", self.freeze_share),
+            ("veto_share", self.veto_share),
             ("absent_share", self.absent_share),
             ("reject_share", self.reject_share),
             ("late_share", self.late_share),

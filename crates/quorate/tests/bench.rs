@@ -100,6 +100,22 @@ fn each_pile_up_has_one_winner() {
 }
 
 #[test]
+fn time_locks_wait_and_vetoes_stop_them_across_a_failover() {
+    alone(|dir| {
+        let report = clean(
+            dir,
+            "@locks.toml --nodes 3 --replicas 3 --duration 6 --fault-at 2:kill-leader,3:heal",
+        );
+        for figure in ["/proposals/executed", "/counts/vetoed"] {
+            assert!(
+                report.pointer(figure).and_then(Value::as_u64) > Some(0),
+                "no {figure} in {report}"
+            );
+        }
+    });
+}
+
+#[test]
 fn random_faults_cost_only_time() {
     alone(|dir| {
         let report = clean(dir, "@smoke.toml --nodes 5 --duration 26 --faults all --fault-seed 1");

@@ -42,6 +42,7 @@ class _Follower:
     stream: Stream
     cursor: Cursor
     memory: Memory
+    restarts: int = 0
 
     def ask(self) -> _Answer:
         try:
@@ -71,6 +72,7 @@ class _Follower:
         for id in found.lost:
             del memory.items[id]
         memory.epochs.update(found.epochs)
+        self.restarts += found.cursor.generation != self.cursor.generation
         memory.gaps, memory.surveyed, self.cursor = found.gaps, True, found.cursor
         memory.advance(found.since_ms)
         if found.missed:
@@ -113,6 +115,11 @@ class Watch:
             self._topic.key,
             memories=tuple(follower.memory.copy() for follower in self._followers),
         )
+
+    @property
+    def restarts(self) -> int:
+        """Restarts of most of a shard that it has passed. A rollback at one may go unnoticed."""
+        return sum(follower.restarts for follower in self._followers)
 
     def __iter__(self) -> Watch:
         return self

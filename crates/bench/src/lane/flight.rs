@@ -333,6 +333,10 @@ impl Lane<'_> {
         }
         let mut wait_is_over = true;
         if let Some(slot) = task.slot() {
+            if matches!(done, Ok(Reply::Proposal(view)) if view.is_waiting()) {
+                // It will execute by itself, so a read waits for that as soon as nobody is left to vote.
+                self.items[slot].deadline = 0;
+            }
             wait_is_over = self.handle_news(task, slot, due, News::from(done));
             self.let_go(slot);
         }

@@ -324,6 +324,9 @@ impl Lane<'_> {
             Role::Decision { .. } => self.measures.end_decision(outcome, self.now - self.start),
             Role::Proposal { next, round, .. } => {
                 self.measures.rounds[round].add(outcome);
+                if outcome == Some(Outcome::Vetoed) {
+                    self.measures.count(Count::Vetoed, 1);
+                }
                 if outcome == Some(Outcome::Executed) {
                     self.probe(slot, &next);
                 }

@@ -3,10 +3,10 @@
 use super::committee::Seating;
 use super::item::{Draft, Item, Planned, Role, Slot};
 use super::{Lane, Task};
-use crate::Micros;
 use crate::draw::Rule;
 use crate::measures::{Ends, Kind};
 use crate::schedule::Round;
+use crate::{MILLISECOND, Micros};
 use quorate_protocol::{Choice, Config, EpochNumber, Proposal, Request, Signed};
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -94,7 +94,7 @@ impl Lane<'_> {
             ))
         });
         let added = next.members.iter().filter(|operator| !named.members.contains(operator));
-        let planned: Vec<_> = old
+        let mut planned: Vec<_> = old
             .chain(added.map(|&voter| (voter, Choice::Approve)))
             .map(|(voter, choice)| Planned {
                 due: self.after_delay(1),
@@ -107,6 +107,16 @@ impl Lane<'_> {
             let shard = named.epoch.committee().shard(self.plan.network.shards);
             // Nobody listens unless faults are on, and a missed hint costs nothing.
             _ = self.plan.rotations.try_send((shard, deciding_due(&planned, &named, next)));
+        }
+        // Vetoes come before the approval, during the wait and after it.
+        if let Some(safeguards) = &named.epoch.config().safeguards {
+            for (voter, _) in named.seats().filter(|(_, member)| member.weight > 0) {
+                if self.chance(self.plan.layout.workload.veto_share) {
+                    let later = self.rng.random_range(0..=safeguards.rotation_delay_ms * 3 / 2);
+                    let due = self.after_delay(1) + later * MILLISECOND;
+                    planned.push(Planned { due, voter, choice: Choice::Veto, even_if_late: true });
+                }
+            }
         }
         self.plan_votes(slot, planned);
     }

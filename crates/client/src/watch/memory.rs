@@ -82,7 +82,7 @@ impl Memory {
             self.items.retain(|_, it| !it.has_ended() || it.keep_until_ms >= page.time_ms);
             self.gaps.retain(|gap| gap.from_ms.max(gap.until_ms) >= page.time_ms);
         }
-        Progress { events, recovered, missing }
+        Progress { events, recovered, missing, restarted: false }
     }
 
     /// `event` happened no later than `now_ms`.

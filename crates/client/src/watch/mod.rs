@@ -67,6 +67,9 @@ pub struct Progress {
     /// of their epochs and openings, since the history does not say when an item ended.
     pub recovered: bool,
     pub missing: Vec<Missing>,
+    /// Most of the shard has restarted. If its disks were rolled back too, which it cannot always
+    /// tell, outcomes may be gone that `missing` does not show.
+    pub restarted: bool,
 }
 
 /// What a watch could not recover.
@@ -104,7 +107,7 @@ impl Watch {
         &self.position
     }
 
-    /// Waits for events. Every outcome comes, whatever restarted meanwhile. Dropping the future
+    /// Waits for events. Every outcome that the shard holds comes, whatever restarted meanwhile. Dropping the future
     /// loses none.
     ///
     /// After `Unknown`, call it again. `PastRetention` and `Interrupted` say that some outcomes are
@@ -134,8 +137,10 @@ impl Watch {
             None => self.find().await?,
         };
         let Lane(_, start, memory) = &mut self.position.0[place];
-        *start = Start::After(finding.page.cursor);
-        let progress = Arc::make_mut(memory).take(finding);
+        let cursor = finding.page.cursor;
+        let before = std::mem::replace(start, Start::After(cursor));
+        let restarted = matches!(before, Start::After(old) if old.generation != cursor.generation);
+        let progress = Progress { restarted, ..Arc::make_mut(memory).take(finding) };
         self.poll(place);
         Ok(progress)
     }

@@ -92,6 +92,11 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
 }
 
 fn print(session: &Session, progress: &Progress) -> Result<()> {
+    if progress.restarted {
+        terminal::note(
+            "most of a shard has restarted; nothing is missing unless its disks were rolled back too",
+        );
+    }
     if progress.recovered && !progress.events.is_empty() {
         terminal::note("catching up from the history, since the events are no longer held");
     }

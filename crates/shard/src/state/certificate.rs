@@ -148,12 +148,12 @@ impl Evidence {
         self.search(decision.opened_at, archive, |entry| entry.open_of(decision, captured))
     }
 
-    pub fn proof_of(
+    pub fn signed_by_members(
         &mut self,
         decision: &Decision,
         captured: &Epoch,
         archive: &impl ArchiveReader,
-    ) -> Result<Proof, Failure> {
+    ) -> Result<Collected, Failure> {
         let open = self.open_of(decision, captured, archive)?;
         let (mut approvals, mut rejections, mut withdrawal) = (Vec::new(), Vec::new(), None);
         approvals.reserve_exact(captured.members().len().min(decision.approvals as usize));
@@ -168,10 +168,38 @@ impl Evidence {
                 Choice::Veto => {}
             }
         }
-        let Decision { opened_ms, outcome, .. } = *decision;
-        let receipt = archive
-            .receipt(&Certificate::receipt_message(&open.body, captured, opened_ms, outcome));
-        Ok(Proof { open, approvals, rejections, withdrawal, receipt })
+        Ok(Collected { open, approvals, rejections, withdrawal })
+    }
+}
+
+/// A proof but for its receipt, which costs more than the rest and needs no [`Evidence`].
+pub(super) struct Collected {
+    open: Signed<Open>,
+    approvals: Vec<Endorsement>,
+    rejections: Vec<Endorsement>,
+    withdrawal: Option<Endorsement>,
+}
+
+impl Collected {
+    pub fn bytes(&self) -> usize {
+        let votes = self.approvals.len() + self.rejections.len();
+        self.open.body.payload.0.len() + votes * size_of::<Endorsement>()
+    }
+
+    pub fn with_receipt(
+        self,
+        decision: &Decision,
+        captured: &Epoch,
+        archive: &impl ArchiveReader,
+    ) -> Proof {
+        let Self { open, approvals, rejections, withdrawal } = self;
+        let message = Certificate::receipt_message(
+            &open.body,
+            captured,
+            decision.opened_ms,
+            decision.outcome,
+        );
+        Proof { open, approvals, rejections, withdrawal, receipt: archive.receipt(&message) }
     }
 }
 
@@ -181,8 +209,9 @@ impl Decision {
         captured: &Arc<Epoch>,
         archive: &impl ArchiveReader,
     ) -> Result<Certificate, Failure> {
-        let Proof { open, approvals, rejections, withdrawal, receipt } =
-            Evidence::default().proof_of(self, captured, archive)?;
+        let Proof { open, approvals, rejections, withdrawal, receipt } = Evidence::default()
+            .signed_by_members(self, captured, archive)?
+            .with_receipt(self, captured, archive);
         let (epoch, opened_ms, outcome) = (captured.clone(), self.opened_ms, self.outcome);
         Ok(Certificate {
             open,

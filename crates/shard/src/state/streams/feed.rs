@@ -6,8 +6,8 @@ use crate::state::stored::Row;
 use crate::state::{Answering, ArchiveReader, LogIndex, OutcomeNumber, ShardState, Slot};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes};
-use quorate_protocol::{Answer, Endorsement, Epoch, Failure, Name, Prefixes, Refusal, Reply};
-use std::sync::Arc;
+use quorate_protocol::{Answer, Epoch, Failure, Name, Prefixes, Refusal, Reply};
+use std::sync::{Arc, MutexGuard};
 
 /// A few milliseconds of a reader's time, so that one who catches up does not hold up the inboxes.
 const PAGE_ENDINGS: usize = 256;
@@ -153,7 +153,7 @@ impl Page {
         }
     }
 
-    pub fn finish(&self, cache: &mut Cache, archive: &impl ArchiveReader) -> Answer {
+    pub fn finish(&self, mut cache: MutexGuard<'_, Cache>, archive: &impl ArchiveReader) -> Answer {
         let mut reply = self.reply.clone();
         let archived;
         let chosen = match &self.source {
@@ -176,25 +176,28 @@ impl Page {
                 &archived
             }
         };
-        let mut bytes = 0;
+        let (mut collected, mut bytes) = (Vec::new(), 0);
         for each in chosen {
             if bytes > PAGE_BYTES {
                 reply.bookmark.number = each.number - 1;
                 break;
             }
-            let mut ending = each.ending();
+            let mut found = None;
             if self.proofs {
                 let captured = cache.epoch(&each.epoch, each.decision.epoch, archive)?;
-                ending.proof = match cache.evidence.proof_of(&each.decision, &captured, archive) {
+                found = match cache.evidence.signed_by_members(&each.decision, &captured, archive) {
                     Err(Failure::Refused(Refusal::PastRetention | Refusal::Interrupted)) => None,
-                    proof => Some(proof?),
+                    signed => Some((signed?, captured)),
                 };
             }
-            bytes += ending.proof.as_ref().map_or(0, |it| {
-                let votes = it.approvals.len() + it.rejections.len();
-                it.open.body.payload.0.len() + votes * size_of::<Endorsement>()
-            });
-            reply.endings.push(ending);
+            bytes += found.as_ref().map_or(0, |(signed, _)| signed.bytes());
+            collected.push((each, found));
+        }
+        drop(cache);
+        for (each, found) in collected {
+            let proof = found
+                .map(|(signed, captured)| signed.with_receipt(&each.decision, &captured, archive));
+            reply.endings.push(Ending { proof, ..each.ending() });
         }
         Ok(Reply::Outcomes(Box::new(reply)))
     }

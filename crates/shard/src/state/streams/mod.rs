@@ -77,10 +77,10 @@ impl Unfinished {
     }
 
     pub fn finish(&self, archive: &impl ArchiveReader) -> Answer {
-        let cache = &mut self.cache.lock().expect("no holder of this lock panics");
+        let mut cache = self.cache.lock().expect("no holder of this lock panics");
         match &self.page {
             Page::Feed(page) => page.finish(cache, archive),
-            Page::Inbox(page) => page.finish(cache, archive),
+            Page::Inbox(page) => page.finish(&mut cache, archive),
         }
     }
 }
