@@ -22,6 +22,10 @@ const GUESS_EVERY_MS: u64 = 25;
 /// than an election, because a read of the witnesses costs a message to every node.
 const FALLBACK_AFTER_MS: u64 = 900;
 
+/// How long a shard may have no leader in reach before the reads that wait for its news are told so.
+/// This node may be cut off, and silence looks like no news to their clients.
+const GIVE_UP_WAITS_MS: u64 = 200;
+
 /// Few enough to stay in the CPU's cache, and for names that were made to collide to cost little.
 const MAX_REMEMBERED_NAMES: usize = 1792;
 
@@ -225,7 +229,11 @@ impl Router {
                 .map(|local| local.hindrance())
                 .or_else(|| way.why.clone())
                 .unwrap_or(Unknown::NoLeader { shard });
-            for late in way.waiting.extract_if(.., |routed| now >= routed.pending.caller.until) {
+            let is_silent = way.silent_since.is_some_and(|since| now >= since + GIVE_UP_WAITS_MS);
+            let is_late = |Routed { pending, .. }: &mut Routed| {
+                now >= pending.caller.until || is_silent && pending.request.wait_ms() > 0
+            };
+            for late in way.waiting.extract_if(.., is_late) {
                 host.reply(late.pending.caller, Err(why.clone().into()));
             }
             self.waiting -= before - way.waiting.len();

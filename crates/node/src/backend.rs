@@ -38,6 +38,7 @@ pub struct Report {
     pub reload_failed: bool,
     pub certificate_expiry: Option<i64>,
     pub clients_away: bool,
+    pub peers_away: bool,
     /// Zero unless it beats.
     pub period: Duration,
     pub steps: u64,

@@ -16,7 +16,7 @@ use quorate_core::{Settings, Tuning};
 use quorate_crypto::{BulkVerifier, PublicKey};
 use quorate_keys::{no_passphrase, read_secret_key};
 use quorate_protocol::fleet::{self, Charter};
-use quorate_server::Server;
+use quorate_server::{Crew, Server};
 use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 use std::collections::BTreeSet;
@@ -146,7 +146,9 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
     };
     let server = Server::new(listen(&client_address).await?, options, node.clone())?;
     let (crew, cores) = (server.crew(), std::thread::available_parallelism()?);
-    crew.set_threads(config.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS)));
+    let peer_crew = Crew::on_this_runtime();
+    let threads = config.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS));
+    [&crew, &peer_crew].into_iter().for_each(|crew| crew.set_threads(threads));
     let mut others: BTreeSet<_> = known.borrow().admitted.peers.ids().collect();
     others.extend(contacts.iter().map(|contact| contact.id));
     others.retain(|other| *other != id && !known.borrow().admitted.is_out(*other));
@@ -159,8 +161,15 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
         seed: rand::random(),
         tuning: Tuning { state_bytes: budget.for_states(), ..tuning(config, args)? },
     };
-    let peers =
-        transport::Settings { id, key, network, contacts, dial: config.dial.clone(), known };
+    let peers = transport::Settings {
+        id,
+        key,
+        network,
+        contacts,
+        dial: config.dial.clone(),
+        known,
+        crew: peer_crew.clone(),
+    };
     let listener = listen(&peer_address).await?;
     let transport = Transport::start(peers, listener, node.clone(), node.traffic.clone())?;
     let (path, credentials) = (args.config.clone(), server.credentials());
@@ -176,8 +185,10 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
         disk,
         transport,
         crew,
+        peer_crew,
         alarm: Alarm::new()?,
         clock: Clock::start(),
+        read_for_us: 0,
     })
 }
 

@@ -22,14 +22,20 @@ use tracing::{info, warn};
 /// `/readyz` and `/metrics` are refreshed on this beat.
 const REPORT_EVERY_MS: u64 = 100;
 
+const COLLECT_EVERY_MS: u64 = 2000;
+
 pub struct EventLoop {
     pub node: Arc<Node>,
     pub settings: Settings,
     pub disk: Arc<dyn Disk>,
     pub transport: Transport<Node>,
+    /// The clients'.
     pub crew: Crew,
+    pub peer_crew: Crew,
     pub alarm: Alarm,
     pub clock: Clock,
+    /// The last seal for which clients have had a turn.
+    pub read_for_us: u64,
 }
 
 pub struct Clock(Instant);
@@ -96,7 +102,17 @@ impl EventLoop {
         }
         let (mut inputs, mut next_report_ms) = (Vec::new(), 0);
         loop {
-            let now = self.read_clients_before_seal(core.next_seal_us()).await;
+            let mut now = self.clock.now();
+            if let Some(lag) =
+                self.next_turn_us(&core).and_then(|at| now.monotonic_us().checked_sub(at))
+            {
+                self.read_for_us = core.next_seal_us().unwrap_or(0);
+                self.crew.waits().record("lag", Duration::from_micros(lag));
+                if self.crew.give_turn() {
+                    yield_now().await;
+                    now = self.clock.now();
+                }
+            }
             let woke = Instant::now();
             self.node.inbox.take(&mut inputs);
             if inputs.drain(..).try_for_each(|input| feed(&mut core, now, input)).is_break() {
@@ -115,21 +131,17 @@ impl EventLoop {
                 }
                 self.crew.give_turn();
             }
-            self.wait(core.next_deadline_us()).await;
+            let turn_us = self.next_turn_us(&core).unwrap_or(u64::MAX);
+            self.wait(core.next_deadline_us().min(turn_us)).await;
         }
     }
 
-    /// Returns the time for the step. If that will seal a batch, clients have had their turn first.
-    async fn read_clients_before_seal(&self, next_seal_us: Option<u64>) -> Now {
-        let now = self.clock.now();
-        let Some(lag) = next_seal_us.and_then(|at| now.monotonic_us().checked_sub(at)) else {
-            return now;
-        };
-        self.crew.waits().record("lag", Duration::from_micros(lag));
-        if self.crew.give_turn() {
-            yield_now().await;
-        }
-        self.clock.now()
+    /// When clients get their turn for the next seal, unless they have had it: so long before the
+    /// seal that their requests will just be ready for it.
+    fn next_turn_us(&self, core: &Core) -> Option<u64> {
+        let seal_us = core.next_seal_us().filter(|at| *at != self.read_for_us)?;
+        let lead_us = (self.crew.turn_time().as_micros() as u64).min(core.period_us()? * 3 / 4);
+        Some(seal_us.saturating_sub(lead_us))
     }
 
     /// Always lets the sockets run, even if more is due at once.
@@ -158,8 +170,17 @@ impl EventLoop {
             }
             report.replica = Some(Sample::new(metrics, Moment::now(), last));
             *next_report_ms = (now.monotonic_ms + 1).next_multiple_of(REPORT_EVERY_MS);
+            // The allocator gives memory back only as it is used, which a quiet node hardly does.
+            if core.period_us().is_none() && next_report_ms.is_multiple_of(COLLECT_EVERY_MS) {
+                mimalloc::collect(false);
+            }
             self.crew.review();
-            report.clients_away = self.crew.is_away();
+            // Each hop of a commit would change threads, so peers leave last.
+            if self.crew.is_away() || self.peer_crew.is_away() {
+                self.peer_crew.review();
+            }
+            (report.clients_away, report.peers_away) =
+                (self.crew.is_away(), self.peer_crew.is_away());
         }
     }
 

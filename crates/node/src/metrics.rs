@@ -27,6 +27,8 @@ pub fn collect(
         core_busy_seconds_total = report.busy_seconds, "Time that the core thread spent working.";
         batch_period_seconds = report.period.as_secs_f64(), "The time between batches, or 0 if requests are sealed as they come.";
         clients_off_loop = u8::from(report.clients_away), "1 while the loop is so busy that other threads serve the clients.";
+        peers_off_loop = u8::from(report.peers_away), "1 while other threads serve the peers too.";
+        verifier_cached_bytes = verifier.cached_bytes(), "Memory of the tables in the verifier's cache.";
         verifier_cached_keys = verifier.cached_keys(), "Keys with tables in the verifier's cache.";
     };
     let why = Metric::new("quorate_unready", "1, with the reason, while /readyz fails.", 1.0);

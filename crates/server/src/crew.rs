@@ -1,12 +1,14 @@
-//! Who runs the clients' connections, and when.
+//! Who runs connections, and when. A node has one crew for its clients, and one for its peers.
 //!
 //! Handing work to another thread costs more than most requests do, so connections run *at home*:
-//! on the runtime's own thread, which in a node also orders requests. While that thread batches, it
-//! holds them, and gives them a turn when it can use what they read. Only when it is too busy do they
+//! on the runtime's own thread, which in a node also orders requests. Only when it is too busy do they
 //! go *away*, to the runtime's pool of threads, which exist only while they have work.
+//!
+//! While the node batches, it holds them, wherever they are, and gives them a *turn* when it can use
+//! what they read. So a socket is read once for many packets, and signatures are checked in full slices.
 
 use crate::Waits;
-use async_task::Runnable;
+use async_task::{Runnable, Task};
 use rustix::time::{ClockId, clock_gettime};
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -20,13 +22,21 @@ use tokio::task::coop::has_budget_remaining;
 /// After this long, a turn lets the rest of the thread's work go first.
 const STRETCH: Duration = Duration::from_millis(1);
 /// The share of a core above which connections leave home, and below which they return.
-const BUSY: f32 = 0.75;
+const BUSY: f32 = 0.8;
+/// What work costs at home, for each second that it costs away.
+const HOME_COST: f32 = 0.75;
 /// The weight of the latest review in the estimate of that share.
 const SMOOTHING: f32 = 0.3;
 /// Waiting tasks for each helper, above which another is called.
 const TASKS_PER_HELPER: usize = 2;
 
-/// Runs the tasks of a server's connections.
+/// The estimate of a turn's length grows by this after a longer turn, and shrinks by this after a
+/// shorter one. So it settles where one turn in seven is longer.
+const TURN_STEPS: [f32; 2] = [1.06, 0.99];
+const SHORTEST_TURN: Duration = Duration::from_micros(20);
+const LONGEST_TURN: Duration = Duration::from_millis(20);
+
+/// Runs the tasks of some connections.
 #[derive(Clone)]
 pub struct Crew(Arc<Shared>);
 
@@ -43,8 +53,11 @@ struct State {
     is_held: bool,
     /// When the first of the tasks that wait for a turn became ready.
     held_since: Option<Instant>,
-    /// A turn lasts until no task is ready.
+    /// A turn lasts until no task is ready or running.
     has_turn: bool,
+    /// When the last turn began, and how long it has taken so far.
+    last_turn: Option<(Instant, Duration)>,
+    turn_time: Duration,
     is_away: bool,
     helpers: usize,
     most_helpers: usize,
@@ -56,7 +69,8 @@ struct State {
 }
 
 impl Crew {
-    pub(crate) fn new() -> Self {
+    /// Its home is the current runtime, once [`Self::run_at_home`] is spawned there.
+    pub fn on_this_runtime() -> Self {
         let crew = Self(Arc::new(Shared {
             runtime: Handle::current(),
             waits: Waits::default(),
@@ -71,23 +85,46 @@ impl Crew {
         self.lock().most_helpers = threads.get() - 1;
     }
 
-    /// While they are held, connections at home run only when they are given a turn.
+    /// While they are held, connections run only when they are given a turn.
     pub fn hold(&self, is_held: bool) {
         let mut state = self.lock();
         state.is_held = is_held;
         state.held_since.take_if(|_| !is_held);
-        state.call_home();
+        self.call(state);
     }
 
-    /// Returns whether any task waits for it. They run once the caller yields.
+    /// Returns whether any task waits for it. Those at home run once the caller yields.
     pub fn give_turn(&self) -> bool {
-        let mut state = self.lock();
-        state.has_turn = !state.is_away && !state.ready.is_empty();
-        state.call_home();
-        if let Some(since) = state.held_since.take() {
-            self.0.waits.record("held", since.elapsed());
+        let (mut state, now) = (self.lock(), Instant::now());
+        if state.ready.is_empty() {
+            return false;
         }
-        state.has_turn
+        if let Some((_, took)) =
+            state.last_turn.replace((now, Duration::ZERO)).filter(|it| !it.1.is_zero())
+        {
+            let step = TURN_STEPS[usize::from(took <= state.turn_time)];
+            state.turn_time = state.turn_time.mul_f32(step).clamp(SHORTEST_TURN, LONGEST_TURN);
+        }
+        if let Some(since) = state.held_since.take() {
+            self.0.waits.record("held", now - since);
+        }
+        state.has_turn = true;
+        self.call(state);
+        true
+    }
+
+    /// How long most turns take to bring what they read to the backend.
+    pub fn turn_time(&self) -> Duration {
+        self.lock().turn_time
+    }
+
+    /// Requests that were read at `since` have had their signatures checked.
+    pub(crate) fn note_checked(&self, since: Instant) {
+        let now = Instant::now();
+        self.0.waits.record("verify", now - since);
+        if let Some((began, took)) = &mut self.lock().last_turn {
+            *took = (now - since.min(*began)).max(*took);
+        }
     }
 
     /// Sends the connections away, or calls them home. Call it on the home thread, ten times a second.
@@ -99,7 +136,8 @@ impl Crew {
         let helped = std::mem::take(&mut state.helped);
         if let Some((then, cpu_then)) = state.reviewed.replace((now, cpu)) {
             let span = (now - then).max(STRETCH);
-            let share = (cpu.saturating_sub(cpu_then) + helped).div_duration_f32(span);
+            let share =
+                (cpu.saturating_sub(cpu_then) + helped.mul_f32(HOME_COST)).div_duration_f32(span);
             state.load += SMOOTHING * (share - state.load);
         }
         let busy = std::env::var("QUORATE_X_BUSY").map_or(BUSY, |it| it.parse().unwrap());
@@ -122,39 +160,52 @@ impl Crew {
     }
 
     pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.start(task).detach();
+    }
+
+    /// The task ends when the result is dropped.
+    pub fn start<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
         let crew = self.clone();
         let (runnable, task) = async_task::spawn(task, move |runnable| {
             let mut state = crew.lock();
-            if state.is_held && !state.has_turn && !state.is_away {
+            if state.is_held && !state.has_turn {
                 state.held_since.get_or_insert_with(Instant::now);
             }
             state.ready.push_back(runnable);
             crew.call(state);
         });
-        task.detach();
         runnable.schedule();
+        task
     }
 
     fn call(&self, mut state: MutexGuard<'_, State>) {
-        if !state.is_away {
-            state.call_home();
-        } else if state.ready.len() > state.helpers * TASKS_PER_HELPER
-            && state.helpers < state.most_helpers
-        {
-            state.helpers += 1;
-            drop(state);
+        if !state.may_run() {
+            return;
+        } else if !state.is_away {
+            return state.home.take().into_iter().for_each(Waker::wake);
+        }
+        let wanted = state.ready.len().div_ceil(TASKS_PER_HELPER).min(state.most_helpers);
+        let missing = wanted.saturating_sub(state.helpers);
+        state.helpers += missing;
+        drop(state);
+        for _ in 0..missing {
             let crew = self.clone();
             self.0.runtime.spawn_blocking(move || crew.help());
         }
     }
 
     fn help(&self) {
-        let mut since = Instant::now();
+        let mut since = thread_cpu();
         let next = || {
-            let (mut state, now) = (self.lock(), Instant::now());
-            state.helped += now - std::mem::replace(&mut since, now);
-            let task = if state.is_away { state.ready.pop_front() } else { None };
+            let (now, mut state) = (thread_cpu(), self.lock());
+            state.helped += now.saturating_sub(std::mem::replace(&mut since, now));
+            let task =
+                (state.is_away && state.may_run()).then(|| state.ready.pop_front()).flatten();
             state.helpers -= usize::from(task.is_none());
+            state.has_turn &= state.helpers > 0 || !state.ready.is_empty();
             task
         };
         for task in std::iter::from_fn(next) {
@@ -163,7 +214,7 @@ impl Crew {
         }
     }
 
-    pub(crate) async fn run_at_home(self) {
+    pub async fn run_at_home(self) {
         loop {
             let (mut next, began) = (Some(poll_fn(|cx| self.poll_task(cx)).await), Instant::now());
             while let Some(task) = next.take() {
@@ -190,18 +241,15 @@ impl Crew {
 }
 
 impl State {
-    fn may_run_at_home(&self) -> bool {
-        !self.is_away && (self.has_turn || !self.is_held) && !self.ready.is_empty()
-    }
-
-    fn call_home(&mut self) {
-        if self.may_run_at_home() {
-            self.home.take().into_iter().for_each(Waker::wake);
-        }
+    fn may_run(&self) -> bool {
+        (self.has_turn || !self.is_held) && !self.ready.is_empty()
     }
 
     fn take_at_home(&mut self) -> Option<Runnable> {
-        self.has_turn = self.may_run_at_home();
+        if self.is_away {
+            return None;
+        }
+        self.has_turn = self.may_run();
         self.has_turn.then(|| self.ready.pop_front())?
     }
 }

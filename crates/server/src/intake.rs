@@ -26,8 +26,12 @@ const SLICE_EFFORT: usize = 128;
 const HEAVY_EFFORT: usize = 8 * SLICE_EFFORT;
 /// A slice that starts with this many requests at hand gets room for all that it may take.
 const MANY: usize = 4;
-/// Each further thread is called for this much waiting work.
-const SPILL_AFTER: Duration = Duration::from_millis(1);
+/// More work than this is a backlog, which would keep the loop from its peers.
+const BACKLOG: Duration = Duration::from_micros(1500);
+/// So is work that has waited this long.
+const OVERDUE: Duration = Duration::from_millis(10);
+/// A backlog calls a thread for each so much work.
+const WORK_PER_HELPER: Duration = Duration::from_micros(500);
 /// The weight of one slice in the estimate of what effort costs.
 const SMOOTHING: f32 = 1.0 / 16.0;
 
@@ -59,6 +63,8 @@ struct Queues {
     has_checker: bool,
     /// Other threads that are draining the queues.
     helpers: usize,
+    /// They were called for a backlog, so the checker leaves it to them.
+    is_spilling: bool,
     /// The CPU time that a full slice has lately taken.
     slice_time: Duration,
 }
@@ -123,11 +129,14 @@ impl Queue {
         self.governance.len() + self.others.len()
     }
 
-    /// The backlog is both the work that waits and how long it has waited.
+    /// None, unless there is a backlog.
     fn helpers_wanted(&self, slice_time: Duration, now: Instant) -> usize {
-        let work = slice_time * self.len().saturating_sub(1) as u32;
-        (work.max(self.delay(now) / 8).div_duration_f32(SPILL_AFTER) as usize).min(self.len())
-            + usize::from(!self.heavy.is_empty())
+        let unfilled = self.others.back().map_or(0, |it| SLICE_EFFORT.saturating_sub(it.effort));
+        let slices = self.others.len() as f32 - unfilled as f32 / SLICE_EFFORT as f32;
+        let work = slice_time.mul_f32(slices.max(self.governance.len().saturating_sub(1) as f32));
+        let is_backlog = work > BACKLOG || self.delay(now) > OVERDUE;
+        let wanted = (work.div_duration_f32(WORK_PER_HELPER) as usize).min(self.len()).max(1);
+        if is_backlog { wanted } else { 0 }
     }
 
     /// The lanes take turns, so that a flood of proposals cannot stop every vote.
@@ -203,9 +212,11 @@ impl Intake {
                 }
             }
         });
-        let wanted = queue
-            .helpers_wanted(slice_time, now)
-            .min(self.crew.most_helpers().max(queue.heavy.len().min(1)));
+        let (for_backlog, for_heavy) =
+            (queue.helpers_wanted(slice_time, now), queue.heavy.len().min(1));
+        let wanted = (for_backlog + for_heavy).min(self.crew.most_helpers().max(for_heavy));
+        // A lone helper may be deep in a heavy request.
+        queues.is_spilling |= for_backlog > 0 && wanted > 1;
         let missing = wanted.saturating_sub(queues.helpers);
         queues.helpers += missing;
         let lacks_checker = !std::mem::replace(&mut queues.has_checker, true);
@@ -255,7 +266,10 @@ impl Intake {
     fn next_slice(&self, takes_heavy: bool, leave: impl FnOnce(&mut Queues)) -> Option<Slice> {
         let mut queues = self.queues();
         let has_work = |queue: &Queue| queue.len() > 0 || takes_heavy && !queue.heavy.is_empty();
-        queues.turns.next(has_work, |queue| queue.pop(takes_heavy)).or_else(|| {
+        let is_for_others = !takes_heavy && queues.is_spilling;
+        let slice = (!is_for_others).then(|| queues.turns.next(has_work, |it| it.pop(takes_heavy)));
+        slice.flatten().or_else(|| {
+            queues.is_spilling &= is_for_others;
             leave(&mut queues);
             None
         })
@@ -280,7 +294,7 @@ impl Intake {
             queues.slice_time =
                 queues.slice_time.mul_f32(1.0 - SMOOTHING) + took.mul_f32(SMOOTHING);
         }
-        self.crew.waits().record("verify", since.elapsed());
+        self.crew.note_checked(since);
         self.responder.respond(refused);
         if !verified.is_empty() {
             self.backend.submit(verified);

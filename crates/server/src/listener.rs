@@ -110,7 +110,7 @@ impl Server {
     ) -> Result<Self, SetupError> {
         let address = listener.local_addr()?;
         let credentials = Credentials::new(&options.security, address, options.network)?;
-        let crew = Crew::new();
+        let crew = Crew::on_this_runtime();
         let intake = Arc::new(Intake::new(&options, backend, crew.clone()));
         let gauges = Arc::new(Gauges {
             connections: Room::new(

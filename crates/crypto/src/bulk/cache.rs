@@ -50,6 +50,10 @@ impl<Table: Pod> Cache<Table> {
         self.owners.len()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.len() * size_of::<Table>()
+    }
+
     /// Starts to fetch what [`Self::get`] will most likely compare `key` with.
     pub fn prefetch(&self, key: &Bytes) {
         if let Some(&slot) = self.index.find(self.hasher.hash_one(key), |_| true) {

@@ -85,6 +85,11 @@ impl BulkVerifier {
         self.read().len()
     }
 
+    /// The memory of those tables.
+    pub fn cached_bytes(&self) -> usize {
+        self.read().bytes()
+    }
+
     /// `None` leaves a claim to the reference.
     fn judge(&self, claims: &[Claim<'_>]) -> Vec<Option<bool>> {
         let (places, transcripts): (Vec<_>, Vec<_>) = (claims.iter().enumerate())

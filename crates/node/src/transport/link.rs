@@ -20,8 +20,8 @@ use tracing::{debug, info, warn};
 /// Bytes that may wait for one peer, beside those being written. Later frames are dropped.
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 const MIN_READ_BYTES: usize = 2 << 10;
-/// A buffer that grew beyond this is given back once it is empty.
-const KEPT_BUFFER_BYTES: usize = 256 << 10;
+/// A buffer that grew beyond this is given back as traffic falls.
+const KEPT_BUFFER_BYTES: usize = 64 << 10;
 const PIECE_BYTES: usize = 64 << 10;
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(200);
@@ -187,7 +187,8 @@ impl<H: Host> Keeper<H> {
         let wins = lower_dialled || !self.current.as_ref().is_some_and(crossed);
         let retire = Arc::new(Notify::new());
         let connection = Connection::new(self.state.clone(), self.shared.clone());
-        let task = self.connections.spawn(connection.run(stream, retire.clone())).id();
+        let running = self.shared.crew.start(connection.run(stream, retire.clone()));
+        let task = self.connections.spawn(running).id();
         let new = Current { task, retire, since: Instant::now(), lower_dialled };
         if let Some(loser) = if wins { self.current.replace(new) } else { Some(new) } {
             loser.retire.notify_one();
@@ -265,7 +266,7 @@ impl<H: Host> Connection<H> {
             let parsed = framing::parse::<H>(&buffer)?;
             buffer.drain(..parsed.bytes);
             if buffer.is_empty() {
-                buffer.shrink_to(KEPT_BUFFER_BYTES);
+                trim(&mut buffer, parsed.bytes);
             }
             if parsed.pinged {
                 self.pinged.notify_one();
@@ -286,8 +287,9 @@ impl<H: Host> Connection<H> {
         // Changes places with the queue, so that neither is allocated again.
         let mut bytes = Vec::new();
         loop {
+            let written = bytes.len();
             bytes.clear();
-            bytes.shrink_to(KEPT_BUFFER_BYTES);
+            trim(&mut bytes, written);
             tokio::select! {
                 biased;
                 () = retire.notified() => return Ok(()),
@@ -335,6 +337,15 @@ impl<H: Host> Connection<H> {
 impl<H> Drop for Connection<H> {
     fn drop(&mut self) {
         self.shared.counters.connections_closed.fetch_add(1, Relaxed);
+    }
+}
+
+/// Shrinks an empty buffer by degrees, since a busy link would otherwise fault its pages in again for
+/// every batch.
+fn trim(buffer: &mut Vec<u8>, last_used: usize) {
+    let capacity = buffer.capacity();
+    if capacity > KEPT_BUFFER_BYTES.max(16 * last_used) && rand::random_ratio(1, 16) {
+        buffer.shrink_to(capacity / 2);
     }
 }
 

@@ -24,6 +24,7 @@ use peers::Peers;
 use quorate_crypto::{Hash, SecretKey};
 use quorate_protocol::NodeId;
 use quorate_protocol::fleet::Node;
+use quorate_server::Crew;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -69,6 +70,8 @@ pub struct Settings {
     pub dial: BTreeMap<NodeId, String>,
     /// The transport keeps this up to date.
     pub known: watch::Sender<KnownPeers>,
+    /// Runs what handles the bytes of frames.
+    pub crew: Crew,
 }
 
 #[derive(Debug, Default)]
@@ -106,6 +109,7 @@ enum News {
 struct Shared<H> {
     host: Arc<H>,
     identity: Identity,
+    crew: Crew,
     known: watch::Sender<KnownPeers>,
     counters: Arc<Counters>,
 }
@@ -118,10 +122,16 @@ impl<H: Host> Transport<H> {
         host: Arc<H>,
         counters: Arc<Counters>,
     ) -> anyhow::Result<Self> {
-        let Settings { id, key, network, contacts, dial, known } = settings;
+        let Settings { id, key, network, contacts, dial, known, crew } = settings;
         let identity = Identity::new(id, &key, network)?;
         let switchboard = Switchboard {
-            shared: Arc::new(Shared { host, identity, known, counters: counters.clone() }),
+            shared: Arc::new(Shared {
+                host,
+                identity,
+                known,
+                counters: counters.clone(),
+                crew: crew.clone(),
+            }),
             peers: Peers {
                 me: id,
                 my_key: key.public_key(),
@@ -134,7 +144,8 @@ impl<H: Host> Transport<H> {
         };
         let (steps, queued_steps) = mpsc::channel(MAX_QUEUED_STEPS);
         let (rosters, queued_rosters) = mpsc::unbounded_channel();
-        tokio::spawn(switchboard.run(listener, queued_steps, queued_rosters));
+        crew.start(switchboard.run(listener, queued_steps, queued_rosters)).detach();
+        tokio::spawn(crew.run_at_home());
         Ok(Self { steps, rosters, counters })
     }
 
