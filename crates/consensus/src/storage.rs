@@ -75,7 +75,7 @@ impl Restored {
         Self { hard_state, log: Log::restore(summary) }
     }
 
-    /// Notes the next entry after that checkpoint. Only eight bytes of it are kept; when it is needed,
+    /// Notes the next entry after that checkpoint. Only a fingerprint is kept; when it is needed,
     /// it is read again from [`History`].
     ///
     /// # Panics

@@ -1,6 +1,6 @@
 //! The disk work that a replica hands out, and what it knows of the room left.
 
-use crate::repair::Reply;
+use crate::repair::{ReplayStep, Reply};
 use crate::shard::{Encoded, Encoding, Fetch, Group, Lookup, ReadOutcome};
 use crate::slack::Slack;
 use crate::{Output, Stop};
@@ -34,6 +34,7 @@ enum Work {
     Encoding(Encoding),
     Lookup(Box<Lookup>),
     Fetch(Box<Fetch>),
+    Replay(Box<ReplayStep>),
 }
 
 /// The result of a [`Job`], for [`Core::handle_done`](crate::Core::handle_done).
@@ -44,6 +45,7 @@ pub(crate) enum Outcome {
     Read(Box<ReadOutcome>),
     Witness(quorate_store::Done),
     Loan(NodeId, Reply, Supply),
+    Replayed(Box<ReplayStep>),
     Encoded(Encoded),
 }
 
@@ -69,6 +71,10 @@ impl Job {
         Self { lane: Lane::Reader, work: Work::Fetch(fetch.into()) }
     }
 
+    pub(crate) fn of_replay(step: ReplayStep) -> Self {
+        Self { lane: Lane::Reader, work: Work::Replay(step.into()) }
+    }
+
     pub fn lane(&self) -> Lane {
         self.lane
     }
@@ -78,6 +84,10 @@ impl Job {
         let outcome = match self.work {
             Work::Store(job) if self.lane == Lane::Witness => Outcome::Witness(job.run()),
             Work::Store(job) => Outcome::Log(self.lane, job.run()),
+            Work::Replay(mut step) => {
+step.run();
+Outcome::Replayed(step)
+}
             Work::Lookup(lookup) => Outcome::Read(ReadOutcome::Lookup(lookup.run()).into()),
             Work::Fetch(fetch) => Outcome::Read(ReadOutcome::Fetch(fetch.run()).into()),
             Work::Loan(to, reply, loan) => Outcome::Loan(to, reply, loan.run()),

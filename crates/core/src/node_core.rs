@@ -200,6 +200,7 @@ impl Core {
                 Outcome::Witness(done) => host.witness.handle_disk(host.clock(), done)?,
                 Outcome::Log(lane, done) => host.disk.finish(host.clock(), lane, done)?,
                 Outcome::Read(done) => shard::finish_read(host, shards, *done)?,
+                Outcome::Replayed(step) => repairs.handle_replayed(host, *step)?,
                 Outcome::Loan(to, reply, supply) => repairs.handle_loan(host, to, reply, supply),
                 Outcome::Encoded(encoded) => {
                     if let Some(shard) = shards.get_mut(&encoded.group.shard) {
@@ -356,7 +357,7 @@ impl Core {
             this.has_input = false;
             unless_damaged(this.work())?;
             // Even if damage has cut the work short, since these are what repair it.
-            this.has_input |= this.repairs.advance(&mut this.host, &mut this.shards)?;
+            this.repairs.advance(&mut this.host, &mut this.shards)?;
             this.has_input |= this.drain_witness()?;
             if this.beat.may_write(micros) {
                 this.host.disk.hand_out(this.host.clock(), &mut this.host.outbox.output);

@@ -11,7 +11,7 @@ use crate::host::Host;
 use crate::router::Shards;
 use crate::shard::{Group, Replay, Shard};
 use crate::stop::unless_damaged;
-use quorate_store::{Run, Supply, Want};
+use quorate_store::Want;
 
 impl Repairs {
     pub(super) fn do_without(
@@ -46,11 +46,11 @@ impl Repairs {
             _ => None,
         };
         if let Some(start) = start {
-            if !self.replays.contains_key(&group)
+            if self.replays.next_index(group).is_none()
                 && let Some(replay) = unless_damaged(Replay::new(host, group, start))?
             {
                 tracing::warn!(shard = group.shard, "replaying the log to repair a file");
-                self.replays.insert(group, (want, replay));
+                self.replays.begin(group, want, replay);
             }
             return Ok(());
         }
@@ -95,8 +95,8 @@ impl Repairs {
             }
             return Ok(());
         }
-        let cannot_replay = match self.replays.get(&group) {
-            Some((_, replay)) => want.entries().contains(&replay.next_index()),
+        let cannot_replay = match self.replays.next_index(group) {
+ Some(next) => want.entries().contains(&next),
             None => is_base && store.checkpoint_up_to(id, checkpointed - 1).is_err(),
         };
         if cannot_replay {
@@ -105,38 +105,5 @@ impl Repairs {
             store.drop_group(id);
         }
         Ok(())
-    }
-
-    /// Takes the first replay that can go on a little further. Returns whether one could.
-    pub(super) fn replay(&mut self, host: &mut Host) -> Result<bool, Stop> {
-        // A trim may have overtaken one. It starts again from the new base, if it is still wanted.
-        let store = &host.disk.store;
-        self.replays.retain(|group, (want, replay)| {
-            let next = Some(replay.next_index()).filter(|it| *it >= store.first_index(group.id()));
-            next.is_some() && next <= want.needs_same_log_through()
-        });
-        let mut progress = None;
-        for (&group, (want, replay)) in &mut self.replays {
-            let last = want.needs_same_log_through().expect("only an entry proves itself");
-            let mut records = Run::new();
-            let keep = |key: &_, record: &[u8]| {
-                if matches!(want, Want::Records(lost) if lost.includes(key)) {
-                    records.push(key, record);
-                }
-            };
-            let Some(state) = unless_damaged(replay.advance(host, last, keep))? else { continue };
-            let is_over = state.is_some();
-            let supply = match &*want {
-                Want::Records(lost) => Some(lost.supply(records, is_over)),
-                _ => state.map(Supply::State),
-            };
-            if let Some(supply) = supply {
-                host.disk.store.supply(group.id(), want, supply);
-            }
-            progress = Some((group, is_over));
-            break;
-        }
-        self.replays.retain(|group, _| progress != Some((*group, true)));
-        Ok(progress.is_some())
     }
 }

@@ -8,11 +8,12 @@ mod backfill;
 mod errand;
 mod last_resort;
 mod lend;
+mod replays;
 
 use crate::frame::Message;
 use crate::host::Host;
 use crate::router::Shards;
-use crate::shard::{Group, Replay, Shard};
+use crate::shard::{Group, Shard};
 use crate::{Stop, stop::unless_damaged};
 use backfill::Backfills;
 use errand::Errand;
@@ -21,6 +22,8 @@ use quorate_consensus::Position;
 use quorate_protocol::ledger::Head;
 use quorate_protocol::{NodeId, ShardId};
 use quorate_store::{Loan, Supply, Want};
+pub(crate) use replays::ReplayStep;
+use replays::Replays;
 use rand::seq::{IndexedRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -68,7 +71,7 @@ pub(crate) struct Repairs {
     backfills: Backfills,
     /// Replicas that cannot start until a checkpoint or an entry after it is repaired.
     closed: BTreeSet<Group>,
-    replays: BTreeMap<Group, (Want, Replay)>,
+    replays: Replays,
     /// The count of repairs when it was last reported.
     repaired: u64,
     /// Whether something may have changed what the stores want.
@@ -110,6 +113,10 @@ impl Repairs {
         }
     }
 
+    pub fn handle_replayed(&mut self, host: &mut Host, step: ReplayStep) -> Result<(), Stop> {
+        self.replays.finish(host, step)
+    }
+
     /// The work that is done a few times a second.
     pub fn tick(&mut self, host: &mut Host, shards: &mut Shards) -> Result<(), Stop> {
         self.has_news = true;
@@ -141,16 +148,16 @@ impl Repairs {
         Ok(())
     }
 
-    /// Call this after the shards have staged their writes. Returns whether it has more to do at once.
-    pub fn advance(&mut self, host: &mut Host, shards: &mut Shards) -> Result<bool, Stop> {
+    /// Call this after the shards have staged their writes.
+    pub fn advance(&mut self, host: &mut Host, shards: &mut Shards) -> Result<(), Stop> {
         if std::mem::take(&mut self.has_news) {
             self.answer_asks(host, shards)?;
             self.list_errands(host, shards);
             self.run_errands(host, shards)?;
         }
         self.start_long_loan(host);
-        self.backfills.advance(host, shards)?;
-        self.replay(host)
+        self.replays.advance(host);
+        self.backfills.advance(host, shards)
     }
 
     fn list_errands(&mut self, host: &mut Host, shards: &Shards) {
@@ -169,7 +176,7 @@ impl Repairs {
         }
         self.errands.retain(|key, _| wanted.contains(key));
         self.replays
-            .retain(|group, (want, _)| wanted.contains(&(Place::Log(*group), want.clone())));
+            .retain(|group, want| wanted.contains(&(Place::Log(group), want.clone())));
         host.lacks_a_base &= wanted.iter().any(|(_, it)| matches!(it, Want::Checkpoint { .. }));
         for key in wanted {
             self.errands.entry(key).or_insert_with(|| Errand::new(host.clock()));

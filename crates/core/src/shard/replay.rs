@@ -1,18 +1,13 @@
 //! Feeds the log to a second copy of a shard's state, to compute lost checkpoints and records again.
 
-use super::log::Log;
 use super::{Group, archive};
-use crate::Stop;
+use crate::{Stop, format};
 use crate::host::Host;
 use bytes::Bytes;
 use quorate_consensus::Index;
-use quorate_store::Key;
-
-/// What one call applies.
-const STEP_BYTES: usize = 256 << 10;
+use quorate_store::{Key, Snapshot};
 
 pub(crate) struct Replay {
-    group: Group,
     state: quorate_shard::Replay,
 }
 
@@ -21,7 +16,7 @@ impl Replay {
     pub fn new(host: &Host, group: Group, index: Index) -> Result<Self, Stop> {
         let checkpoint = host.disk.store.checkpoint_up_to(group.id(), index)?;
         let bytes = checkpoint.as_ref().map(|checkpoint| &checkpoint.bytes[..]);
-        Ok(Self { group, state: quorate_shard::Replay::new(&host.shard_settings, group, bytes)? })
+        Ok(Self { state: quorate_shard::Replay::new(&host.shard_settings, group, bytes)? })
     }
 
     pub fn next_index(&self) -> Index {
@@ -32,12 +27,13 @@ impl Replay {
     /// `last` it returns that. After [`Stop::Damaged`] nothing has changed, and it may be called again.
     pub fn advance(
         &mut self,
-        host: &Host,
+        log: &Snapshot,
+        max_bytes: usize,
         last: Index,
         mut archive: impl FnMut(&Key, &[u8]),
     ) -> Result<Option<Bytes>, Stop> {
-        let log = Log { store: &host.disk.store, group: self.group };
-        for entry in log.read(self.next_index(), STEP_BYTES)? {
+        for record in log.read(self.next_index(), max_bytes)? {
+            let (entry, _) = format::decode(&record)?;
             if let Some(checkpoint) = self.state.apply(&entry)? {
                 let (bytes, _) =
                     checkpoint.encode(|slot, id, record| archive(&archive::key(slot, id), record));
