@@ -85,9 +85,9 @@ impl Job {
             Work::Store(job) if self.lane == Lane::Witness => Outcome::Witness(job.run()),
             Work::Store(job) => Outcome::Log(self.lane, job.run()),
             Work::Replay(mut step) => {
-step.run();
-Outcome::Replayed(step)
-}
+                step.run();
+                Outcome::Replayed(step)
+            }
             Work::Lookup(lookup) => Outcome::Read(ReadOutcome::Lookup(lookup.run()).into()),
             Work::Fetch(fetch) => Outcome::Read(ReadOutcome::Fetch(fetch.run()).into()),
             Work::Loan(to, reply, loan) => Outcome::Loan(to, reply, loan.run()),

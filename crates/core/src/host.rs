@@ -37,8 +37,6 @@ pub(crate) struct Host {
     pub outcomes: quorate_shard::state::OutcomeCounts,
     /// Set before a planned stop.
     pub handing_over: bool,
-    /// Set while a base is damaged that no peer has. Only another leader can refill a follower then.
-    pub lacks_a_base: bool,
     /// Whether any of its replicas is.
     pub is_catching_up: bool,
     pub has_lost_data: bool,
@@ -68,7 +66,6 @@ impl Host {
             disk_is_low: self.disk.is_low,
             spare: self.spare(),
             is_handing_over: self.handing_over,
-            lacks_a_base: self.lacks_a_base,
             has_lost_data: self.has_lost_data,
             spare_log_bytes: self.disk.spare_bytes_per_leader,
             may_seal: self.may_seal,
@@ -127,7 +124,7 @@ impl Host {
             spare: self.spare(),
             has_lost_data: self.has_lost_data,
             catching_up: self.is_catching_up,
-            stopping: self.handing_over || self.lacks_a_base,
+            stopping: self.handing_over,
         }
     }
 

@@ -125,7 +125,6 @@ impl Core {
                 state_bytes: 0,
                 outcomes: Default::default(),
                 handing_over: false,
-                lacks_a_base: false,
                 is_catching_up: false,
                 has_lost_data: false,
             },

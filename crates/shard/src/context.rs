@@ -77,8 +77,6 @@ pub struct Context<'a> {
     pub spare: Spare,
     /// It is about to stop, as planned.
     pub is_handing_over: bool,
-    /// A base is damaged that no peer has. Only another leader can refill a follower then.
-    pub lacks_a_base: bool,
     /// It has once lost its whole disk, and knows it.
     pub has_lost_data: bool,
     /// What each leader may keep of its log in memory, for a follower that is missing.

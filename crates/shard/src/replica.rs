@@ -198,10 +198,7 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             leader.advance(cx, &mut self.replicated, &mut self.output)?;
         }
-        let flushed = unless_blocked(self.replicated.raft.flush(cx.clock(), history))?;
-        if flushed.is_none() && cx.lacks_a_base {
-            self.make_way(cx);
-        }
+        unless_blocked(self.replicated.raft.flush(cx.clock(), history))?;
         while let Some(effect) = self.replicated.raft.poll_effect() {
             use quorate_consensus::Effect::{Persist, RoleChanged, Send};
             match effect {
@@ -264,13 +261,6 @@ impl Replica {
             leader.handle_applied(entry.index, answers, &mut self.output);
         }
         Ok(())
-    }
-
-    /// Hands the shard to a replica that can refill a follower, since this one cannot.
-    fn make_way(&mut self, cx: &Context<'_>) {
-        let raft = &mut self.replicated.raft;
-        let mut fit = raft.status().followers.into_iter().map(|it| it.id);
-        fit.any(|to| cx.peers.would_lead(to) && raft.transfer_leadership(to).is_ok());
     }
 
     /// A leader's pending work belongs to its term, so none of it can be answered in a later one.

@@ -419,9 +419,9 @@ fn a_replica_that_the_shard_contradicts_keeps_its_history_aside() {
     assert_eq!(last_index(&aged.disk(4), "log.aside-1"), end);
 }
 
-/// The leader's base is the only one at its index, so only another leader can refill a follower.
+/// The leader's base is the only one at its index, so no peer can repair it. A refill does not need it.
 #[test]
-fn a_leader_whose_base_is_past_repair_hands_over_for_a_refill() {
+fn a_leader_whose_base_is_past_repair_still_refills_a_follower() {
     let mut aged = Aged::new(1);
     let shard = aged.script.replicas(0);
     let (leader, wiped) = (shard[0], shard[4]);
@@ -442,6 +442,8 @@ fn a_leader_whose_base_is_past_repair_hands_over_for_a_refill() {
     aged.script.start(&[wiped]);
     aged.script.world.sleep(10_000);
     assert!(aged.script.world.metrics(wiped).unwrap().ready);
+    // Only the scrubber reads it now.
+    aged.script.world.sleep(30_000);
     assert_eq!((aged.damaged()[leader as usize], aged.copies_aside()), (1, vec![]));
 }
 

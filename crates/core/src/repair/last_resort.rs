@@ -33,7 +33,6 @@ impl Repairs {
         };
         let base = host.disk.store.base(group.id()).map(|base| base.index);
         let is_base = matches!(want, Want::Checkpoint { index, .. } if Some(index) == base);
-        host.lacks_a_base |= is_base;
         let start = match &want {
             Want::Checkpoint { index, .. } if !is_base => Some(index - 1),
             // The entries that made them may not have been copied yet.
@@ -96,7 +95,7 @@ impl Repairs {
             return Ok(());
         }
         let cannot_replay = match self.replays.next_index(group) {
- Some(next) => want.entries().contains(&next),
+            Some(next) => want.entries().contains(&next),
             None => is_base && store.checkpoint_up_to(id, checkpointed - 1).is_err(),
         };
         if cannot_replay {

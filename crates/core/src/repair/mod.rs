@@ -22,9 +22,9 @@ use quorate_consensus::Position;
 use quorate_protocol::ledger::Head;
 use quorate_protocol::{NodeId, ShardId};
 use quorate_store::{Loan, Supply, Want};
+use rand::seq::{IndexedRandom, SliceRandom};
 pub(crate) use replays::ReplayStep;
 use replays::Replays;
-use rand::seq::{IndexedRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -175,9 +175,7 @@ impl Repairs {
             wanted.extend(shard.map(|shard| (Place::Ledger(shard), want)));
         }
         self.errands.retain(|key, _| wanted.contains(key));
-        self.replays
-            .retain(|group, want| wanted.contains(&(Place::Log(group), want.clone())));
-        host.lacks_a_base &= wanted.iter().any(|(_, it)| matches!(it, Want::Checkpoint { .. }));
+        self.replays.retain(|group, want| wanted.contains(&(Place::Log(group), want.clone())));
         for key in wanted {
             self.errands.entry(key).or_insert_with(|| Errand::new(host.clock()));
         }

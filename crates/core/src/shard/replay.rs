@@ -1,8 +1,8 @@
 //! Feeds the log to a second copy of a shard's state, to compute lost checkpoints and records again.
 
 use super::{Group, archive};
-use crate::{Stop, format};
 use crate::host::Host;
+use crate::{Stop, format};
 use bytes::Bytes;
 use quorate_consensus::Index;
 use quorate_store::{Key, Snapshot};
