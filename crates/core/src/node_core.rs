@@ -469,9 +469,16 @@ impl Core {
         };
         let mut moves = shards.values().filter(is_copying).count();
         shards.values_mut().try_for_each(|shard| shard.tick(host, &mut moves))?;
-        for (shard, retired) in
-            shards.extract_if(.., |_, shard| shard.is_retired(host)).collect::<Vec<_>>()
-        {
+        for shard in Vec::from_iter(shards.keys().copied()) {
+            let local = &shards[&shard];
+            if !local.is_retired(host) {
+                if unless_damaged(local.is_of_a_lost_move(host))? != Some(true) {
+                    continue;
+                }
+                // It may hold the last copy of what its shard lost.
+                host.disk.store.set_aside(local.group().id())?;
+            }
+            let retired = shards.remove(&shard).expect("it was just found");
             tracing::info!(shard, "the shard has left this node");
             host.disk.store.drop_group(retired.group().id());
         }

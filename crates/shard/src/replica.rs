@@ -384,8 +384,13 @@ impl Replica {
     /// That record may lag, so a replica whose own log has made it a voter since then stays: dropping
     /// it would be one more lost disk.
     pub fn is_retired(&self, cx: &Context<'_>, recorded: &Placement) -> bool {
-        cx.clock() >= self.addressed_at + RETIRE_AFTER_MS
+        self.is_forsaken(cx, recorded)
             && !self.raft().membership().is_some_and(|it| it.is_voter(cx.id()))
+    }
+
+    /// Whether the fleet's record leaves this node out, and no replica has spoken to it for long.
+    pub fn is_forsaken(&self, cx: &Context<'_>, recorded: &Placement) -> bool {
+        cx.clock() >= self.addressed_at + RETIRE_AFTER_MS
             && !recorded.nodes().any(|node| node == cx.id())
     }
 

@@ -235,6 +235,11 @@ impl Witness {
         self.cx.ledgers.get(shard).is_sure()
     }
 
+    /// The ballot under which the shard's ledger was last witnessed.
+    pub fn witnessed_ballot(&self, shard: ShardId) -> Ballot {
+        self.cx.ledgers.get(shard).witnessed.ballot
+    }
+
     /// The newest roster that this node knows to be witnessed.
     pub fn roster(&self) -> &Arc<Roster> {
         self.cx.fleet.newest()

@@ -57,9 +57,12 @@ impl Repairs {
             // Damage here may be all that hides the prefix.
             let is_current = is_current && (loan.is_some() || store.health().damaged == 0);
             let is_history = matches!(want, Want::History(_));
-            // It may be the last to have that history, and only a little behind.
-            let may_have_it =
-                is_history && want.needs_same_log_through() <= Some(store.last_index(id));
+            // It may be the last to have that history, and only a little behind. But a leader that lacks
+            // the history cannot overwrite entries within it, so those would keep both waiting.
+            let local = shards.values().find(|it| place == Place::Log(it.group()));
+            let following = local.map(|it| it.raft()).filter(|raft| raft.leader() == Some(to));
+            let reach = following.map_or(store.last_index(id), |raft| raft.commit_index());
+            let may_have_it = is_history && want.needs_same_log_through() <= Some(reach);
             let reply = Reply { place, want, is_current };
             match loan {
                 Some(loan) if is_history => self.long_loans.push_back((to, reply, loan)),

@@ -265,6 +265,31 @@ impl Shard {
             && self.replica.is_retired(&host.context(), &host.witness.placement(shard))
     }
 
+    /// Whether it votes only by a move that its shard lost with most of its disks. Nobody would ever
+    /// tell it so, and its node would never be ready.
+    ///
+    /// The fleet has then witnessed a sweep that this log lacks. A replica that was added since has it.
+    pub fn is_of_a_lost_move(&self, host: &Host) -> Result<bool, Stop> {
+        let (group, store) = (self.group(), &host.disk.store);
+        let recorded = host.witness.placement(group.shard);
+        if !host.witness.is_sure(group.shard)
+            || recorded.lineage != group.lineage
+            || !self.is_forsaken(&host.context(), &recorded)
+            || !self.state().ledger().predates(host.witness.witnessed_ballot(group.shard))
+        {
+            return Ok(false);
+        }
+        let is_a_sweep = |it: &Command| matches!(it, Command::Adopt(_));
+        for index in self.applied() + 1..=store.last_index(group.id()) {
+            if let Payload::Data(data) = &(Log { store, group }).read(index, 0)?[0].payload
+                && commands_in(data)?.iter().any(is_a_sweep)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     pub fn report(&self, host: &Host) -> ReplicaReport {
         let shard = self.group().shard;
         let report = self.replica.report(&host.context(), &host.witness.placement(shard));

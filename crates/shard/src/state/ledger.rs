@@ -52,6 +52,11 @@ impl Ledger {
         (!self.needs_sweep).then_some(self.ballot)
     }
 
+    /// Whether the last sweep that this log adopted came before the one that won `ballot`.
+    pub fn predates(&self, ballot: Ballot) -> bool {
+        self.ballot < ballot
+    }
+
     /// Whether a new leader may serve without first hearing from the fleet.
     pub fn is_established(&self) -> bool {
         self.established && !self.needs_sweep

@@ -5,7 +5,7 @@ mod bounds;
 mod disks;
 mod rot;
 
-use crate::{Losses, Snapshot, Summary, World, pick};
+use crate::{Losses, Scenario, Snapshot, Summary, World, pick};
 pub(crate) use ailments::Ailment;
 use bounds::Bounds;
 use disks::{Fate, Image};
@@ -379,7 +379,7 @@ impl Faults {
     }
 
     /// Ends every fault that can end. One node's clock stays wrong, unless it is slow beside a dead
-    /// node: time may then stand still, and no time lock would open.
+    /// node: time may then stand still, so that no time lock opens and no proposal makes room.
     pub fn heal(&mut self, world: &mut World) {
         tracing::debug!(now = world.now(), "healing");
         mend(world);
@@ -388,7 +388,8 @@ impl Faults {
         for (_, sequel) in Vec::from_iter(self.sequels.extract_if(.., is_a_spell)) {
             self.play(world, sequel);
         }
-        if world.scenario.safeguarded > 0.0 && !self.destroyed.is_empty() {
+        let Scenario { safeguarded, limits, .. } = world.scenario;
+        if (safeguarded > 0.0 || limits.proposals_per_member == 2) && !self.destroyed.is_empty() {
             let error_ms = &mut world.machine(self.wrong_clock).clock_error_ms;
             *error_ms = 0.max(*error_ms);
         }

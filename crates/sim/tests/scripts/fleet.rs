@@ -197,3 +197,34 @@ fn after_a_power_cut_only_the_shards_of_a_missing_node_wait_for_its_write_off() 
         script.rotate(others[0]);
     }
 }
+
+#[test]
+fn a_replica_that_only_a_lost_move_added_is_dropped() {
+    let mut scenario = Scenario::calm(9, 3, 1);
+    scenario.tuning.heal_after_ms = 1500;
+    let mut script = Script::new(scenario);
+    let old = script.replicas(0);
+    let others = script.others(&old);
+    script.world.kill(old[2]);
+    let hosts = |script: &Script, id: NodeId| script.world.metrics(id).unwrap().shards > 0;
+    let newcomer = loop {
+        assert!(script.world.now() < 60_000, "the shard never moved");
+        script.world.sleep(1);
+        if let Some(id) = others.iter().find(|id| hosts(&script, **id)) {
+            break *id;
+        }
+    };
+    // The shard goes joint, and no majority of the fleet hears of that.
+    script.world.isolate(&[old[0], old[1], newcomer]);
+    script.world.sleep(3000);
+    script.cut_power(&old);
+    old.iter().for_each(|id| script.world.machine(*id).disk.wipe());
+    script.world.cuts.clear();
+    script.world.isolate(&[newcomer]);
+    script.start(&old);
+    script.world.sleep(10_000);
+    script.world.cuts.clear();
+    script.world.sleep(60_000);
+    assert!(!hosts(&script, newcomer) && script.world.metrics(newcomer).unwrap().ready);
+    script.decide(newcomer);
+}
