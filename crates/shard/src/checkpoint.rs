@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 /// A checkpoint is taken once the log has grown by this many times the size of the last one.
-const LOG_PER_CHECKPOINT: u64 = 12;
+const LOG_PER_CHECKPOINT: u64 = 16;
 /// How long archived outcomes are still answered from memory. Late votes come within this.
 const ARCHIVED_KEPT_MS: u64 = 1000;
 
