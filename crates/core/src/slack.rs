@@ -6,27 +6,32 @@ const MIB: u64 = 1 << 20;
 /// What a leader sends to followers that are behind, on top of what it logs meanwhile.
 const CATCH_UP_BYTES_PER_S: u64 = 64 * MIB;
 const LEAST_DISK_BYTES_PER_S: u64 = 8 * MIB;
+/// Where each copy starts from.
+const FIRST_DISK_BYTES_PER_S: u64 = 64 * MIB;
 const MOST_DISK_BYTES_PER_S: u64 = 256 * MIB;
 /// Added at each tick that finds the log's writes as quick as ever.
 const DISK_GAIN_BYTES_PER_S: u64 = 8 * MIB;
 /// Writes of the log that take less than this are quick enough on any disk.
 const HARMLESS_WRITE_US: u64 = 5000;
-/// Unused time is made up for this long, since an idle node steps only at each tick.
-const SAVED_MS: u64 = 100;
+/// Unused time on the disk is made up for this long, since an idle node steps only at each tick.
+const DISK_SAVED_MS: u64 = 100;
+/// Whatever is sent at once holds up the follower's loop, and the answers that queue behind it.
+const SENDING_SAVED_MS: u64 = 15;
 
 /// Bytes that may be spent. The last spending may overdraw it.
 struct Allowance {
     bytes_per_s: u64,
+    saved_ms: u64,
     left: Cell<i64>,
 }
 
 impl Allowance {
-    fn new(bytes_per_s: u64) -> Self {
-        Self { bytes_per_s, left: Cell::new(0) }
+    fn new(bytes_per_s: u64, saved_ms: u64) -> Self {
+        Self { bytes_per_s, saved_ms, left: Cell::new(0) }
     }
 
     fn add(&self, bytes: u64) {
-        let most = (self.bytes_per_s * SAVED_MS / 1000) as i64;
+        let most = (self.bytes_per_s * self.saved_ms / 1000) as i64;
         self.left.set(most.min(self.left.get() + bytes as i64));
     }
 
@@ -59,8 +64,8 @@ struct Tick {
 impl Slack {
     pub fn new() -> Self {
         Self {
-            sending: Allowance::new(CATCH_UP_BYTES_PER_S),
-            disk: Allowance::new(8 * LEAST_DISK_BYTES_PER_S),
+            sending: Allowance::new(CATCH_UP_BYTES_PER_S, SENDING_SAVED_MS),
+            disk: Allowance::new(FIRST_DISK_BYTES_PER_S, DISK_SAVED_MS),
             now: 0,
             is_reading: false,
             write_began: 0,
@@ -70,7 +75,7 @@ impl Slack {
     }
 
     pub fn advance_clock(&mut self, now: u64) {
-        let passed_ms = (now - std::mem::replace(&mut self.now, now)).min(SAVED_MS);
+        let passed_ms = (now - std::mem::replace(&mut self.now, now)).min(DISK_SAVED_MS);
         for allowance in [&self.sending, &self.disk] {
             allowance.add(allowance.bytes_per_s * passed_ms / 1000);
         }
@@ -134,7 +139,7 @@ impl Slack {
         if write_ms > 0 && (!has_copied || *rate == LEAST_DISK_BYTES_PER_S) {
             self.usual_write_us = (15 * self.usual_write_us + write_us) / 16;
         }
-        let most = if has_copied { MOST_DISK_BYTES_PER_S } else { 8 * LEAST_DISK_BYTES_PER_S };
+        let most = if has_copied { MOST_DISK_BYTES_PER_S } else { FIRST_DISK_BYTES_PER_S };
         *rate = match is_slowed {
             true => LEAST_DISK_BYTES_PER_S.max(*rate * 3 / 4),
             false => (*rate + DISK_GAIN_BYTES_PER_S).min(most.max(*rate * 15 / 16)),
