@@ -63,3 +63,11 @@ The same store had 40,001 log segments. It opened in 44 to 62 ms, and a random o
 Under a retention any checkpoint might become the base, and keeping all of them would store the state every few seconds for months. So
 kept checkpoints are a sixteenth of the retention apart, and an archive file never reaches across one. A trim then deletes whole files, and
 never leaves a run whose log entries are gone. History can outstay the retention by about an eighth.
+
+## Smaller records, and gentler writes
+
+A record's key and length took 48 bytes. Sorted neighbours share the committee and most of the stamp, so each now stores only the rest,
+and a varint: about 36 bytes by calculation, since the hash cannot shrink. A byte in each fence tells the two layouts apart, so an old volume can take new runs.
+
+A run is written in pieces of 256 KiB, so that the log never queues behind all of it. I first wrote those with `O_DIRECT`, like the log. That made a first lookup take 400 to 430 µs
+where it had taken 18, and the newest records are the ones that late votes and retries read. They go through the page cache again, with a sync for each piece.

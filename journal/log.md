@@ -66,6 +66,25 @@ second read is cheap. Batches are not padded in the format: each write repeats t
 space. Mixing direct writes with cached reads relies on the kernel dropping covered pages. A throwaway test made 2.9 million reads of
 a file's end during 14,000 appends on ext4 and saw no stale byte. Other disk file systems and macOS were not run; a stale page would show as damage, not as wrong data.
 
+### Later: reserving space, and where the rest of the CPU goes
+
+Once the rest of a decision had become cheap, the log's 7 µs stood out, and I suspected its three copies of each entry. They are not the cost. In a
+profile of `examples/load.rs`, 73% is the kernel, 6% `memmove` and 4% checksums. Five threads, each writing and syncing in every mode in
+turn, 1,500 times each; CPU and median wait in µs:
+
+| `O_DIRECT` and | CPU, 168 KiB | Wait | CPU, 12 KiB | Wait |
+|---|---|---|---|---|
+| `fdatasync` | 158 | 678 | 166 | 562 |
+| `O_DSYNC` | 154 | 640 | 161 | 558 |
+| `fallocate`, `fdatasync` | 124 | 580 | 122 | 456 |
+| `fallocate` with `KEEP_SIZE`, `fdatasync` | 128 | 595 | 126 | 471 |
+| Overwriting, `O_DSYNC` | 107 | 516 | 105 | 416 |
+
+`KEEP_SIZE` gives nearly all that `fallocate` does and changes neither the format nor recovery, so the log now reserves with it: up to a quarter of
+the segment's size so far, and 8 MiB at most. A huge page for the buffer saved under 10 µs. Entries are now encoded straight into the batch, and the aligned
+buffer is reused. Over six alternated pairs on an overloaded machine, the whole store went from a median of 10.8 µs a decision to 10.0, which is near the noise. What is left is
+the fixed cost of a sync, so only fewer syncs can lower it.
+
 ## Torn or damaged
 
 A batch is written only after the one before it is synced, so a valid header anywhere behind a bad batch proves damage.
@@ -91,3 +110,13 @@ empty catalog also parses as an empty directory. My model's random bytes almost 
 must now end where the offset begins, and that is the fifteenth planted bug.
 
 Two stores with 20 shards and 1,000 ledgers added 760 KiB of memory. The one with 20 small entries took 12 KiB of disk.
+
+## One long decision held every shard's log
+
+A segment is deleted when no shard needs it, so one decision that stayed open for weeks kept all shards' entries of those weeks, whatever the
+retention. A file for each shard would cost a sync for each. Copying long-lived decisions' signatures forward would change the log from outside consensus.
+Instead such a segment is rewritten with only the entries that are still kept, by the code that rewrites a damaged one.
+
+Doing that for every mostly dead segment would rewrite a large part of the log in normal running, because shards trim at different moments and the
+last few always look like stragglers. So it is done only for shards that keep three checkpoints past the retention. The new file replaces the old one only when the
+trims are durable and no earlier snapshot is left. The held-back shard's own entries still stay until its decision ends.
