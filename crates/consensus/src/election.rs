@@ -31,8 +31,8 @@ use crate::{Membership, NodeId, Position, StartId, Term};
 const PATIENCE_POLLS: u32 = 4;
 /// How often the election timeout may double when elections fail in a row, as on slow disks.
 const MAX_BACKOFF_DOUBLINGS: u32 = 2;
-/// The gap between followers' polls once their leader's connection has closed.
-const STAGGER_MS: u64 = 20;
+/// The gap between followers' polls once their leader is reported down.
+const STAGGER_MS: u64 = 10;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Poll {
@@ -165,6 +165,12 @@ impl Raft {
         let willing = last >= own_last && !self.has_live_leader();
         self.local.send_to_start(from, Body::PollReply { number, willing, sure, intact });
 
+        // The poller has lost the leader too, and may not have when it was last asked.
+        if let State::Polling(poll) = &self.state
+            && last < own_last
+        {
+            poll.ask(&mut self.local);
+        }
         // Two campaigns at once would split the vote, so make way for a poller that is no worse.
         if !willing || (sure && !is_sure) {
             return;

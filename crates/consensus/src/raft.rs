@@ -190,8 +190,9 @@ impl Raft {
         }
     }
 
-    /// Hints that the connection to `node` has closed. If it was the leader, an election follows in
-    /// tens of milliseconds, unless the other replicas still hear it. A wrong hint is harmless.
+    /// Hints that `node` is down. If it was the leader, an election follows in tens of milliseconds,
+    /// unless the other replicas still hear it. A leader steps down once no quorum is left.
+    /// A wrong hint costs an election at most.
     pub fn peer_down(&mut self, now: u64, node: NodeId) {
         self.advance_clock(now);
         match &mut self.state {
@@ -201,7 +202,7 @@ impl Raft {
                 }
             }
             State::Leader(leader) => {
-                leader.followers.entry(node).and_modify(|progress| progress.paused = true);
+                leader.followers.entry(node).and_modify(|it| (it.paused, it.heard) = (true, None));
             }
             State::Polling(_) | State::Campaigning(_) => {}
         }

@@ -4,9 +4,9 @@ use crate::beat::Pulse;
 use crate::repair::RepairMessage;
 use crate::rewind::Numbering;
 use quorate_consensus::message::{Body, Content};
-use quorate_protocol::{Answer, NodeId, Reply, Request, Unknown, Verified};
+use quorate_protocol::{Answer, NodeId, Reply, Request, ShardId, Unknown, Verified};
 pub(crate) use quorate_shard::Vitals;
-use quorate_shard::{Group, StateHash};
+use quorate_shard::{Group, Postmark, StateHash};
 use serde::{Deserialize, Serialize};
 
 /// No frame is larger. Most are far smaller: one is closed once it passes a megabyte.
@@ -17,6 +17,7 @@ pub const MAX_FRAME_BYTES: usize = 32 << 20;
 pub struct Frame {
     pub(crate) vitals: Vitals,
     pub(crate) pulse: Pulse,
+    pub(crate) postmark: Postmark,
     pub(crate) numbering: Numbering,
     pub(crate) messages: Vec<Message>,
 }
@@ -99,4 +100,8 @@ pub(crate) enum Call {
         /// The node had put the request in its log, while it led.
         in_doubt: bool,
     },
+    /// Asks whether the node serves this shard.
+    Probe(ShardId),
+    /// It does, in this term. Other nodes keep quiet.
+    Serving(ShardId, quorate_consensus::Term),
 }

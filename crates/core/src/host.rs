@@ -1,6 +1,7 @@
 //! What all the shards of a node share.
 
 use crate::disk::LogDisk;
+use crate::fitness::Fitness;
 use crate::frame::{Call, Message, Vitals};
 use crate::outbox::Outbox;
 use crate::{Now, Settings};
@@ -28,6 +29,7 @@ pub(crate) struct Host {
     pub disk: LogDisk,
     pub witness: Witness,
     pub peers: Peers,
+    pub fitness: Fitness,
     pub outbox: Outbox,
     /// Requests that a shard gave back because it stopped leading. The router finds them a new way.
     pub returned: Vec<Pending>,
@@ -66,6 +68,7 @@ impl Host {
             disk_is_low: self.disk.is_low,
             spare: self.spare(),
             is_handing_over: self.handing_over,
+            is_slow: self.fitness.is_slow(self.clock()),
             has_lost_data: self.has_lost_data,
             spare_log_bytes: self.disk.spare_bytes_per_leader,
             may_seal: self.may_seal,
@@ -125,6 +128,8 @@ impl Host {
             has_lost_data: self.has_lost_data,
             catching_up: self.is_catching_up,
             stopping: self.handing_over,
+            delay_ms: self.fitness.delay_ms,
+            slow: self.fitness.is_slow(self.clock()),
         }
     }
 

@@ -19,6 +19,7 @@
 
 mod beat;
 mod disk;
+mod fitness;
 mod fleet;
 mod format;
 mod frame;

@@ -16,6 +16,7 @@ use crate::{Done, Frame, Job, Lane, Metrics, Now, Output, Settings, Stop, Ticket
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::ledger::Placement;
 use quorate_protocol::{Name, NodeId, Refusal, Route, ShardId, Verified};
+use quorate_shard::Alarm;
 use quorate_store::{Disk, Options, Store, quarantine};
 use quorate_witness::{Effect, Event, Setup, Witness};
 use rand::rngs::SmallRng;
@@ -118,6 +119,7 @@ impl Core {
                 rng,
                 disk: LogDisk::new(store),
                 peers: Default::default(),
+                fitness: Default::default(),
                 outbox: Default::default(),
                 returned: Vec::new(),
                 may_seal: true,
@@ -171,7 +173,7 @@ impl Core {
                 this.host.outbox.send(from, Message::Pong);
                 return Ok(());
             }
-            this.host.peers.hear(this.host.clock(), from, frame.vitals);
+            this.host.peers.hear(this.host.clock(), from, frame.vitals, frame.postmark);
             this.host.witness.heard_from(from);
             this.beat.hear(now.monotonic_us(), from, frame.pulse, frame.brings_entries());
             frame.messages.into_iter().try_for_each(|message| this.handle_message(from, message))
@@ -180,19 +182,37 @@ impl Core {
 
     /// Reports that a connection to `node` closed, or could not be made.
     pub fn handle_peer_down(&mut self, now: Now, node: NodeId) {
-        self.handle(now, |Self { host, shards, router, .. }| {
-            host.peers.close(host.clock(), node);
-            host.witness.peer_down(node);
-            shards.values_mut().for_each(|shard| shard.handle_peer_down(host.clock(), node));
-            router.handle_peer_down(host, node);
+        self.handle(now, |this| {
+            this.lose_peer(node);
             Ok(())
         });
+    }
+
+    fn lose_peer(&mut self, node: NodeId) {
+        let Self { host, shards, router, .. } = self;
+        host.peers.close(host.clock(), node);
+        host.witness.peer_down(node);
+        shards.values_mut().for_each(|shard| shard.handle_peer_down(host.clock(), node));
+        router.handle_peer_down(host, node);
+    }
+
+    fn watch_peers(&mut self) {
+        for (node, alarm) in self.host.peers.watch(self.host.clock()) {
+            match alarm {
+                Alarm::Ping => self.host.outbox.send(node, Message::Ping),
+                Alarm::Silent => {
+                    tracing::info!(node, "a busy peer has fallen silent");
+                    self.lose_peer(node);
+                }
+            }
+        }
     }
 
     pub fn handle_done(&mut self, now: Now, Done(outcome, lane): Done) {
         self.jobs_out -= 1;
         if lane == Lane::Log {
             self.beat.finish_sync(now.monotonic_us());
+            self.host.fitness.finish_sync(now.monotonic_ms);
         }
         self.handle(now, |Self { host, shards, repairs, .. }| {
             match outcome {
@@ -267,6 +287,14 @@ impl Core {
                 Call::Answer(answer) => self.router.handle_answer(&mut self.host, from, id, answer),
                 Call::Declined { leader, why, in_doubt } => {
                     self.router.handle_declined(&self.host, from, id, leader, why, in_doubt)
+                }
+                Call::Probe(shard) => {
+                    if let Some(local) = self.shards.get(&shard).filter(|it| it.accepts()) {
+                        self.host.call(from, id, Call::Serving(shard, local.raft().term()));
+                    }
+                }
+                Call::Serving(shard, term) => {
+                    self.router.handle_serving(&self.host, from, shard, term)
                 }
             },
             Message::Consensus { group, message } => {
@@ -366,6 +394,7 @@ impl Core {
         let output = &self.host.outbox.output;
         if output.jobs.iter().any(|job| job.lane() == Lane::Log) {
             self.beat.begin_sync(micros);
+            self.host.fitness.begin_sync(now.monotonic_ms);
         }
         if !output.responses.is_empty() {
             self.beat.finish_batch(micros);
@@ -374,6 +403,7 @@ impl Core {
             let output = self.host.outbox.take(
                 self.host.vitals(),
                 self.beat.pulse(micros),
+                |to| self.host.peers.postmark(self.host.now.monotonic_ms, to),
                 &mut self.rewinds,
             );
             self.jobs_out += output.jobs.len();
@@ -383,6 +413,7 @@ impl Core {
     }
 
     fn work(&mut self) -> Result<(), Stop> {
+        self.watch_peers();
         for (from, message) in self.relay_pace.take(self.host.clock()) {
             let handled = self.host.witness.handle_message(self.host.clock(), from, message);
             unless_damaged(handled.map_err(Stop::from))?;
@@ -408,6 +439,9 @@ impl Core {
             .into_iter()
             .for_each(|pending| self.dispatch(pending));
         self.router.advance(&mut self.host, &mut self.shards);
+        for (shard, pending) in self.router.stranded.drain(..) {
+            self.fleet.accept(&mut self.host, &self.shards, Some(shard), pending);
+        }
         self.fleet.advance(&mut self.host)
     }
 
@@ -458,6 +492,7 @@ impl Core {
 
     fn tick(&mut self) -> Result<(), Stop> {
         let Self { host, shards, router, fleet, repairs, .. } = self;
+        host.fitness.tick(host.clock(), &host.peers);
         shard::take_stock(host, shards);
         repairs.tick(host, shards)?;
         self.housekeeping_at = (host.clock() + 1).next_multiple_of(HOUSEKEEPING_MS);
@@ -489,10 +524,8 @@ impl Core {
             members.into_iter().for_each(|node| host.outbox.send(node, Message::Pong));
         }
         router.tick(host, shards);
-        router
-            .stranded
-            .drain(..)
-            .for_each(|(shard, pending)| fleet.accept(host, shards, Some(shard), pending));
+        let now = host.clock();
+        fleet.give_back(host, |shard| !router.is_mute(now, shard));
         // Members change without any event from the witness, but seldom.
         if std::mem::take(&mut self.map_changed)
             || self.housekeeping_at.is_multiple_of(20 * HOUSEKEEPING_MS)
@@ -522,6 +555,7 @@ impl Core {
         let now = self.host.clock();
         let timers = [
             self.housekeeping_at,
+            self.host.peers.next_deadline(),
             self.relay_pace.next_deadline(),
             self.host.witness.next_deadline(),
             self.router.next_deadline(now),

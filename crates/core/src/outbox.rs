@@ -6,6 +6,7 @@ use crate::rewind::Rewinds;
 use crate::{Job, Ticket, Wait};
 use quorate_protocol::fleet::Node;
 use quorate_protocol::{NodeId, Response};
+use quorate_shard::Postmark;
 use std::collections::BTreeMap;
 
 const FULL_FRAME_BYTES: usize = 1 << 20;
@@ -39,14 +40,21 @@ impl Outbox {
         }
     }
 
-    pub fn take(&mut self, vitals: Vitals, pulse: Pulse, rewinds: &mut Rewinds) -> Output {
+    pub fn take(
+        &mut self,
+        vitals: Vitals,
+        pulse: Pulse,
+        postmark: impl Fn(NodeId) -> Postmark,
+        rewinds: &mut Rewinds,
+    ) -> Output {
         let filling =
             std::mem::take(&mut self.filling).into_iter().map(|(to, (_, messages))| (to, messages));
         let frames =
             self.full.drain(..).chain(filling).filter(|(_, messages)| !messages.is_empty());
         self.output.frames = frames
             .map(|(to, messages)| {
-                (to, Frame { vitals, pulse, numbering: rewinds.number(to), messages })
+                let (postmark, numbering) = (postmark(to), rewinds.number(to));
+                (to, Frame { vitals, pulse, postmark, numbering, messages })
             })
             .collect();
         std::mem::take(&mut self.output)

@@ -5,22 +5,23 @@
 //! A request that was sent again may still arrive the first way, so it is never told of a refusal
 //! that could clear meanwhile.
 
+mod way;
+
 use crate::frame::Call;
 use crate::host::{Host, Origin, Pending};
 use crate::shard::Shard;
 use foldhash::fast::FixedState;
+use quorate_consensus::Term;
 use quorate_protocol::{Answer, Name, NodeId, Request, Route, ShardId, Unknown};
 use std::collections::{BTreeMap, HashMap};
+use way::Way;
 
 /// Requests that wait for a leader or for its answer. Past this, only governance is taken.
 const MAX_ROUTED: usize = 200_000;
 /// How long a forwarded request may go unanswered before it is sent again.
 const RESEND_MS: u64 = 700;
-/// How long to wait before trying another replica of a shard that has no known leader.
-const GUESS_EVERY_MS: u64 = 25;
-/// How long a shard may fail to answer before its epochs are read from the witnesses. It is longer
-/// than an election, because a read of the witnesses costs a message to every node.
-const FALLBACK_AFTER_MS: u64 = 900;
+/// How often requests that have nowhere to go are looked through, while the node is busy.
+const GIVE_UP_EVERY_MS: u64 = 25;
 
 /// How long a shard may have no leader in reach before the reads that wait for its news are told so.
 /// This node may be cut off, and silence looks like no news to their clients.
@@ -35,6 +36,7 @@ pub(crate) struct Router {
     ways: BTreeMap<ShardId, Way>,
     sent: HashMap<u64, Routed, FixedState>,
     waiting: usize,
+    give_up_at: u64,
     /// Saves hashing the names of busy committees for each vote.
     shards_of: HashMap<Name, ShardId, FixedState>,
     /// Starts at random, so that an answer meant for an earlier start matches nothing.
@@ -52,24 +54,13 @@ struct Routed {
     resend_at: u64,
 }
 
-/// What is known of the way to one shard.
-#[derive(Default)]
-struct Way {
-    /// For a shard that is not placed here, the node to try.
-    guess: Option<NodeId>,
-    not_before: u64,
-    /// Since when requests have waited without any being answered.
-    silent_since: Option<u64>,
-    why: Option<Unknown>,
-    waiting: Vec<Routed>,
-}
-
 impl Router {
     pub fn new(first_id: u64) -> Self {
         Self {
             ways: BTreeMap::new(),
             sent: HashMap::default(),
             waiting: 0,
+            give_up_at: 0,
             shards_of: HashMap::default(),
             next_id: first_id,
             stranded: Vec::new(),
@@ -78,6 +69,11 @@ impl Router {
 
     pub fn len(&self) -> usize {
         self.sent.len() + self.waiting
+    }
+
+    /// Whether the shard's epochs are read from the witnesses for now.
+    pub fn is_mute(&self, now: u64, shard: ShardId) -> bool {
+        self.ways.get(&shard).is_some_and(|way| way.is_mute(now))
     }
 
     pub fn route(&mut self, request: &Request, shards: u32) -> Route {
@@ -123,6 +119,12 @@ impl Router {
         if self.len() >= MAX_ROUTED * (1 + usize::from(pending.request.is_governance())) {
             return host.reply(pending.caller, Err(Unknown::Busy.into()));
         }
+        if reads_epochs(&pending.request)
+            && let Some(way) = self.ways.get_mut(&shard).filter(|way| way.is_mute(host.clock()))
+        {
+            way.keep_probing(host.clock());
+            return self.stranded.push((shard, pending));
+        }
         self.next_id = self.next_id.wrapping_add(1);
         self.wait(Routed { pending, shard, id: self.next_id, to: host.id(), resend_at: 0 });
     }
@@ -141,14 +143,17 @@ impl Router {
         for (&shard, way) in self.ways.iter_mut().filter(|(_, way)| !way.waiting.is_empty()) {
             if let Some(local) = shards.get_mut(&shard).filter(|local| local.accepts()) {
                 self.waiting -= way.waiting.len();
-                way.silent_since = None;
+                way.hear(now, host.id());
                 way.waiting
                     .drain(..)
                     .for_each(|routed| assert!(local.offer(routed.pending).is_none()));
                 continue;
             }
-            way.silent_since.get_or_insert(now);
-            let Some(to) = way.target(host, shard, shards.get(&shard)) else { continue };
+            let to = way.target(host, shard, shards.get(&shard));
+            if to.is_none() || way.waiting.iter().any(Routed::is_prompt) {
+                way.expect(now);
+            }
+            let Some(to) = to else { continue };
             self.waiting -= way.waiting.len();
             for routed in way.waiting.drain(..) {
                 host.call(to, routed.id, Call::Request(routed.pending.request.clone()));
@@ -156,12 +161,14 @@ impl Router {
                 self.sent.insert(routed.id, Routed { to, resend_at, ..routed });
             }
         }
+        if self.waiting > 0 && now >= self.give_up_at {
+            self.give_up(host, shards);
+        }
     }
 
     pub fn handle_answer(&mut self, host: &mut Host, from: NodeId, id: u64, answer: Answer) {
         let Some(routed) = self.sent.remove(&id) else { return };
-        let way = self.ways.entry(routed.shard).or_default();
-        (way.guess, way.silent_since, way.why) = (Some(from), None, None);
+        self.ways.entry(routed.shard).or_default().hear(host.clock(), from);
         host.pass_on(routed.pending.caller, routed.pending.settle(answer), from);
     }
 
@@ -180,13 +187,16 @@ impl Router {
         let mut routed = self.sent.remove(&id).expect("it was just found");
         routed.pending.caller.in_doubt |= in_doubt;
         let way = self.ways.entry(routed.shard).or_default();
-        way.guess = leader.or_else(|| replica_after(host, routed.shard, from));
-        // A first redirection is followed at once; replicas that point at each other are not.
-        if leader.is_none() || way.why.is_some() {
-            way.not_before = host.clock() + GUESS_EVERY_MS;
-        }
-        way.why = Some(why);
+        way.handle_declined(host, routed.shard, from, leader, why);
         self.wait(routed);
+    }
+
+    /// Takes the answer to a probe.
+    pub fn handle_serving(&mut self, host: &Host, from: NodeId, shard: ShardId, term: Term) {
+        let Some(way) = self.ways.get_mut(&shard) else { return };
+        if way.handle_serving(host.clock(), from, term) {
+            self.recall(host, |routed| routed.shard == shard && routed.to != from);
+        }
     }
 
     /// Takes back the sent requests that `is_lost`, to send them another way.
@@ -196,10 +206,7 @@ impl Router {
         lost.sort_unstable_by_key(|routed| routed.id);
         for mut routed in lost {
             routed.pending.caller.in_doubt = true;
-            let way = self.ways.entry(routed.shard).or_default();
-            if way.guess == Some(routed.to) {
-                way.guess = replica_after(host, routed.shard, routed.to);
-            }
+            self.ways.entry(routed.shard).or_default().doubt(host, routed.shard, routed.to);
             self.wait(routed);
         }
     }
@@ -208,30 +215,48 @@ impl Router {
         self.recall(host, |routed| routed.to == node);
     }
 
-    /// Resends, gives up, and hands reads to the witnesses.
+    /// Resends, probes, gives up, and hands reads to the witnesses.
     pub fn tick(&mut self, host: &mut Host, shards: &Shards) {
         let now = host.clock();
         let leader = |shard| shards.get(&shard).and_then(|local: &Shard| local.raft().leader());
+        let mute = Vec::from_iter(self.ways.iter().filter(|it| it.1.is_mute(now)).map(|it| *it.0));
         self.recall(host, |routed| {
             now >= routed.resend_at.min(routed.pending.caller.until)
                 || leader(routed.shard).is_some_and(|it| it != routed.to)
+                || reads_epochs(&routed.pending.request) && mute.contains(&routed.shard)
         });
+        // For each shard that owes an answer, whether one is due at once.
+        let mut owed = BTreeMap::new();
+        for routed in self.sent.values() {
+            *owed.entry(routed.shard).or_default() |= routed.is_prompt();
+        }
+        for (&shard, way) in &mut self.ways {
+            way.probe(host, shard, leader(shard).is_some(), owed.get(&shard).copied());
+        }
+        self.give_up(host, shards);
+    }
+
+    /// Sees to the requests that have nowhere to go.
+    fn give_up(&mut self, host: &mut Host, shards: &Shards) {
+        let now = host.clock();
+        self.give_up_at = now + GIVE_UP_EVERY_MS;
         for (&shard, way) in self.ways.iter_mut().filter(|(_, way)| !way.waiting.is_empty()) {
             let before = way.waiting.len();
-            if way.silent_since.is_some_and(|since| now >= since + FALLBACK_AFTER_MS) {
+            if way.is_mute(now) {
                 let reads =
                     way.waiting.extract_if(.., |routed| reads_epochs(&routed.pending.request));
                 self.stranded.extend(reads.map(|routed| (shard, routed.pending)));
+                way.keep_probing(now);
             }
+            let is_hopeless = way.is_silent_for(now, GIVE_UP_WAITS_MS) || is_cut_off(host, shard);
             let local =
                 shards.get(&shard).filter(|local| local.leads() || local.raft().leader().is_none());
             let why = local
                 .map(|local| local.hindrance())
                 .or_else(|| way.why.clone())
                 .unwrap_or(Unknown::NoLeader { shard });
-            let is_silent = way.silent_since.is_some_and(|since| now >= since + GIVE_UP_WAITS_MS);
-            let is_late = |Routed { pending, .. }: &mut Routed| {
-                now >= pending.caller.until || is_silent && pending.request.wait_ms() > 0
+            let is_late = |routed: &mut Routed| {
+                now >= routed.pending.caller.until || is_hopeless && !routed.is_prompt()
             };
             for late in way.waiting.extract_if(.., is_late) {
                 host.reply(late.pending.caller, Err(why.clone().into()));
@@ -241,56 +266,24 @@ impl Router {
     }
 
     pub fn next_deadline(&self, now: u64) -> u64 {
-        let resting =
-            self.ways.values().filter(|way| !way.waiting.is_empty() && way.not_before > now);
         if self.waiting == 0 {
-            u64::MAX
-        } else {
-            resting.map(|way| way.not_before).min().unwrap_or(u64::MAX)
+            return u64::MAX;
         }
+        self.ways.values().filter_map(|way| way.rests_until(now)).min().unwrap_or(u64::MAX)
     }
 }
 
-impl Way {
-    fn target(&mut self, host: &Host, shard: ShardId, local: Option<&Shard>) -> Option<NodeId> {
-        let (now, own) = (host.clock(), host.id());
-        if now < self.not_before {
-            return None;
-        }
-        let is_usable = |node: &NodeId| *node != own && !host.peers.is_down(now, *node);
-        if let Some(leader) = local.and_then(|local| local.raft().leader()) {
-            return Some(leader).filter(is_usable);
-        }
-        if let Some(guess) = self.guess.filter(is_usable).filter(|_| local.is_none()) {
-            return Some(guess);
-        }
-        // A replica that is placed here will hear of the next leader; any other has to ask around.
-        let placement = host.witness.placement(shard);
-        if local.is_some() && placement.nodes().any(|node| node == own) {
-            return None;
-        }
-        let preferred = host
-            .witness
-            .roster()
-            .planned(shard)
-            .first()
-            .filter(|node| placement.voters.contains(node));
-        self.guess = self
-            .guess
-            .into_iter()
-            .chain(preferred.copied())
-            .chain(placement.nodes())
-            .find(is_usable);
-        self.guess
+impl Routed {
+    /// Whether it does not ask to wait for a change.
+    fn is_prompt(&self) -> bool {
+        self.pending.request.wait_ms() == 0
     }
 }
 
-fn replica_after(host: &Host, shard: ShardId, node: NodeId) -> Option<NodeId> {
+/// Whether this node has just lost touch with most of the shard.
+fn is_cut_off(host: &Host, shard: ShardId) -> bool {
     let placement = host.witness.placement(shard);
-    let usable = || {
-        placement.nodes().filter(|it| *it != host.id() && !host.peers.is_down(host.clock(), *it))
-    };
-    usable().filter(|it| *it > node).min().or_else(|| usable().min())
+    placement.is_lost(|node| host.peers.is_down(host.clock(), *node))
 }
 
 fn reads_epochs(request: &Request) -> bool {

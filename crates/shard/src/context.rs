@@ -77,6 +77,8 @@ pub struct Context<'a> {
     pub spare: Spare,
     /// It is about to stop, as planned.
     pub is_handing_over: bool,
+    /// See [`Vitals::slow`](crate::Vitals::slow).
+    pub is_slow: bool,
     /// It has once lost its whole disk, and knows it.
     pub has_lost_data: bool,
     /// What each leader may keep of its log in memory, for a follower that is missing.

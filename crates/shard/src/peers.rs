@@ -1,14 +1,19 @@
 //! What this node has lately heard of others: that they live, their clocks and their disks.
 
 use crate::Now;
+use crate::liveness::{Alarm, Liveness, Postmark, Stall};
 use quorate_protocol::{Millis, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// How long a closed connection counts against a node that has said nothing since.
+/// How long a closed connection, or silence, counts against a node that has said nothing since.
 const DOWN_FOR_MS: u64 = 1000;
 /// A little over the time between two heartbeats.
 const FRESH_MS: u64 = 150;
+/// A little over the time between two greetings.
+const GREETED_MS: u64 = 1500;
+/// [`Peers::watch`] looks this often at least, on the same beat as heartbeats.
+const WATCH_EVERY_MS: u64 = 100;
 
 /// What every frame tells of its sender.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -25,6 +30,10 @@ pub struct Vitals {
     pub stopping: bool,
     /// Some of its replicas are far behind, so its disk and its loop are busy.
     pub catching_up: bool,
+    /// The longest that a sync and a round trip have lately taken it.
+    pub delay_ms: Option<u32>,
+    /// It has lately taken far longer than its peers.
+    pub slow: bool,
 }
 
 /// What a node has left for its shards.
@@ -41,21 +50,85 @@ pub struct Spare {
 pub struct Peers {
     heard: BTreeMap<NodeId, Heard>,
     closed_at: BTreeMap<NodeId, u64>,
+    own_stall: Stall,
+    watch_at: u64,
 }
 
 struct Heard {
-    at: u64,
+    liveness: Liveness,
     vitals: Vitals,
 }
 
 impl Peers {
     /// Notes a frame from `node`.
-    pub fn hear(&mut self, now: u64, node: NodeId, vitals: Vitals) {
-        self.heard.insert(node, Heard { at: now, vitals });
+    pub fn hear(&mut self, now: u64, node: NodeId, vitals: Vitals, postmark: Postmark) {
+        let heard =
+            self.heard.entry(node).or_insert(Heard { liveness: Liveness::default(), vitals });
+        heard.vitals = vitals;
+        heard.liveness.hear(now, postmark);
+        self.watch_at =
+            self.watch_at.min(heard.liveness.due(now, self.own_stall).unwrap_or(u64::MAX));
         self.closed_at.remove(&node);
     }
 
-    /// Notes that a connection to `node` closed, or could not be made.
+    /// What a frame to `node` must carry.
+    pub fn postmark(&self, now: u64, node: NodeId) -> Postmark {
+        Postmark::new(now, self.heard.get(&node).map(|heard| &heard.liveness))
+    }
+
+    /// Finds the peers that have fallen silent. Call it by [`Peers::next_deadline`].
+    pub fn watch(&mut self, now: u64) -> Vec<(NodeId, Alarm)> {
+        let Some(late_ms) = now.checked_sub(self.watch_at) else { return Vec::new() };
+        self.own_stall.note(now, late_ms);
+        self.watch_at = (now + 1).next_multiple_of(WATCH_EVERY_MS);
+        let mut alarms = Vec::new();
+        for (&node, Heard { liveness, .. }) in &mut self.heard {
+            alarms.extend(liveness.check(now, late_ms, self.own_stall).map(|it| (node, it)));
+            self.watch_at =
+                self.watch_at.min(liveness.due(now, self.own_stall).unwrap_or(u64::MAX));
+        }
+        alarms
+    }
+
+    /// When a peer's silence may next mean something.
+    pub fn next_deadline(&self) -> u64 {
+        self.watch_at
+    }
+
+    fn lately_heard<T: Ord>(&self, now: u64, read: impl Fn(&Heard) -> Option<T>) -> Vec<T> {
+        let recent = self.heard.values().filter(|it| now <= it.liveness.heard_at + GREETED_MS);
+        let mut sorted = Vec::from_iter(recent.filter_map(read));
+        sorted.sort_unstable();
+        sorted
+    }
+
+    /// The round trip to the nearer half of its peers, which with this node are a majority.
+    pub fn usual_round_trip(&self, now: u64) -> Option<u64> {
+        let all = self.lately_heard(now, |heard| heard.liveness.round_trip());
+        all.get(all.len().checked_sub(1)? / 2).copied()
+    }
+
+    /// The median of its peers' [`Vitals::delay_ms`].
+    pub fn usual_delay(&self, now: u64) -> Option<u64> {
+        let all = self.lately_heard(now, |heard| heard.vitals.delay_ms);
+        all.get(all.len() / 2).copied().map(u64::from)
+    }
+
+    /// Whether a delay is a fault, and not the spread between sound machines.
+    pub fn is_far_above(delay_ms: u64, usual_ms: u64) -> bool {
+        delay_ms > 3 * usual_ms + 20
+    }
+
+    /// Whether it says that it is slow, or is so far away that it may not know yet.
+    pub(crate) fn is_slow(&self, now: u64, node: NodeId) -> bool {
+        self.heard.get(&node).is_some_and(|Heard { liveness, vitals }| {
+            let usual = self.usual_round_trip(now).max(self.usual_delay(now));
+            let trips = liveness.round_trip().zip(usual);
+            vitals.slow || trips.is_some_and(|(own, usual)| Self::is_far_above(own, usual))
+        })
+    }
+
+    /// Notes that a connection to `node` closed or could not be made, or that it fell silent.
     pub fn close(&mut self, now: u64, node: NodeId) {
         self.closed_at.insert(node, now);
     }
@@ -67,7 +140,7 @@ impl Peers {
 
     /// When its last frame came.
     pub fn heard_at(&self, node: NodeId) -> Option<u64> {
-        self.heard.get(&node).map(|heard| heard.at)
+        self.heard.get(&node).map(|heard| heard.liveness.heard_at)
     }
 
     /// Whether that was within `span_ms`.
@@ -82,7 +155,8 @@ impl Peers {
 
     /// Nothing, unless the node is alive.
     pub(crate) fn spare(&self, now: u64, node: NodeId) -> Option<Spare> {
-        let heard = self.heard.get(&node).filter(|heard| now <= heard.at + DOWN_FOR_MS);
+        let heard =
+            self.heard.get(&node).filter(|heard| now <= heard.liveness.heard_at + DOWN_FOR_MS);
         heard.map(|heard| heard.vitals.spare)
     }
 
@@ -104,8 +178,8 @@ impl Peers {
     /// Only a fresh reading is carried forward. Otherwise a jump of this node's monotonic clock
     /// would move every peer's clock with it.
     pub fn clock_of(&self, now: Now, node: NodeId) -> Option<Millis> {
-        let Heard { at, vitals, .. } = self.heard.get(&node)?;
-        let since = Some(now.monotonic_ms - at).filter(|since| *since <= FRESH_MS);
+        let Heard { liveness, vitals } = self.heard.get(&node)?;
+        let since = Some(now.monotonic_ms - liveness.heard_at).filter(|since| *since <= FRESH_MS);
         Some(vitals.wall_ms.saturating_add(since.unwrap_or(0)))
     }
 

@@ -241,15 +241,15 @@ impl Run {
         let span_ms = world.rng.random_range(4000..6000);
         load.client.shunned = Some(victim);
         faults.afflict(world, ailment, victim, world.now() + span_ms);
-        self.time_calls(span_ms, &format!("after {ailment:?} of node {victim}"));
+        self.time_calls(span_ms, ailment, &format!("after {ailment:?} of node {victim}"));
         self.faults.heal(&mut self.world);
-        self.time_calls(4000, &format!("as node {victim} recovers from {ailment:?}"));
+        self.time_calls(4000, ailment, &format!("as node {victim} recovers from {ailment:?}"));
         self.drain("answer");
         self.load.client.shunned = None;
     }
 
-    fn time_calls(&mut self, span_ms: u64, when: &str) {
-        let allowance = Allowance::after_a_change(&self.world);
+    fn time_calls(&mut self, span_ms: u64, ailment: Ailment, when: &str) {
+        let allowance = Allowance::after_a_change(&self.world, ailment.failover_ms());
         for _ in 0..span_ms / TICK_MS {
             if self.world.rng.random_bool(0.2) {
                 self.load.arrive_calmly(&mut self.world);

@@ -2,12 +2,10 @@
 
 use crate::World;
 
-/// From a node's failure until its shards have other leaders, but for the messages that this takes.
-const FAILOVER_MS: u64 = 1500;
 /// A node rests this long between two tries at a shard whose leader it does not know.
 const HANDOVER_MS: u64 = 50;
-/// A node outside a shard finds out only by waiting that a replica is silent, and may try it twice.
-const DETOUR_MS: u64 = 1600;
+/// A node outside a shard finds out only by waiting that a replica is silent: for a tick, and then to probe.
+const DETOUR_MS: u64 = 200;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Allowance {
@@ -19,15 +17,15 @@ pub(crate) struct Allowance {
 
 impl Allowance {
     /// After a node has failed, or come back.
-    pub fn after_a_change(world: &World) -> Self {
+    pub fn after_a_change(world: &World, failover_ms: u64) -> Self {
         let (scenario, now) = (&world.scenario, world.now());
         let has_outsiders = world.ids().end > scenario.replicas;
         // A write is forwarded, may wait behind one entry, and is replicated. It may also meet a
         // handover, and be pointed to the new leader. Each hop may wait for a step.
         let hop_ms = scenario.latency_ms + scenario.tuning.pace_ms + 1;
         let usual_ms = 14 * hop_ms + 5 * scenario.sync_ms + HANDOVER_MS;
-        let detour_ms = if has_outsiders { DETOUR_MS } else { 0 };
-        Self { usual_ms: usual_ms + detour_ms, troubled_until: now + FAILOVER_MS + 3 * usual_ms }
+        let detour_ms = if has_outsiders { DETOUR_MS + 5 * hop_ms } else { 0 };
+        Self { usual_ms: usual_ms + detour_ms, troubled_until: now + failover_ms + 3 * usual_ms }
     }
 
     /// When a call that was first sent at `began_at` must have its answer.

@@ -51,6 +51,8 @@ pub(crate) struct Fleet {
     to_survey: Vec<Pending>,
     to_show_history: Vec<Caller>,
     asked: BTreeMap<Token, Vec<Pending>>,
+    /// Those of them that read in place of a shard.
+    stranded: BTreeMap<Token, ShardId>,
     /// Pages that the fleet has vouched for, and the time at which the next may be read.
     pages: VecDeque<Page>,
     next_page_at: u64,
@@ -100,13 +102,24 @@ impl Fleet {
         for (shard, group) in std::mem::take(&mut self.to_refresh) {
             let shards = shard
                 .map_or_else(|| (0..host.settings.charter.shards).collect(), |shard| vec![shard]);
-            self.asked.insert(host.witness.refresh(host.clock(), &shards), group);
+            let token = host.witness.refresh(host.clock(), &shards);
+            self.asked.insert(token, group);
+            self.stranded.extend(shard.map(|shard| (token, shard)));
         }
         if !self.to_survey.is_empty() && self.surveying.is_none() {
             let token = *self.surveying.insert(host.witness.survey(host.clock()));
             self.asked.insert(token, std::mem::take(&mut self.to_survey));
         }
         Ok(())
+    }
+
+    /// Gives reads back to the shards that answer again, since the witnesses may be slower.
+    pub fn give_back(&mut self, host: &mut Host, is_back: impl Fn(ShardId) -> bool) {
+        for (token, _) in self.stranded.extract_if(.., |_, shard| is_back(*shard)) {
+            let group = self.asked.remove(&token).unwrap_or_default();
+            self.waiting -= group.len();
+            host.returned.extend(group);
+        }
     }
 
     pub fn next_deadline(&self) -> u64 {
@@ -130,6 +143,7 @@ impl Fleet {
     }
 
     fn take(&mut self, token: Token) -> impl Iterator<Item = (Caller, Verified)> + use<> {
+        self.stranded.remove(&token);
         let group = self.asked.remove(&token).unwrap_or_default();
         self.waiting -= group.len();
         group.into_iter().map(|pending| (pending.caller, pending.request))

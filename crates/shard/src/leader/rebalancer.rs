@@ -20,6 +20,11 @@ const PING_EVERY_MS: u64 = 1000;
 const SPARES: usize = 6;
 /// How long the preferred leader must have been fit before it is handed the shard.
 const SETTLED_MS: u64 = 2000;
+/// A handover waits for its successor to hold every entry, so it starts when few are missing.
+const CLOSE_ENTRIES: u64 = 2;
+/// The wait after a handover that failed, which held up every write. It doubles this many times.
+const RETRY_MS: u64 = 1000;
+const MAX_RETRY_DOUBLINGS: u32 = 6;
 
 pub(super) struct Rebalancer {
     since: u64,
@@ -27,6 +32,9 @@ pub(super) struct Rebalancer {
     heal_after_ms: u64,
     pinged_at: u64,
     successor: Option<(NodeId, u64)>,
+    /// One that succeeds ends this leader's term.
+    handovers: u32,
+    retry_at: u64,
 }
 
 /// Whether the shard is anywhere but on its planned nodes, or on stand-ins for the dead among them.
@@ -50,7 +58,14 @@ impl Rebalancer {
     pub fn new(cx: &Context<'_>, random: u64) -> Self {
         let least = cx.settings.heal_after_ms;
         let heal_after_ms = least + random % (least + 1);
-        Self { since: cx.clock(), heal_after_ms, pinged_at: 0, successor: None }
+        Self {
+            since: cx.clock(),
+            heal_after_ms,
+            pinged_at: 0,
+            successor: None,
+            handovers: 0,
+            retry_at: 0,
+        }
     }
 
     /// Takes at most one step. A step that consensus refuses is simply tried again next time.
@@ -173,8 +188,10 @@ impl Rebalancer {
                 && cx.peers.would_lead(it.id)
         };
         let able = |node: &NodeId| followers.iter().filter(is_ready).any(|it| it.id == *node);
+        let quick = |node: &NodeId| able(node) && !cx.peers.is_slow(now, *node);
         let fit = |node: &NodeId| {
-            followers.iter().filter(is_ready).any(|it| it.id == *node && it.is_whole)
+            followers.iter().any(|it| it.id == *node && it.is_whole)
+                && quick(node)
                 && !cx.peers.is_catching_up(*node)
         };
         // Leaving nodes pass each shard to a different successor, so that the load stays spread.
@@ -183,7 +200,10 @@ impl Rebalancer {
             target.iter().cycle().skip(turn).take(target.len()).chain(&membership.voters).copied()
         };
         let chosen = match (must_go, shard.is_whole) {
-            (true, _) => others().find(fit).or_else(|| others().find(able)),
+            (true, _) => {
+                others().find(fit).or_else(|| others().find(quick)).or_else(|| others().find(able))
+            }
+            _ if cx.is_slow => others().find(fit).or_else(|| others().find(quick)),
             (false, false) => others().find(fit),
             (false, true) => target.first().copied().filter(fit),
         };
@@ -195,8 +215,19 @@ impl Rebalancer {
             self.successor.filter(|(node, _)| *node == chosen).map_or(now, |(_, since)| since);
         self.successor = Some((chosen, fit_since));
         let is_young = shard.state.resident_items() == 0;
-        (must_go || !shard.is_whole || is_young || now >= fit_since + SETTLED_MS)
-            && shard.raft.transfer_leadership(chosen).is_ok()
+        let is_close = |it: &FollowerStatus| {
+            it.id == chosen && it.match_index + CLOSE_ENTRIES >= shard.raft.commit_index()
+        };
+        let is_time = cx.is_slow
+            || !shard.is_whole
+            || (is_young || now >= fit_since + SETTLED_MS) && followers.iter().any(is_close);
+        let has_begun = (must_go || is_time && now >= self.retry_at)
+            && shard.raft.transfer_leadership(chosen).is_ok();
+        if has_begun {
+            self.retry_at = now + (RETRY_MS << self.handovers.min(MAX_RETRY_DOUBLINGS));
+            self.handovers += 1;
+        }
+        has_begun
     }
 }
 

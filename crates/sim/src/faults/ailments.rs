@@ -2,6 +2,7 @@
 
 use super::{Fate, Faults};
 use crate::World;
+use crate::pick;
 use quorate_protocol::NodeId;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -11,10 +12,18 @@ pub(crate) enum Ailment {
     Pause,
     Cut,
     Wipe,
+    SlowDisk,
+    SlowLink,
 }
 
 impl Ailment {
-    pub const JUDGED: &[Self] = &[Self::Death, Self::Pause, Self::Cut, Self::Wipe];
+    pub const JUDGED: &[Self] =
+        &[Self::Death, Self::Pause, Self::Cut, Self::Wipe, Self::SlowDisk, Self::SlowLink];
+
+    /// From its start until the node's shards have other leaders, but for the messages that this takes.
+    pub fn failover_ms(self) -> u64 {
+        if matches!(self, Self::SlowDisk | Self::SlowLink) { 2500 } else { 1200 }
+    }
 }
 
 impl Faults {
@@ -38,6 +47,10 @@ impl Faults {
             Ailment::Pause => world.machine(id).paused_until = until,
             Ailment::Cut => world.isolate(&[id]),
             Ailment::Wipe => self.lose(world, &[id], &Fate::WIPED),
+            Ailment::SlowDisk => {
+                world.machine(id).slow_disk_ms = pick(&mut world.rng, &[700, 2000])
+            }
+            Ailment::SlowLink => world.machine(id).slow_link_ms = pick(&mut world.rng, &[400, 700]),
         }
     }
 }

@@ -1,10 +1,19 @@
 //! A minority's troubles cost the rest a moment, however long they last. All times are simulated.
 
+use crate::items::{DAY_MS, outcome_of};
 use crate::script::Script;
+use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
 use quorate_sim::Scenario;
 
 impl Script {
+    /// How long `node` takes to carry out a request.
+    fn wait_for(&mut self, node: NodeId, request: Request) -> u64 {
+        let start = self.world.now();
+        self.insist(node, request).unwrap();
+        self.world.now() - start
+    }
+
     /// Sends the requests through `node`, one every `gap_ms`, and gives the wait of each.
     fn waits_for(&mut self, node: NodeId, requests: Vec<Request>, gap_ms: u64) -> Vec<u64> {
         let (start, count) = (self.world.now(), requests.len());
@@ -19,6 +28,17 @@ impl Script {
             }
         }
         waits.into_iter().flatten().collect()
+    }
+
+    fn elections(&self) -> u64 {
+        self.world.ids().filter_map(|id| self.world.metrics(id)).map(|it| it.elections_won).sum()
+    }
+
+    /// Sends an open every 5 ms for two seconds, and gives as many more for the caller to send.
+    fn get_busy(&mut self, node: NodeId) -> Vec<Request> {
+        let (early, late) = (self.opens(node, 400), self.opens(node, 400));
+        self.waits_for(node, early, 5);
+        late
     }
 
     fn opens(&mut self, node: NodeId, count: usize) -> Vec<Request> {
@@ -77,4 +97,154 @@ fn two_plain_restarts_do_not_stall_a_shard_for_a_whole_refill() {
     script.decide(shard[1]);
     let wait = script.world.now() - start;
     assert!(wait < 3000, "{wait} ms");
+}
+
+/// From three seconds after the leader's machine has slowed, nothing waits for it.
+fn leadership_leaves(slow_down: impl Fn(&mut Script, NodeId, u64)) {
+    for slow_ms in [300, 700, 2000, 5000] {
+        let mut script = Script::new(Scenario::calm(5, 5, 1));
+        let shard = script.replicas(0);
+        let (early, late) = (script.opens(shard[1], 30), script.opens(shard[1], 600));
+        let before = script.elections();
+        slow_down(&mut script, shard[0], slow_ms);
+        script.waits_for(shard[1], early, 100);
+        let wait = worst(&script.waits_for(shard[1], late, 100));
+        assert!(wait <= 40, "an open waited {wait} ms with a node that is {slow_ms} ms slow");
+        assert_eq!(script.elections() - before, 1, "with {slow_ms} ms");
+    }
+}
+
+#[test]
+fn one_slow_disk_costs_one_handover() {
+    leadership_leaves(|script, node, slow_ms| script.world.machine(node).slow_disk_ms = slow_ms);
+}
+
+#[test]
+fn one_slow_link_costs_one_handover() {
+    leadership_leaves(|script, node, slow_ms| {
+        script.world.machine(node).slow_link_ms = slow_ms / 3
+    });
+}
+
+#[test]
+fn a_waiting_read_follows_the_leader() {
+    for refusals in [true, false] {
+        let mut script = Script::new(Scenario { refusals, ..Scenario::calm(15, 5, 3) });
+        let shard = script.replicas(0);
+        let item = script.open(shard[0], DAY_MS);
+        let (committee, subject, id) = (script.name, Subject::Decision, item.id);
+        for (ticket, entry) in (0..).zip(script.others(&shard)) {
+            let read = Request::Item { committee, subject, id, wait_ms: 30_000 };
+            script.world.submit(entry, ticket, read);
+        }
+        script.world.sleep(100);
+        script.cut_power(&shard[..1]);
+        assert_eq!(script.send(shard[1], item.vote(Choice::Approve)), Ok(Outcome::Approved));
+        let (until, mut told) = (script.world.now() + 3000, 0);
+        while told < 10 {
+            assert!(script.world.now() < until, "{told} of 10 were told; refusals: {refusals}");
+            for (_, answer) in script.world.advance(until) {
+                assert_eq!(outcome_of(answer.unwrap()), Outcome::Approved);
+                told += 1;
+            }
+        }
+    }
+}
+
+#[test]
+fn reads_of_a_frozen_shard_go_straight_to_the_witnesses_once_that_is_known() {
+    let mut script = Script::new(Scenario::calm(71, 5, 14));
+    let mut frozen = script.replicas(0);
+    frozen.extend(script.others(&frozen).into_iter().step_by(2).take(30));
+    frozen.iter().for_each(|id| script.world.machine(*id).paused_until = u64::MAX / 2);
+    script.world.sleep(5000);
+    for node in script.others(&frozen).into_iter().take(4) {
+        let waits = Vec::from_iter((0..12).map(|_| script.wait_for(node, script.reading())));
+        assert!(worst(&waits[6..]) < 500, "node {node}: {waits:?}");
+    }
+}
+
+#[test]
+fn a_busy_leader_that_falls_silent_is_replaced_in_a_quarter_second() {
+    for (seed, refusals, most_ms) in
+        [(1, true, 60), (2, true, 60), (3, false, 260), (4, false, 260)]
+    {
+        let mut script = Script::seeded(Scenario { refusals, ..Scenario::calm(5, 5, 1) }, seed);
+        let shard = script.replicas(0);
+        let opens = script.get_busy(shard[1]);
+        script.cut_power(&shard[..1]);
+        let wait = worst(&script.waits_for(shard[1], opens, 5));
+        assert!(wait <= most_ms, "{wait} ms, with seed {seed}");
+    }
+}
+
+#[test]
+fn a_busy_leader_that_is_cut_off_gives_its_waiting_reads_back() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let shard = script.replicas(0);
+    let (id, committee) = (script.open(shard[0], DAY_MS).id, script.name);
+    script.get_busy(shard[1]);
+    let read = Request::Item { committee, subject: Subject::Decision, id, wait_ms: 30_000 };
+    script.world.submit(shard[0], 0, read);
+    script.world.sleep(20);
+    script.world.isolate(&shard[..1]);
+    let answers = script.world.advance(script.world.now() + 260);
+    assert!(matches!(answers[..], [(0, Err(Failure::Unknown(_)))]), "{answers:?}");
+}
+
+#[test]
+fn distance_stalls_and_the_end_of_a_burst_cause_no_election() {
+    for latency_ms in [1, 40] {
+        let mut script = Script::new(Scenario { latency_ms, ..Scenario::calm(5, 5, 1) });
+        let (shard, before) = (script.replicas(0), script.elections());
+        // Stalls that have been seen make the longer ones bearable.
+        let bursts = [0, 150, 250, 350].map(|stall_ms| (stall_ms, script.opens(shard[0], 200)));
+        for (stall_ms, opens) in bursts {
+            script.waits_for(shard[1], opens, 8);
+            script.world.machine(shard[0]).paused_until = script.world.now() + stall_ms;
+            script.world.sleep(500);
+            assert_eq!(
+                script.elections(),
+                before,
+                "with {latency_ms} ms, and a stall of {stall_ms}"
+            );
+        }
+        for id in script.world.ids() {
+            script.world.machine(id).slow_disk_ms = 100;
+        }
+        let opens = script.opens(shard[1], 100);
+        script.waits_for(shard[1], opens, 50);
+        assert_eq!(script.elections(), before, "with {latency_ms} ms");
+    }
+}
+
+#[test]
+fn a_disk_that_is_slow_by_turns_gets_the_shard_back_ever_more_seldom() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let (shard, before) = (script.replicas(0), script.elections());
+    for slow_ms in [300, 0].repeat(8) {
+        script.world.machine(shard[0]).slow_disk_ms = 0;
+        let opens = script.opens(shard[1], if slow_ms > 0 { 30 } else { 120 });
+        script.world.machine(shard[0]).slow_disk_ms = slow_ms;
+        script.waits_for(shard[1], opens, 100);
+    }
+    assert!(script.elections() - before <= 5, "{} elections", script.elections() - before);
+    script.world.sleep(25_000);
+    assert_eq!(script.replicas(0)[0], shard[0]);
+}
+
+#[test]
+fn a_planned_stop_and_a_return_cost_one_short_handover_each() {
+    for nodes in [5, 7] {
+        let mut script = Script::new(Scenario::calm(nodes, 5, 1));
+        let shard = script.replicas(0);
+        let entry = script.others(&shard).pop().unwrap_or(shard[1]);
+        let (early, late) = (script.opens(entry, 100), script.opens(entry, 1000));
+        script.world.hand_over(shard[0]);
+        let mut waits = script.waits_for(entry, early, 5);
+        script.restart(&shard[..1]);
+        waits.extend(script.waits_for(entry, late, 5));
+        assert!(worst(&waits) <= 40, "{} ms, with {nodes} nodes", worst(&waits));
+        assert_eq!(script.replicas(0)[0], shard[0]);
+    }
 }

@@ -1,0 +1,82 @@
+//! Whether this node is too slow to lead.
+//!
+//! A leader's answers wait for its own sync, and for a round trip to a majority. Each node tells its
+//! peers the *worst* that those two have lately taken, and is slow if its own *best* is far above
+//! that. So neither one stall nor a fleet that is slow all over moves any leader.
+
+use quorate_shard::Peers;
+use std::collections::VecDeque;
+
+/// A second, or longer for a disk that is seldom used.
+const WINDOW_TICKS: usize = 10;
+/// How long it stays slow after the last sign of it. Each relapse doubles that, up to the longest.
+const LEAST_REST_MS: u64 = 5000;
+const LONGEST_REST_MS: u64 = 320_000;
+
+#[derive(Default)]
+pub(crate) struct Fitness {
+    syncs: Window,
+    round_trips: Window,
+    syncing_since: Option<u64>,
+    last_sync_ms: u64,
+    has_synced: bool,
+    slow_until: u64,
+    rest_ms: u64,
+    /// The worst, once it has written anything.
+    pub delay_ms: Option<u32>,
+}
+
+#[derive(Default)]
+struct Window(VecDeque<u64>);
+
+impl Window {
+    fn push(&mut self, sample: u64) {
+        self.0.truncate(WINDOW_TICKS - 1);
+        self.0.push_front(sample);
+    }
+
+    fn best(&self) -> u64 {
+        self.0.iter().copied().min().filter(|_| self.0.len() == WINDOW_TICKS).unwrap_or(0)
+    }
+
+    fn worst(&self) -> Option<u64> {
+        self.0.iter().copied().max()
+    }
+}
+
+impl Fitness {
+    pub fn begin_sync(&mut self, now: u64) {
+        self.syncing_since = Some(now);
+    }
+
+    pub fn finish_sync(&mut self, now: u64) {
+        if let Some(since) = self.syncing_since.take() {
+            (self.last_sync_ms, self.has_synced) = (now.saturating_sub(since), true);
+        }
+    }
+
+    pub fn is_slow(&self, now: u64) -> bool {
+        now < self.slow_until
+    }
+
+    /// Call this ten times a second.
+    pub fn tick(&mut self, now: u64, peers: &Peers) {
+        if std::mem::take(&mut self.has_synced) || self.syncing_since.is_some() {
+            self.syncs.push(self.last_sync_ms.max(now - self.syncing_since.unwrap_or(now)));
+        }
+        self.round_trips.push(peers.usual_round_trip(now).unwrap_or(0));
+        let worst = self.syncs.worst().zip(self.round_trips.worst());
+        self.delay_ms = worst.map(|(sync, trip)| (sync + trip).try_into().unwrap_or(u32::MAX));
+        let best = self.syncs.best() + self.round_trips.best();
+        let Some(usual) = peers.usual_delay(now).filter(|it| Peers::is_far_above(best, *it)) else {
+            return;
+        };
+        if !self.is_slow(now) {
+            tracing::warn!(ms = best, usual, "the disk or link is slow; others will lead");
+            let is_relapse = now < self.slow_until + LONGEST_REST_MS;
+            let doubled = if is_relapse { 2 * self.rest_ms } else { 0 };
+            self.rest_ms = doubled.clamp(LEAST_REST_MS, LONGEST_REST_MS);
+        }
+        self.slow_until = now + self.rest_ms;
+    }
+}

@@ -1,0 +1,186 @@
+//! What a node knows of the way to one shard's leader.
+//!
+//! A replica learns the leader from consensus. Any other node guesses, and is redirected. If a guess
+//! stays silent it *probes* every replica, and follows the one that says that it serves: trying them
+//! in turn would cost a timeout for each that is dead.
+
+use super::Routed;
+use crate::frame::Call;
+use crate::host::Host;
+use crate::shard::Shard;
+use quorate_consensus::Term;
+use quorate_protocol::{NodeId, ShardId, Unknown};
+use std::collections::BTreeSet;
+
+/// The longest rest between two tries at a shard that has no known leader. A handover takes less.
+const GUESS_EVERY_MS: u64 = 25;
+/// Silence, beyond a few round trips, after which every replica is probed.
+const PROBE_AFTER_MS: u64 = 100;
+/// The longest time between probes. Reads that wait for a change have their leader probed this often.
+const PROBE_EVERY_MS: u64 = 1000;
+/// A node may have such reads at every shard, so in a large network they are probed less often.
+const PROBE_MS_PER_SHARD: u64 = 5;
+/// How long a shard may fail to answer before its epochs are read from the witnesses. It is longer
+/// than an election, because a read of the witnesses costs a message to every node.
+const FALLBACK_AFTER_MS: u64 = 900;
+/// How long after such a read the shard is still probed, so that the next need not wait for it.
+const KEEP_PROBING_MS: u64 = 5000;
+
+#[derive(Default)]
+pub(super) struct Way {
+    pub waiting: Vec<Routed>,
+    /// Why it was last declined, if nothing was answered since.
+    pub why: Option<Unknown>,
+    /// For a shard that is not placed here, the node to try.
+    guess: Option<NodeId>,
+    /// The node that last declined, and how many rests there have been since an answer.
+    declined: Option<(NodeId, u32)>,
+    not_before: u64,
+    heard_at: u64,
+    /// Since when an answer has been due, without any coming.
+    silent_since: Option<u64>,
+    probed_at: u64,
+    probes_until: u64,
+    /// The highest that has answered the last probe. A deposed leader may answer too.
+    term: Term,
+}
+
+impl Way {
+    pub fn target(&mut self, host: &Host, shard: ShardId, local: Option<&Shard>) -> Option<NodeId> {
+        let (now, own) = (host.clock(), host.id());
+        let is_usable = |node: &NodeId| is_usable(host, *node);
+        if let Some(leader) = local.and_then(|local| local.raft().leader()) {
+            let is_new = self.declined.is_none_or(|(by, _)| by != leader);
+            return Some(leader).filter(|it| is_usable(it) && (is_new || now >= self.not_before));
+        }
+        if now < self.not_before {
+            return None;
+        }
+        if let Some(guess) = self.guess.filter(is_usable).filter(|_| local.is_none()) {
+            return Some(guess);
+        }
+        // A replica that is placed here will hear of the next leader; any other has to ask around.
+        let placement = host.witness.placement(shard);
+        if local.is_some() && placement.nodes().any(|node| node == own) {
+            return None;
+        }
+        let preferred = host.witness.roster().planned(shard).first().copied();
+        let replicas = preferred
+            .filter(|it| placement.voters.contains(it))
+            .into_iter()
+            .chain(placement.nodes());
+        self.guess = self.guess.filter(is_usable).or_else(|| likeliest(host, replicas));
+        self.guess
+    }
+
+    pub fn rests_until(&self, now: u64) -> Option<u64> {
+        Some(self.not_before).filter(|until| *until > now && !self.waiting.is_empty())
+    }
+
+    /// Notes that an answer is due.
+    pub fn expect(&mut self, now: u64) {
+        self.silent_since.get_or_insert(now);
+    }
+
+    /// Notes that `leader` serves the shard.
+    pub fn hear(&mut self, now: u64, leader: NodeId) {
+        (self.guess, self.heard_at, self.not_before) = (Some(leader), now, 0);
+        (self.silent_since, self.why, self.declined, self.probes_until) = (None, None, None, 0);
+    }
+
+    pub fn handle_declined(
+        &mut self,
+        host: &Host,
+        shard: ShardId,
+        from: NodeId,
+        leader: Option<NodeId>,
+        why: Unknown,
+    ) {
+        let now = host.clock();
+        self.guess = leader.or_else(|| replica_after(host, shard, from));
+        let mut rests = self.declined.map_or(0, |(_, rests)| rests);
+        // A first redirection is followed at once; replicas that point at each other are not.
+        let is_first = self.declined.is_none_or(|(by, _)| by == from && rests == 0);
+        if now >= self.not_before && !(is_first && leader.is_some()) {
+            self.not_before = now + GUESS_EVERY_MS.min(4 << rests.min(3));
+            rests = rests.saturating_add(1);
+        }
+        (self.declined, self.why) = (Some((from, rests)), Some(why));
+    }
+
+    /// Notes that a request to `node` was lost.
+    pub fn doubt(&mut self, host: &Host, shard: ShardId, node: NodeId) {
+        if self.guess == Some(node) {
+            self.guess = replica_after(host, shard, node);
+        }
+    }
+
+    /// Returns whether to believe it.
+    pub fn handle_serving(&mut self, now: u64, from: NodeId, term: Term) -> bool {
+        let is_newest = term >= self.term;
+        if is_newest {
+            self.term = term;
+            self.hear(now, from);
+        }
+        is_newest
+    }
+
+    /// Whether the shard has been silent for so long that reads had better not wait for it.
+    pub fn is_mute(&self, now: u64) -> bool {
+        self.is_silent_for(now, FALLBACK_AFTER_MS)
+    }
+
+    pub fn is_silent_for(&self, now: u64, span_ms: u64) -> bool {
+        self.silent_since.is_some_and(|since| now >= since + span_ms)
+    }
+
+    /// Notes that a read has gone to the witnesses.
+    pub fn keep_probing(&mut self, now: u64) {
+        self.probes_until = now + KEEP_PROBING_MS;
+    }
+
+    /// `owed` is there if the shard owes any answer, and says whether one is due at once.
+    pub fn probe(&mut self, host: &mut Host, shard: ShardId, follows: bool, owed: Option<bool>) {
+        let now = host.clock();
+        let interval =
+            PROBE_EVERY_MS.max(PROBE_MS_PER_SHARD * u64::from(host.settings.charter.shards));
+        if owed == Some(true) || !self.waiting.is_empty() {
+            self.expect(now);
+        } else if owed.is_none() && now >= self.probes_until {
+            self.silent_since = None;
+        }
+        let probed = if let Some(since) = self.silent_since {
+            let patience = PROBE_AFTER_MS + 3 * host.peers.usual_round_trip(now).unwrap_or(0);
+            let pause = patience.max(PROBE_EVERY_MS.min((now - since) / 8));
+            if now < self.probed_at.max(since) + pause {
+                return;
+            }
+            Vec::from_iter(host.witness.placement(shard).nodes().chain(self.guess))
+        } else if owed.is_some() && !follows && now >= self.heard_at + interval {
+            self.expect(now);
+            Vec::from_iter(self.guess)
+        } else {
+            return;
+        };
+        (self.probed_at, self.term) = (now, 0);
+        let own = host.id();
+        for node in BTreeSet::from_iter(probed).into_iter().filter(|node| *node != own) {
+            host.call(node, 0, Call::Probe(shard));
+        }
+    }
+}
+
+fn is_usable(host: &Host, node: NodeId) -> bool {
+    node != host.id() && !host.peers.is_down(host.clock(), node)
+}
+
+/// The first that is usable, unless the witness suspects it and not a later one.
+fn likeliest(host: &Host, nodes: impl Iterator<Item = NodeId>) -> Option<NodeId> {
+    nodes.filter(|it| is_usable(host, *it)).min_by_key(|it| host.witness.is_suspected(*it))
+}
+
+fn replica_after(host: &Host, shard: ShardId, node: NodeId) -> Option<NodeId> {
+    let mut replicas = Vec::from_iter(host.witness.placement(shard).nodes());
+    replicas.sort_unstable_by_key(|it| (*it <= node, *it));
+    likeliest(host, replicas.into_iter())
+}

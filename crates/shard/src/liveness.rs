@@ -1,0 +1,113 @@
+//! Whether one peer has fallen silent, judged by all its frames, and how far away it is.
+//!
+//! Silence means little from a peer that seldom speaks, and consensus's own timeout covers that. So only
+//! a peer whose frames have come densely is watched: a gap earns it a ping, and it is silent if that
+//! goes unanswered for much longer than its round trip and its recent stalls. An idle node sends nothing more.
+
+use serde::{Deserialize, Serialize};
+
+/// Frames that come at most this far apart add the gap to the peer's credit, and others take it away.
+const DENSE_GAP_MS: u64 = 25;
+/// A peer is watched while it has half of this.
+const MOST_CREDIT_MS: u64 = 2000;
+const PING_AFTER_MS: u64 = 50;
+const LEAST_PATIENCE_MS: u64 = 150;
+/// A longer one was an outage, and says nothing about the next answer.
+const LONGEST_STALL_MS: u64 = 1000;
+/// A stall is forgotten by a millisecond in each of these.
+const FORGET_EVERY_MS: u64 = 50;
+
+/// Makes a round trip out of any two frames that cross. Times are the low bits of monotonic clocks.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Postmark {
+    sent_at: u32,
+    /// The receiver's last `sent_at`, plus the time for which the sender has held it.
+    echo: Option<u32>,
+}
+
+impl Postmark {
+    pub(crate) fn new(now: u64, to: Option<&Liveness>) -> Self {
+        let echo = to.map(|it| it.sent_at.wrapping_add((now - it.heard_at) as u32));
+        Self { sent_at: now as u32, echo }
+    }
+}
+
+/// The longest recent wait for something that should have been prompt.
+#[derive(Default, Clone, Copy)]
+pub(crate) struct Stall {
+    forgotten_at: u64,
+}
+
+impl Stall {
+    pub fn note(&mut self, now: u64, lasted_ms: u64) {
+        if lasted_ms <= LONGEST_STALL_MS {
+            self.forgotten_at = self.forgotten_at.max(now + lasted_ms * FORGET_EVERY_MS);
+        }
+    }
+
+    fn ms(self, now: u64) -> u64 {
+        self.forgotten_at.saturating_sub(now) / FORGET_EVERY_MS
+    }
+}
+
+/// What a peer's silence calls for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Alarm {
+    /// Send it something that it will answer.
+    Ping,
+    /// Treat it as if its connection had closed.
+    Silent,
+}
+
+#[derive(Default)]
+pub(crate) struct Liveness {
+    pub heard_at: u64,
+    sent_at: u32,
+    /// The last two. One alone may have been held up by a pause, or be an echo of another start.
+    round_trips: [Option<u32>; 2],
+    credit_ms: u64,
+    pinged_at: Option<u64>,
+    stall: Stall,
+}
+
+impl Liveness {
+    pub fn hear(&mut self, now: u64, postmark: Postmark) {
+        self.credit_ms = match now - self.heard_at {
+            gap @ ..=DENSE_GAP_MS => MOST_CREDIT_MS.min(self.credit_ms + gap),
+            gap => self.credit_ms.saturating_sub(gap),
+        };
+        if let Some(pinged_at) = self.pinged_at.take() {
+            self.stall.note(now, now.saturating_sub(pinged_at));
+        }
+        if let Some(echo) = postmark.echo {
+            // Both clocks are cut to milliseconds, so an echo can be a little in the future.
+            let round_trip = ((now as u32).wrapping_sub(echo) as i32).max(0) as u32;
+            self.round_trips = [Some(round_trip), self.round_trips[0]];
+        }
+        (self.heard_at, self.sent_at) = (now, postmark.sent_at);
+    }
+
+    pub fn round_trip(&self) -> Option<u64> {
+        Some(self.round_trips[0]?.min(self.round_trips[1]?).into())
+    }
+
+    /// When [`Self::check`] next has something to say. Peers share this node's luck, so `own` counts too.
+    pub fn due(&self, now: u64, own: Stall) -> Option<u64> {
+        let stall = self.stall.ms(now).max(own.ms(now));
+        let patience = LEAST_PATIENCE_MS + 2 * (self.round_trip().unwrap_or(0) + stall);
+        let due = self.pinged_at.map_or(self.heard_at + PING_AFTER_MS, |at| at + patience);
+        (2 * self.credit_ms >= MOST_CREDIT_MS).then_some(due)
+    }
+
+    /// This node was deaf for the last `late_ms`, which the peer is not blamed for.
+    pub fn check(&mut self, now: u64, late_ms: u64, own: Stall) -> Option<Alarm> {
+        self.pinged_at = self.pinged_at.map(|at| at + late_ms);
+        self.due(now, own).filter(|due| *due <= now)?;
+        if self.pinged_at.is_none() {
+            self.pinged_at = Some(now);
+            return Some(Alarm::Ping);
+        }
+        self.credit_ms = 0;
+        Some(Alarm::Silent)
+    }
+}
