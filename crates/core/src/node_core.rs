@@ -442,7 +442,7 @@ impl Core {
         for (shard, pending) in self.router.stranded.drain(..) {
             self.fleet.accept(&mut self.host, &self.shards, Some(shard), pending);
         }
-        self.fleet.advance(&mut self.host)
+        self.fleet.advance(&mut self.host, &self.shards)
     }
 
     /// Returns whether there was any event, which may have left work for another step.

@@ -364,6 +364,11 @@ impl Replica {
         self.leader.as_ref().is_some_and(|leader| leader.accepts(&self.replicated))
     }
 
+    /// Whether it leads, and the fleet has witnessed that.
+    pub fn serves(&self) -> bool {
+        self.leader.as_ref().is_some_and(Leader::serves)
+    }
+
     /// Why it does not serve.
     pub fn hindrance(&self) -> Unknown {
         let shard = self.group().shard;
@@ -413,7 +418,7 @@ impl Replica {
             shard: self.group().shard,
             sure: status.sure,
             leads: self.leads(),
-            serving: self.leader.as_ref().is_some_and(Leader::serves),
+            serving: self.serves(),
             term: status.term,
             applied: self.replicated.applied,
             waiting_for: silent.map(|follower| follower.id).chain(status.waiting_for).collect(),

@@ -58,6 +58,8 @@ pub(crate) struct Fleet {
     next_page_at: u64,
     waiting: usize,
     surveying: Option<Token>,
+    /// How many shards this node served at the last step.
+    serving: usize,
     losses: Losses,
     lookout: readiness::Lookout,
 }
@@ -91,7 +93,12 @@ impl Fleet {
         self.waiting += 1;
     }
 
-    pub fn advance(&mut self, host: &mut Host) -> Result<(), Stop> {
+    pub fn advance(&mut self, host: &mut Host, shards: &Shards) -> Result<(), Stop> {
+        // Whoever has had an answer from a shard must not then read in the status that it waits.
+        let serving = shards.values().filter(|shard| shard.serves()).count();
+        if std::mem::replace(&mut self.serving, serving) != serving {
+            unless_damaged(publish_status(host, shards))?;
+        }
         if !self.to_show_history.is_empty() {
             let history = reads::roster_history(host).map(|it| Ok(Reply::Roster(it.into())));
             let answer = or_busy(history)?;
