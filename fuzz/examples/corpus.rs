@@ -3,12 +3,11 @@
 use prost::Message;
 use quorate_api::{Wire, json::BatchRequest, pb};
 use quorate_crypto::Hash;
-use quorate_fuzz::{NODES, NOW, STORY, Shard, VERIFIER, node_key};
-use quorate_core::{Now, Core, Settings, Tuning};
-use quorate_protocol::{Reply, Request, admit};
-use quorate_store::SimDisk;
+use quorate_fuzz::recording::{Input, RECORDINGS};
+use quorate_fuzz::{STORY, Shard};
+use quorate_protocol::{Reply, Request};
 use serde::Serialize;
-use std::{fs, sync::Arc};
+use std::fs;
 
 fn save(target: &str, bytes: &[u8]) {
     let dir = format!("{}/corpus/{target}", env!("CARGO_MANIFEST_DIR"));
@@ -48,40 +47,29 @@ fn save_shard() {
         }
     }
     save("shard", &[vec![2], shard.checkpoint()].concat());
+    shard.witness();
+    save("shard", &[vec![2], shard.checkpoint()].concat());
+    for (_, _, record) in &shard.archive {
+        save("archive", &[&[0], &record[..]].concat());
+    }
+    for (place, entry) in (1..).zip(&shard.log) {
+        save("archive", &[&[place], &entry[..]].concat());
+    }
     for entry in &shard.log {
         save("shard", &[&[3], &entry[..]].concat());
     }
 }
 
-/// Plays the story on three replicas, and saves what they say to each other.
 fn save_frames() {
-    let start = |id| {
-        let (key, charter, tuning) =
-            (node_key(id).clone(), STORY.charter.clone(), Tuning::default());
-        let settings = Settings { id, key, charter, contacts: Vec::new(), seed: id.into(), tuning };
-        let now = Now { monotonic_ms: 0, wall_ms: NOW };
-        Core::open(settings, Arc::new(SimDisk::new(0)), VERIFIER.clone(), now).unwrap()
-    };
-    let mut replicas: Vec<_> = (0..NODES).map(start).collect();
-    let mut requests = admit([&STORY.past[..], &STORY.next].concat(), &VERIFIER).flatten();
-    for tick in 0..1000 {
-        let now = Now { monotonic_ms: tick * 10, wall_ms: NOW };
-        if tick >= 300
-            && tick % 20 == 0
-            && let Some(request) = requests.next()
-        {
-            replicas[1 + tick as usize / 20 % 2].handle_request(now, tick, request);
+    for input in RECORDINGS.iter().flatten() {
+        if let (_, Input::Frame(_, bytes)) = input {
+            save("frame", bytes);
         }
-        for from in 0..NODES {
-            let Ok(output) = replicas[from as usize].step(now) else { continue };
-            output
-                .jobs
-                .into_iter()
-                .for_each(|job| replicas[from as usize].handle_done(now, job.run()));
-            for (to, frame) in output.frames.into_iter().filter(|(to, _)| *to < NODES) {
-                save_postcard("frame", &frame);
-                replicas[to as usize].handle_frame(now, from, frame);
-            }
+    }
+    for (node, inputs) in (0..).zip(&*RECORDINGS) {
+        let frames = inputs.iter().filter(|it| matches!(it.1, Input::Frame(..))).count() as u16;
+        for frame in 0..frames {
+            save("core", &[&[node][..], &frame.to_le_bytes(), &[30, 0, 1, 1]].concat());
         }
     }
 }

@@ -1,14 +1,17 @@
 //! A small network with some history. It gives the targets valid inputs to mutate, and a state in which
 //! mutated ones do something.
 
+pub mod recording;
+
 use quorate_crypto::{BulkVerifier, PublicKey, SecretKey};
 use bytes::Bytes;
 use quorate_shard::state::{
-    Answering, ArchiveReader, Clocks, Draft, FORMAT, LogIndex, ShardState, Slot, Snapshot,
+    Answering, ArchiveReader, Clocks, Command, Draft, FORMAT, LogIndex, ShardState, Slot, Snapshot, VisitRun,
 };
 use quorate_protocol::fleet::{Charter, Node, Order, SignedOrder};
 use quorate_protocol::proof::Receipt;
 use quorate_protocol::*;
+use quorate_protocol::stream::{FeedQuery, Selection, Subscription};
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::{Arc, LazyLock};
 
@@ -116,6 +119,7 @@ impl Story {
                 put: vec![node(NODES)],
                 remove: vec![0],
             }),
+            order(Order::SetLimits { from_version: 1, limits }),
             order(Order::WriteOff { nodes: vec![0] }),
             Request::Committee { committee },
             Request::Chain { committee, from: 1, limit, times: false },
@@ -134,6 +138,21 @@ impl Story {
                 wait_ms: 1,
             },
             Request::Committees { key: Some(key), after: None, limit },
+            Request::Outcomes(Box::new(FeedQuery {
+                shard: 0,
+                selection: Selection { proofs: true, ..Selection::default() },
+                after: None,
+                from_now: false,
+                wait_ms: 1,
+            })),
+            Request::Notices(Box::new(Subscription {
+                shard: 0,
+                after: Some(Cursor { generation: 0, sequence: 1 }),
+                committees: None,
+                joining: vec![key],
+                place: 0,
+                wait_ms: 1,
+            })),
             Request::Network,
             Request::Fleet,
         ];
@@ -145,17 +164,19 @@ impl Story {
 pub struct Shard {
     pub book: ShardState,
     pub log: Vec<Bytes>,
+    pub archive: Vec<(Slot, Id, Vec<u8>)>,
 }
 
 impl Shard {
     /// The shard after the story's past.
     pub fn after_story() -> Self {
-        static SAVED: LazyLock<(Vec<u8>, Vec<Bytes>)> = LazyLock::new(|| {
+        static SAVED: LazyLock<(Vec<u8>, Vec<Bytes>, Vec<(Slot, Id, Vec<u8>)>)> = LazyLock::new(|| {
             let mut shard = Shard::empty();
             STORY.past.iter().for_each(|request| drop(shard.serve(request).unwrap().unwrap()));
-            (shard.checkpoint(), shard.log)
+            shard.witness();
+            (shard.checkpoint(), shard.log, shard.archive)
         });
-        let mut shard = Self { log: SAVED.1.clone(), ..Self::empty() };
+        let mut shard = Self { log: SAVED.1.clone(), archive: SAVED.2.clone(), ..Self::empty() };
         shard.book.restore(FORMAT, &SAVED.0).unwrap();
         shard
     }
@@ -164,7 +185,7 @@ impl Shard {
         let charter = &STORY.charter;
         let mut book = ShardState::new(charter, &charter.roster(), 0, VERIFIER.clone());
         book.set_indexed(true);
-        Self { book, log: Vec::new() }
+        Self { book, log: Vec::new(), archive: Vec::new() }
     }
 
     pub fn serve(&mut self, request: &Request) -> Option<Answer> {
@@ -173,11 +194,19 @@ impl Shard {
         if !draft.is_empty() {
             self.apply(draft.encode().into());
         }
-        match self.book.answer(request, Clocks::at(NOW)) {
+        match self.book.answer(request, &Prefixes::ALL, Clocks::at(NOW)) {
             Answering::Done(gated) => Some(gated.answer),
             Answering::NotYet => None,
             Answering::Lookup(lookup) => Some(lookup.run(request, self).answer),
         }
+    }
+
+    /// Lets what has ended pass the gate, so that a checkpoint archives it.
+    pub fn witness(&mut self) {
+        let log = |this: &mut Self, command| this.apply(Draft::new(Clocks::at(NOW), vec![command]).encode().into());
+        log(self, Command::Mark { lease_ms: 0 });
+        let length = self.book.ledger().head().length;
+        log(self, Command::Witnessed { ballot: Default::default(), length });
     }
 
     /// Does nothing with an entry that does not decode.
@@ -189,9 +218,9 @@ impl Shard {
 
     pub fn checkpoint(&mut self) -> Vec<u8> {
         let (mut draft, mut bytes) = (Draft::default(), Vec::new());
-        draft.ask_for_checkpoint(0);
+        draft.ask_for_checkpoint(self.book.outcomes());
         let snapshot = self.apply(draft.encode().into()).expect("the entry asks for one");
-        snapshot.encode(&mut bytes, |_, _, _| {});
+        snapshot.encode(&mut bytes, |slot, id, record| self.archive.push((slot, *id, record.to_vec())));
         bytes
     }
 
@@ -204,12 +233,21 @@ impl Shard {
 }
 
 impl ArchiveReader for Shard {
-    fn archived(&self, _: Slot, _: &Id) -> Result<Option<Vec<u8>>, Failure> {
-        Ok(None)
+    fn archived(&self, slot: Slot, id: &Id) -> Result<Option<Vec<u8>>, Failure> {
+        Ok(self.archive.iter().find(|it| (it.0, it.1) == (slot, *id)).map(|it| it.2.clone()))
     }
 
-    fn archived_after(&self, _: Slot, _: Option<&Id>, _: usize) -> Result<Vec<(Id, Vec<u8>)>, Failure> {
-        Ok(Vec::new())
+    fn archived_after(&self, slot: Slot, _: Option<&Id>, _: usize) -> Result<Vec<(Id, Vec<u8>)>, Failure> {
+        Ok(self.archive.iter().filter(|it| it.0 == slot).map(|it| (it.1, it.2.clone())).collect())
+    }
+
+    /// All that is archived stands as one run, at the story's checkpoint.
+    fn runs_after(&self, after: LogIndex, visit: &mut VisitRun<'_>) -> Result<(), Failure> {
+        let index = STORY.past.len() as LogIndex + 3;
+        if after < index {
+            let _ = visit(index, &mut self.archive.iter().map(|it| (it.0, it.1, &it.2[..])));
+        }
+        Ok(())
     }
 
     fn links(
@@ -233,11 +271,11 @@ impl ArchiveReader for Shard {
     }
 
     fn unreadable(&self, why: stored::Unreadable) -> Failure {
-        panic!("{why}")
+        Refusal::invalid(why).into()
     }
 
     fn entry(&self, index: LogIndex) -> Result<Bytes, Failure> {
-        Ok(self.log[index as usize - 1].clone())
+        self.log.get((index as usize).wrapping_sub(1)).cloned().ok_or(Refusal::PastRetention.into())
     }
 
     fn receipt(&self, message: &[u8]) -> Receipt {

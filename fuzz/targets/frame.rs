@@ -1,5 +1,5 @@
-//! A frame from a peer, with consensus, witness and forwarded messages. It is not acted on, because
-//! peers are trusted not to lie.
+//! A frame from a peer, with consensus, witness and forwarded messages. The target `core`
+//! acts on them.
 
 #![no_main]
 

@@ -81,6 +81,8 @@ impl Abuse {
         }));
         let ((sender, mut receiver), mut left) = (self.client.bulk(), submissions.len());
         sender.submit(submissions);
+        // A client that is shutting down answers at once, and a task that never yields cannot be stopped.
+        tokio::task::yield_now().await;
         while left > 0 {
             let finished = receiver.recv().await;
             left -= finished.len();
@@ -100,6 +102,7 @@ impl Abuse {
             if let Ok(view) = self.client.found(genesis.clone()).await {
                 return view;
             }
+            tokio::task::yield_now().await;
         }
     }
 
