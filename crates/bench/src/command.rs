@@ -1,6 +1,6 @@
 //! `quorate bench`.
 
-use crate::abuser::Abuser;
+use crate::abuser::{ABUSES, Abuser};
 use crate::deal::{deal, shards_of};
 use crate::faults::{FaultKind, Injector, Scripted};
 use crate::followers::Followers;
@@ -97,9 +97,9 @@ pub struct Args {
     /// Shards will lose most of their disks, so allow acknowledged votes and decisions to be lost
     #[arg(long)]
     expect_rebuilds: bool,
-    /// Run a tenant beside the workload that abuses the fresh cluster in every way at once
-    #[arg(long, conflicts_with_all = ["cluster", "merge"])]
-    abuser: bool,
+    /// Run a tenant beside the workload that abuses the fresh cluster in these ways [default: all at once]
+    #[arg(long, conflicts_with_all = ["cluster", "merge"], num_args = 0.., require_equals = true, value_delimiter = ',', value_name = "ABUSE,...", value_parser = ABUSES)]
+    abuser: Option<Vec<String>>,
     /// Drop an open that a node turns away as busy, as a client in an overload would
     #[arg(long)]
     shed: bool,
@@ -184,7 +184,8 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
     }
 
     let mut target = args.target()?;
-    let abuser = args.abuser.then(|| Abuser::admit(&mut target)).transpose()?;
+    let abuser =
+        args.abuser.as_ref().map(|chosen| Abuser::admit(&mut target, chosen)).transpose()?;
     let (rotations, hints) = sync_channel(ROTATION_HINTS);
     let mut injector = Injector::new(
         &target,

@@ -2,14 +2,20 @@
 
 use crate::credential::{Grant, Quota};
 use crate::limits::{Load, ServerLimits, UNIT_BYTES};
-use quorate_protocol::{Name, Refusal, Request, Unknown};
+use quorate_protocol::{Answer, Failure, Name, Refusal, Request, Unknown};
 use std::fmt;
 use std::num::NonZeroU32;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
+
+/// What a credential may waste, with a small request counted as [`UNIT_BYTES`], and for how long it
+/// may save that up.
+const WASTE_BYTES_PER_S: f64 = (8 << 20) as f64;
+const FREE_WASTE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// The things that are counted. Those before `Connections` are bytes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -39,6 +45,8 @@ pub(crate) struct Account {
     held: [AtomicUsize; POOLS],
     users: Arc<Users>,
     rates: Mutex<Rates>,
+    /// Whether `Rates::waste` may hold anything.
+    has_wasted: AtomicBool,
 }
 
 #[derive(Default)]
@@ -47,6 +55,7 @@ struct Rates {
     /// Apart, so that no flood of decisions keeps a committee from removing whoever sends it.
     governance: Rate,
     foundings: Rate,
+    waste: Rate,
 }
 
 /// A token bucket, kept as the moment at which it will be full again.
@@ -69,6 +78,7 @@ impl Account {
     pub fn new(name: Name, users: Arc<Users>) -> Arc<Self> {
         let (requests, over_quota, held, rates) = Default::default();
         Arc::new(Self {
+            has_wasted: false.into(),
             name,
             requests,
             over_quota,
@@ -92,6 +102,33 @@ impl Account {
         let _turn = self.threads.acquire().await;
         let done = tokio::task::spawn_blocking(work).await;
         done.map_err(|why| Unknown::Disconnected { reason: why.to_string() })
+    }
+
+    fn rates(&self) -> MutexGuard<'_, Rates> {
+        self.rates.lock().expect("no holder of this lock panics")
+    }
+
+    /// Notes that the node has read or made this much for nothing. Refusing is work too.
+    pub fn waste(&self, bytes: usize) {
+        let (now, waste) = (Instant::now(), &mut self.rates().waste.0);
+        let repaid_at = waste.map_or(now, |at| at.max(now))
+            + Duration::from_secs_f64(bytes as f64 / WASTE_BYTES_PER_S);
+        *waste = Some(repaid_at.min(now + FREE_WASTE + LONGEST_PAUSE));
+        self.has_wasted.store(true, Relaxed);
+    }
+
+    /// Until when its connections go unread for what it has wasted. Alone on a node, it harms nobody.
+    #[inline]
+    pub fn paused_until(&self) -> Option<Instant> {
+        if !self.has_wasted.load(Relaxed)
+            || self.users.0[Pool::Connections as usize].load(Relaxed) < 2
+        {
+            return None;
+        }
+        let (now, rates) = (Instant::now(), self.rates());
+        let repaid_at = rates.waste.0.filter(|at| *at > now);
+        self.has_wasted.store(repaid_at.is_some(), Relaxed);
+        repaid_at.filter(|at| *at > now + FREE_WASTE).map(|at| at - FREE_WASTE)
     }
 
     pub fn held(&self, pool: Pool) -> usize {
@@ -122,7 +159,7 @@ impl Account {
     pub fn spend(&self, quota: &Quota, request: &Request) -> Result<(), Refusal> {
         const SECOND: Duration = Duration::from_secs(1);
         const DAY: Duration = Duration::from_secs(24 * 60 * 60);
-        let rates = || self.rates.lock().expect("no holder of this lock panics");
+        let rates = || self.rates();
         let founds = match request {
             Request::Prove(chain) => chain.links.first().is_some_and(|it| it.epoch().number() == 1),
             other => matches!(other, Request::Found(_)),
@@ -190,6 +227,21 @@ impl Tab {
                 self.grant.account.change(pool, std::mem::replace(told, now), now);
             }
         }
+    }
+
+    /// Charges for a request of this weight, if its answer shows that it should not have been sent.
+    /// A small one that found the node busy is not to blame, and nor is a late vote.
+    #[inline]
+    pub fn judge(&self, weight: u32, answer: &Answer) {
+        use Refusal::{BadSignature, Forbidden, Invalid, LimitReached};
+        match answer {
+            Err(Failure::Refused(
+                BadSignature | Forbidden { .. } | Invalid { .. } | LimitReached { .. },
+            )) => {}
+            Err(Failure::Unknown(Unknown::Busy | Unknown::DiskFull { .. })) if weight > 1 => {}
+            _ => return,
+        }
+        self.grant.account.waste(weight as usize * UNIT_BYTES);
     }
 
     /// The node's load as far as this credential is to blame for it. One that is under its fair

@@ -36,8 +36,8 @@ pub(crate) async fn read(
         return Err(Unread::TooLarge);
     }
     let share = budget.enter(Some(grant.account.clone()));
+    let mut bytes = Vec::new();
     let collect = async {
-        let mut bytes = Vec::new();
         while let Some(frame) = body.frame().await {
             let data = frame?.into_data().unwrap_or_default();
             if bytes.len() + data.len() > most {
@@ -52,11 +52,12 @@ pub(crate) async fn read(
             }
             bytes.extend_from_slice(&data);
         }
-        Ok((bytes.into(), share.begin_job()))
+        Ok((std::mem::take(&mut bytes).into(), share.begin_job()))
     };
-    tokio::select! {
+    let read = tokio::select! {
         biased;
         read = tokio::time::timeout(BODY_TIMEOUT, collect) => read.unwrap_or(Err(Unread::TooSlow)),
         () = share.evicted() => Err(Unread::NoRoom),
-    }
+    };
+    read.inspect_err(|_| grant.account.waste(bytes.len()))
 }

@@ -191,12 +191,12 @@ impl Intake {
                 let request = match decoded {
                     Ok(request) => request,
                     Err(refusal) => {
-                        desk.answer(tag, self.refuse(refusal));
+                        desk.answer(tag, 1, self.refuse(refusal));
                         continue;
                     }
                 };
                 if let Err(failure) = grant.permit(&request) {
-                    desk.answer(tag, self.fail(failure));
+                    desk.answer(tag, weight(&request), self.fail(failure));
                     continue;
                 }
                 let class = Class::of(&request);
@@ -208,7 +208,7 @@ impl Intake {
                     queue.push(class, ticket, request, grant, now, more);
                 } else {
                     self.counters.shed[class as usize].fetch_add(1, Relaxed);
-                    desk.answer(tag, self.fail(Unknown::Busy));
+                    desk.answer(tag, weight(&request), self.fail(Unknown::Busy));
                 }
             }
         });

@@ -272,7 +272,7 @@ impl Front {
         let revoked = async {
             drop(reloads.wait_for(|_| meter.grant().is_some_and(|it| it.is_revoked())).await);
         };
-        let socket = TokioIo::new(Metered(socket, meter.clone()));
+        let socket = TokioIo::new(Metered::new(socket, meter.clone()));
         let mut connection = pin!(self.protocols.serve_connection(socket, service));
         tokio::select! {
             ended = &mut connection => return ended,

@@ -15,6 +15,7 @@ use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Sleep, sleep_until};
 
 /// The room is shared between threads, so it hears of changes in steps of this size. A connection's
 /// first step is paid for by its place.
@@ -238,8 +239,14 @@ impl Messages {
     }
 }
 
-/// A socket whose reads are counted.
-pub(crate) struct Metered<S>(pub S, pub Arc<Meter>);
+/// A socket whose reads are counted, and paused while its credential is.
+pub(crate) struct Metered<S>(S, Arc<Meter>, Option<Pin<Box<Sleep>>>);
+
+impl<S> Metered<S> {
+    pub fn new(socket: S, meter: Arc<Meter>) -> Self {
+        Self(socket, meter, None)
+    }
+}
 
 impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
     fn poll_read(
@@ -247,10 +254,20 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        // One read follows every pause, so that no connection starves behind its credential's others.
+        if let Some(pause) = &mut self.2 {
+            ready!(pause.as_mut().poll(cx));
+            self.2 = None;
+        }
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.0).poll_read(cx, buffer))?;
         let (read, meter) = (buffer.filled().len() - before, &self.1);
-        meter.update(|state| state.untaken = meter.window.min(state.untaken + read));
+        let mut paused_until = None;
+        meter.update(|state| {
+            state.untaken = meter.window.min(state.untaken + read);
+            paused_until = state.grant.as_ref().and_then(|grant| grant.account.paused_until());
+        });
+        self.2 = paused_until.map(|until| Box::pin(sleep_until(until)));
         Poll::Ready(Ok(()))
     }
 }

@@ -94,6 +94,9 @@ impl Mailbox {
     }
 
     fn drop_responses(&mut self, state: State, unread: &mut usize) {
+        if self.unread > 0 {
+            self.tab.grant.account.waste(self.unread);
+        }
         *unread -= std::mem::take(&mut self.unread);
         (self.responses, self.state) = (VecDeque::new(), state);
         self.update_tab();
@@ -168,6 +171,7 @@ impl Responder {
             let Some(rest) = mailbox.owed.of(stub).checked_sub(stub.weight) else { continue };
             *mailbox.owed.of(stub) = rest;
             *all.owed.of(stub) -= stub.weight;
+            mailbox.tab.judge(stub.weight, &response.answer);
             if mailbox.state == State::Open {
                 mailbox.put(stub.tag, response, &mut all.unread);
                 wakers.extend(mailbox.waker.take());
@@ -366,7 +370,8 @@ impl LockedSession<'_> {
         stub.into()
     }
 
-    pub fn answer(&mut self, tag: u32, response: Response) {
+    pub fn answer(&mut self, tag: u32, weight: u32, response: Response) {
+        self.mailbox.tab.judge(weight, &response.answer);
         self.failures.count(&response);
         self.mailbox.put(tag, response, self.unread);
     }

@@ -24,17 +24,36 @@ const PREFIX: &str = "abuser-";
 const MEMORY_MIB: u32 = 2048;
 const THREADS: usize = 2;
 
+pub const ABUSES: [&str; 14] = [
+    "withdrawn_opens",
+    "lasting_opens",
+    "large_payloads",
+    "large_proposals",
+    "small_foundings",
+    "large_foundings",
+    "large_rotations",
+    "unread_replies",
+    "lists",
+    "waits",
+    "forgeries",
+    "trespasses",
+    "idle_connections",
+    "slow_bodies",
+];
+
 /// For each abuse, how many of its requests got each answer.
 pub type Tallies = BTreeMap<String, BTreeMap<String, u64>>;
 
 pub struct Abuser {
     file: ClusterFile,
+    /// If empty, all.
+    chosen: Vec<String>,
     tallies: Mutex<Tallies>,
 }
 
 impl Abuser {
     /// Gives the workload and the abuser a credential each. The nodes must not have started.
-    pub fn admit(target: &mut Target) -> Result<Arc<Self>> {
+    pub fn admit(target: &mut Target, chosen: &[String]) -> Result<Arc<Self>> {
         let local = target.local.as_ref().filter(|_| target.is_scratch());
         let local = local.context("--abuser needs a fresh cluster")?;
         let [own, workload] = [(); 2].map(|()| format!("{:032x}", rand::random::<u128>()));
@@ -55,7 +74,7 @@ impl Abuser {
         file.token = Some(own);
         target.file.token = Some(workload);
         fs::write(local.cluster_file(), target.file.to_toml())?;
-        Ok(Arc::new(Self { file, tallies: Mutex::default() }))
+        Ok(Arc::new(Self { file, chosen: chosen.to_vec(), tallies: Mutex::default() }))
     }
 
     /// Returns once the workload's `duration` is over, or `is_over` says so.
@@ -93,6 +112,10 @@ impl Abuser {
             ..Options::default()
         };
         Ok(Client::new(&self.file, options)?)
+    }
+
+    fn commits(&self, abuse: &str) -> bool {
+        self.chosen.is_empty() || self.chosen.iter().any(|it| it == abuse)
     }
 
     fn count(&self, abuse: &str, answers: impl IntoIterator<Item = impl AsRef<str>>) {

@@ -1,6 +1,6 @@
 //! Abuses that are well-formed requests.
 
-use super::{Abuser, PREFIX, sockets, word_for};
+use super::{ABUSES, Abuser, PREFIX, sockets, word_for};
 use anyhow::Result;
 use quorate_client::{Client, Submission};
 use quorate_crypto::SecretKey;
@@ -54,20 +54,30 @@ struct Abuse {
 }
 
 pub(super) fn start(abuser: &Arc<Abuser>) -> Result<()> {
-    let abuse = |name| anyhow::Ok(Abuse { abuser: abuser.clone(), client: abuser.client()?, name });
-    for copy in 0..4 {
-        tokio::spawn(abuse("withdrawn_opens")?.open_and_withdraw(copy));
-        tokio::spawn(abuse("large_proposals")?.pile_up_proposals(copy));
-        tokio::spawn(abuse("lasting_opens")?.open_for_long(copy, 1, 2000));
+    for name in ABUSES.into_iter().filter(|name| abuser.commits(name)) {
+        let copies = if ["withdrawn_opens", "lasting_opens", "large_proposals"].contains(&name) {
+            4
+        } else {
+            1
+        };
+        for copy in 0..copies {
+            let abuse = Abuse { abuser: abuser.clone(), client: abuser.client()?, name };
+            match name {
+                "withdrawn_opens" => tokio::spawn(abuse.open_and_withdraw(copy)),
+                "lasting_opens" => tokio::spawn(abuse.open_for_long(copy, 1, 2000)),
+                "large_payloads" => tokio::spawn(abuse.open_for_long(0, MAX_PAYLOAD_BYTES, 100)),
+                "large_proposals" => tokio::spawn(abuse.pile_up_proposals(copy)),
+                "small_foundings" => tokio::spawn(abuse.found_many(1, 200)),
+                "large_foundings" => tokio::spawn(abuse.found_many(MAX_MEMBERS, 1)),
+                "large_rotations" => tokio::spawn(abuse.rotate_a_crowd()),
+                "lists" => tokio::spawn(abuse.list()),
+                "waits" => tokio::spawn(abuse.wait()),
+                "forgeries" => tokio::spawn(abuse.forge()),
+                "trespasses" => tokio::spawn(abuse.trespass()),
+                _ => continue,
+            };
+        }
     }
-    tokio::spawn(abuse("large_payloads")?.open_for_long(0, MAX_PAYLOAD_BYTES, 100));
-    tokio::spawn(abuse("small_foundings")?.found_many(1, 200));
-    tokio::spawn(abuse("large_foundings")?.found_many(MAX_MEMBERS, 1));
-    tokio::spawn(abuse("large_rotations")?.rotate_a_crowd());
-    tokio::spawn(abuse("lists")?.list());
-    tokio::spawn(abuse("waits")?.wait());
-    tokio::spawn(abuse("forgeries")?.forge());
-    tokio::spawn(abuse("trespasses")?.trespass());
     Ok(())
 }
 

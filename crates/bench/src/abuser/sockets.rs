@@ -30,7 +30,7 @@ pub(super) fn start(abuser: &Arc<Abuser>) {
         ("idle_connections", IDLE_CONNECTIONS, Arc::default()),
         ("slow_bodies", SLOW_BODIES, nearly_whole),
     ];
-    for (abuse, count, bytes) in abuses {
+    for (abuse, count, bytes) in abuses.into_iter().filter(|it| abuser.commits(it.0)) {
         for node in abuser.file.nodes.iter().cycle().take(count * abuser.file.nodes.len()) {
             tokio::spawn(hold(abuser.clone(), abuse, node.address.clone(), bytes.clone()));
         }
@@ -54,7 +54,7 @@ async fn hold(abuser: Arc<Abuser>, abuse: &'static str, address: String, bytes: 
 pub(super) fn ask_for_a_huge_reply(abuser: &Arc<Abuser>, vote: &Vote) {
     let body = serde_json::json!(vec![serde_json::json!({"vote": vote}); 4000]).to_string();
     let call = post(abuser, body.len(), body.as_bytes());
-    for node in &abuser.file.nodes {
+    for node in abuser.file.nodes.iter().filter(|_| abuser.commits("unread_replies")) {
         let (abuser, address, call) = (abuser.clone(), node.address.clone(), call.clone());
         tokio::spawn(async move {
             let mut socket = TcpStream::connect(address).await?;

@@ -40,6 +40,8 @@ pub enum Unreadable {
     Newer(u8),
     #[error("it has no format version")]
     NoVersion,
+    #[error("it does not fit the rest: {0}")]
+    Inconsistent(&'static str),
     #[error(transparent)]
     Malformed(#[from] postcard::Error),
 }

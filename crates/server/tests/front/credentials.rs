@@ -214,6 +214,32 @@ async fn many_small_hoards_of_replies_do_not_cost_another_credential_its_larger_
     assert!(ended >= 6, "{ended}");
 }
 
+#[tokio::test]
+async fn a_credential_that_wastes_the_node_is_read_slowly_and_another_is_not() {
+    let node = two_tenants(ServerLimits::default()).await;
+    let (mut greedy, mut modest) = (stream(&node, "greedy").await, stream(&node, "modest").await);
+    // With time stopped, it passes only when everything waits for it.
+    tokio::time::pause();
+    let ticking = tokio::spawn(async {
+        loop {
+            tokio::task::yield_now().await;
+        }
+    });
+    greedy.send(0, repeat_n(Default::default(), 8000));
+    assert!(greedy.codes(8000).await.values().all(|code| *code == "invalid"));
+    greedy.send(0, [encoded(&read())]);
+    greedy.codes(1).await;
+    greedy.send(0, [encoded(&read())]);
+    for _ in 0..20 {
+        modest.send(0, [encoded(&read())]);
+        modest.codes(1).await;
+    }
+    assert_eq!(node.mock.seen().len(), 21, "the last one is unread");
+    ticking.abort();
+    tokio::time::resume();
+    assert_eq!(greedy.codes(1).await, [(0, "done")].into());
+}
+
 /// Starts a message of 4 MiB on an `Exchange`, in raw HTTP/2, and sends 1 MiB of it.
 async fn half_a_message(node: &TestNode, name: &str) -> TcpStream {
     let frame = |kind: u8, flags: u8, stream: u32, body: &[u8]| {

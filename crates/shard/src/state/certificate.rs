@@ -14,6 +14,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use quorate_crypto::Signature;
 use quorate_protocol::proof::Certificate;
+use quorate_protocol::stored::Unreadable;
 use quorate_protocol::stream::Proof;
 use quorate_protocol::{Choice, Endorsement, Epoch, Failure, Open, Payload, Signed, Terms};
 use std::sync::Arc;
@@ -130,7 +131,9 @@ impl Evidence {
         }
         let kept = self.entries.get_mut(&index).expect("it was just read");
         kept.is_in_use = true;
-        Ok(search(&kept.entry).expect("evidence stands at the index that its decision records"))
+        let absent =
+            Unreadable::Inconsistent("an entry lacks a signature that a decision places there");
+        search(&kept.entry).ok_or_else(|| archive.unreadable(absent))
     }
 
     /// Drops what has not been used since the last sweep.
@@ -145,6 +148,7 @@ impl Evidence {
         captured: &Epoch,
         archive: &impl ArchiveReader,
     ) -> Result<Signed<Open>, Failure> {
+        decision.check_seats(captured).map_err(|why| archive.unreadable(why))?;
         self.search(decision.opened_at, archive, |entry| entry.open_of(decision, captured))
     }
 
@@ -159,7 +163,8 @@ impl Evidence {
         approvals.reserve_exact(captured.members().len().min(decision.approvals as usize));
         for (mark, offset) in decision.votes.iter() {
             let find = |entry: &Entry| entry.signature_of(decision.serial, mark);
-            let signature = self.search(decision.opened_at + offset, archive, find)?;
+            let signature =
+                self.search(decision.opened_at.saturating_add(offset), archive, find)?;
             let by = Endorsement { key: captured.members()[usize::from(mark.seat)].key, signature };
             match mark.choice {
                 Choice::Approve => approvals.push(by),

@@ -159,6 +159,12 @@ impl ShardState {
         let Image { saved, next_decision, open, archived, ended, spent } =
             Image::decode(format, bytes)?;
         let mut decisions = Row::decode_all(&open)?;
+        let slots =
+            decisions.iter().map(|it| it.slot).chain(saved.proposals.values().map(|it| it.slot));
+        if slots.chain(saved.long_ids.slots()).any(|slot| slot.0 as usize >= saved.committees.len())
+        {
+            return Err(Unreadable::Inconsistent("a checkpoint names a committee that it lacks"));
+        }
         for decision in &mut decisions {
             let committee = saved.committees.get(decision.slot.0 as usize);
             let pinned = committee.and_then(|committee| committee.find(decision.epoch));

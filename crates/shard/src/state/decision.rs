@@ -7,6 +7,7 @@ use super::share::Holder;
 use super::votes::{Mark, Votes};
 use super::{Clocks, Draft, Gated, LogIndex, Novelty, Serial, ShardState, Slot};
 use quorate_protocol::reply::{Cast, DecisionView, Opened, Outcome, Tally};
+use quorate_protocol::stored::Unreadable;
 use quorate_protocol::{
     Choice, Epoch, EpochNumber, Id, Millis, Name, Open, Quorum, Refusal, Reply, Seat, Signed, Vote,
     Weight,
@@ -45,6 +46,14 @@ impl Decision {
 
     pub fn horizon(&self) -> Horizon {
         Horizon { submit_by_ms: self.id.submit_by_ms(), opened_ms: self.opened_ms }
+    }
+
+    /// For one that was read from the disk.
+    pub fn check_seats(&self, captured: &Epoch) -> Result<(), Unreadable> {
+        let mut seats = self.votes.iter().map(|(mark, _)| mark.seat).chain([self.opener]);
+        let fits = seats.all(|seat| usize::from(seat) < captured.members().len());
+        fits.then_some(())
+            .ok_or(Unreadable::Inconsistent("a decision names a seat that its epoch lacks"))
     }
 
     pub fn view(&self, captured: &Epoch) -> DecisionView {

@@ -204,11 +204,14 @@ impl HistoryPage {
         let gaps = gaps.chain(loss).chain(self.recoveries.iter().copied()).collect();
         let mut epochs =
             BTreeMap::from_iter(self.epochs.iter().map(|it| (it.number(), it.clone())));
-        let page =
-            window.page(items, self.cursor, gaps, |decision| match epochs.entry(decision.epoch) {
-                Entry::Occupied(known) => Ok(known.get().clone()),
-                Entry::Vacant(place) => Ok(place.insert(links.epoch(decision.epoch)?).clone()),
-            });
+        let page = window.page(items, self.cursor, gaps, |decision| {
+            let captured = match epochs.entry(decision.epoch) {
+                Entry::Occupied(known) => known.get().clone(),
+                Entry::Vacant(place) => place.insert(links.epoch(decision.epoch)?).clone(),
+            };
+            decision.check_seats(&captured).map_err(|why| archive.unreadable(why))?;
+            Ok(captured)
+        });
         page.map(Reply::Items)
     }
 }

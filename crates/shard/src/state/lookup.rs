@@ -243,6 +243,7 @@ fn answer_decision(
     links: &mut ReadAhead<'_, impl ArchiveReader>,
 ) -> Answer {
     let captured = captured.map_or_else(|| links.epoch(decision.epoch), Ok)?;
+    decision.check_seats(&captured).map_err(|why| links.archive.unreadable(why))?;
     if let Request::Certificate { .. } = request {
         return Ok(Reply::Certificate(Box::new(decision.certificate(&captured, links.archive)?)));
     }

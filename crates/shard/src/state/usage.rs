@@ -66,6 +66,12 @@ impl Usage {
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(super) struct LongIds(BTreeMap<(u64, Slot, EpochNumber, Seat), u32>);
 
+impl LongIds {
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        self.0.keys().map(|key| key.1)
+    }
+}
+
 /// The sum over a shard's committees.
 #[derive(Default)]
 pub(super) struct Totals {

@@ -105,6 +105,16 @@ impl Item {
 
     /// The slot and the id are the record's key.
     pub fn decode(slot: Slot, id: &Id, record: &[u8]) -> Result<Self, Unreadable> {
+        let item = Self::decode_any(slot, id, record)?;
+        let outcome = match &item {
+            Self::Decision(decision) => decision.outcome,
+            Self::Proposal(proposal) => proposal.outcome,
+        };
+        let has_ended = outcome != quorate_protocol::reply::Outcome::Open;
+        has_ended.then_some(item).ok_or(Unreadable::Inconsistent("an archived item is open"))
+    }
+
+    fn decode_any(slot: Slot, id: &Id, record: &[u8]) -> Result<Self, Unreadable> {
         match record {
             [DECISION_V1, body @ ..] => Ok(Self::Decision(Box::new(v1::decode_decision(body)?))),
             [PROPOSAL, body @ ..] => Ok(Self::Proposal(V1::decode(body)?)),
