@@ -30,6 +30,9 @@ const INCOMPLETE: u8 = 6;
 /// Decisions and proposals kept in memory for the read-back, about 1 KiB each.
 const READ_BACK: f64 = 50_000.0;
 const READ_BACK_UNDER_FAULTS: f64 = 1_000_000.0;
+/// The share of reads that go to any node, and not to their leader as the client would send them.
+/// Under faults all do, since a node that was cut off is where a stale read would come from.
+const STRAY_READS: f64 = 0.25;
 /// A thread can play more, but this leaves it room for a hot committee.
 const DECISIONS_PER_THREAD: f64 = 15_000.0;
 /// The most by which a node's clock may differ from the bench's, unless a fault sets it wrong.
@@ -219,7 +222,7 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
         signers: args.signers,
     };
     let read_back = if injector.is_some() { READ_BACK_UNDER_FAULTS } else { READ_BACK };
-    let expected = workload.mean_rate() * workload.duration_s / f64::from(part.1);
+    let expected = workload.mean_rate() * workload.duration_s;
     let lanes =
         deal(&layout, &network, part, args.threads(workload, part.1)?, args.signers.is_some());
     let followers = args.signers.map(|signers| {
@@ -248,6 +251,7 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
         origin_unix_us: clock.origin_unix_us,
         patience: u64::from(args.patience) * SECOND,
         shed: args.shed,
+        stray_read_share: if injector.is_some() { 1.0 } else { STRAY_READS },
         read_back_share: (read_back / expected).min(1.0),
         spread_above_per_s: args.spread_above,
         retention_ms: network

@@ -10,7 +10,7 @@ use crate::{
     Choice, Endorsement, Epoch, EpochError, EpochNumber, Failure, Link, LinkError, MAX_PAGE_SEATS,
     Millis, Open, Refusal, Signed, Subject, Vote,
 };
-use quorate_crypto::{BulkVerifier, Hash, PublicKey};
+use quorate_crypto::{BulkVerifier, Claim, Hash, PublicKey};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -261,17 +261,24 @@ impl Certificate {
             return Err(ProofError::NotAnOpener);
         }
         let id = open.id();
-        let forged = |votes: &[Endorsement], choice| {
-            let message = Vote::message_for(Subject::Decision, &captured.hash(), &id, choice);
-            Endorsement::first_forged(votes, &message, verifier)
-        };
-        let opener = Endorsement { key: open.opener, signature: *signature };
-        if let Some(key) = Endorsement::first_forged(&[opener], &open.message(), verifier)
-            .or_else(|| forged(&self.approvals, Choice::Approve))
-            .or_else(|| forged(&self.rejections, Choice::Reject))
-            .or_else(|| forged(self.withdrawal.as_slice(), Choice::Withdraw))
-        {
-            return Err(ProofError::BadSignature(key));
+        let opener = [Endorsement { key: open.opener, signature: *signature }];
+        let vote =
+            |choice| Vote::message_for(Subject::Decision, &captured.hash(), &id, choice).to_vec();
+        let signed = [
+            (&opener[..], open.message()),
+            (&self.approvals, vote(Choice::Approve)),
+            (&self.rejections, vote(Choice::Reject)),
+            (self.withdrawal.as_slice(), vote(Choice::Withdraw)),
+            (&[self.receipt], Self::receipt_message(open, captured, self.opened_ms, self.outcome)),
+        ];
+        // One call costs half as much as one for each kind.
+        let claims = Vec::from_iter(signed.iter().flat_map(|(all, message)| {
+            all.iter().map(move |by| Claim { key: &by.key, message, signature: &by.signature })
+        }));
+        let mut verdicts = verifier.verify(&claims);
+        let has_receipt = verdicts.pop() == Some(true) && trust.accepts(&self.receipt.key);
+        if let Some(forged) = verdicts.iter().position(|is_valid| !is_valid) {
+            return Err(ProofError::BadSignature(*claims[forged].key));
         }
         let weight =
             |votes: &[Endorsement]| captured.weight_among(votes.iter().map(|vote| &vote.key));
@@ -288,10 +295,6 @@ impl Certificate {
         if !supported {
             return Err(ProofError::Unsupported(self.outcome));
         }
-        trust.check_receipt(
-            &self.receipt,
-            &Self::receipt_message(open, captured, self.opened_ms, self.outcome),
-        )?;
-        Ok(self.outcome)
+        has_receipt.then_some(self.outcome).ok_or(ProofError::Receipt)
     }
 }

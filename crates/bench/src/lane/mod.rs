@@ -62,6 +62,8 @@ pub struct Plan {
     pub shed: bool,
     /// The share of decisions and proposals that are read back.
     pub read_back_share: f64,
+    /// The share of the workload's reads that go to a random node.
+    pub stray_read_share: f64,
     pub spread_above_per_s: u32,
     pub retention_ms: Option<Millis>,
     /// Told in advance when the deciding vote of a rotation is due.
@@ -307,7 +309,10 @@ impl<'a> Lane<'a> {
             What::Read(number) => {
                 let latest = self.committees.get(&committee).and_then(|it| it.latest);
                 let item = latest.filter(|_| number % 2 == 1).map(Task::Item);
-                self.send_anywhere(item.unwrap_or(Task::Committee(committee)), due, Kind::Read);
+                let is_stray = self.chance(self.plan.stray_read_share);
+                let via = self.any_node().filter(|_| is_stray);
+                self.send(item.unwrap_or(Task::Committee(committee)), due, Some(Kind::Read)).via =
+                    via;
             }
             What::Round(round) => self.start_round(committee, round, due),
         }

@@ -2,23 +2,34 @@
 //!
 //! An export claims to hold every decision of its period. If the service has dropped or lost part
 //! of that period, none is written unless the user asks for one with gaps.
+//!
+//! The history says what belongs in it. Most certificates are taken from the feed first, which reads
+//! the disk in order; those that the feed did not give are then fetched one by one.
 
 use crate::describe::{self, count, exact_time, is_certain};
 use crate::exit::{failure, usage};
 use crate::files::{self, Draft, Version};
 use crate::session::{IN_FLIGHT, Session, now_ms};
+use crate::verified::epoch_in;
 use crate::{edits, terminal};
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
 use jiff::{Timestamp, civil, tz::Offset};
+use quorate_client::FeedOptions;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::RosterHistory;
-use quorate_protocol::proof::Receipt;
+use quorate_protocol::proof::{Chain, Receipt};
 use quorate_protocol::reply::{DecisionView, Gap, GapCause, ProposalView};
+use quorate_protocol::stream::Selection;
 use quorate_protocol::{Failure, Id, MAX_PAGE, Millis, Name, Refusal};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::{collections::HashSet, ops::Range, path::PathBuf, sync::Arc};
+
+/// The feed passes over every other committee of the shard. It is left once it has passed this many
+/// outcomes for each that was wanted, beyond its first few.
+const MOST_PASSED_PER_WANTED: u64 = 200;
+const PASSED_FREELY: u64 = 100_000;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -146,6 +157,35 @@ impl Export {
         self.add(proof)
     }
 
+    /// Returns the decisions that it wrote.
+    async fn add_from_feed(
+        &mut self,
+        session: &Session,
+        chain: &Chain,
+        period: &Range<Millis>,
+    ) -> Result<HashSet<Id>> {
+        let committee = chain.links.first().map(|link| link.epoch().committee());
+        let selection = Selection { committee, prefix: None, proofs: true };
+        let mut feed = session.client()?.feed(FeedOptions::new(selection)).await?;
+        let (mut written, mut span) = (HashSet::new(), None);
+        loop {
+            let page = feed.next().await?;
+            let (start, end) = *span.get_or_insert((page.bookmark.number, page.newest));
+            for ending in page.endings.into_iter().filter(|it| period.contains(&it.opened_ms)) {
+                let (id, epoch) = (ending.id, epoch_in(chain, ending.tally.epoch));
+                if let Some(certificate) = epoch.and_then(|it| ending.into_certificate(it.clone()))
+                    && written.insert(id)
+                {
+                    self.add_proof(session, &certificate, &certificate.receipt).await?;
+                }
+            }
+            let allowed = PASSED_FREELY + MOST_PASSED_PER_WANTED * written.len() as u64;
+            if page.bookmark.number >= end.min(start + allowed) {
+                return Ok(written);
+            }
+        }
+    }
+
     fn add(&mut self, value: &impl Serialize) -> Result<()> {
         self.lines += 1;
         self.file.append((serde_json::to_string(value)? + "\n").as_bytes())
@@ -166,14 +206,19 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     export.add(&Entry::Export { version: Version, committee, since_ms: since, until_ms: until })?;
     export.add_proof(session, &chain, &chain.receipt).await?;
 
+    let progress = terminal::progress("exporting", None);
+    let written = export.add_from_feed(session, &chain, &period).await?;
+
     // A decision under a later epoch than the chain's last opened after the export began.
-    let wanted =
-        |view: &DecisionView| period.contains(&view.opened_ms) && view.tally.epoch <= epochs as u64;
+    let wanted = |view: &DecisionView| {
+        period.contains(&view.opened_ms)
+            && view.tally.epoch <= epochs as u64
+            && !written.contains(&view.id)
+    };
     // History is in order of `submit_by_ms`, which is never before the opening.
     let mut after =
         period.start.checked_sub(1).map(|before| Id::from_parts(Hash::ZERO, before << 16));
-    let (mut certificates, mut unproven, mut proposals) = (0, 0, 0);
-    let progress = terminal::progress("exporting", None);
+    let (mut certificates, mut unproven, mut proposals) = (written.len(), 0, 0);
     let coverage = loop {
         let page = client.history(committee, after, MAX_PAGE).await?;
         // Gaps only grow, so the last page's cover the rest.

@@ -235,8 +235,13 @@ pub fn invitation_json(
 }
 
 pub fn to_json(certificate: &Certificate) -> Value {
-    let mut json = request_json(&certificate.open.body, &certificate.epoch, certificate.opened_ms);
+    let mut json = without_votes(certificate);
     json["votes"] = json!(votes(certificate));
+    json
+}
+
+pub fn without_votes(certificate: &Certificate) -> Value {
+    let mut json = request_json(&certificate.open.body, &certificate.epoch, certificate.opened_ms);
     if let (Value::Object(json), Value::Object(tally)) = (&mut json, json!(tally(certificate))) {
         json.extend(tally);
     }

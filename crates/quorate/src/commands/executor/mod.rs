@@ -107,7 +107,7 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         }
     });
     let ended = ended.await;
-    executor.state.save().and(ended)
+    executor.state.save().await.and(ended)
 }
 
 fn command(program: &[OsString]) -> Command {
@@ -166,7 +166,7 @@ async fn verify(prover: &Prover<'_>, args: &Args, page: Outcomes) -> Result<Batc
     }
     let is_whole = args.certificate;
     let show = move |certificate: &Certificate| {
-        let mut line = decision::to_json(certificate);
+        let mut line = decision::without_votes(certificate);
         if is_whole {
             line["certificate"] = json!(certificate);
         }
@@ -193,7 +193,7 @@ impl Executor<'_> {
         saves.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             if behind.is_empty() && !std::mem::replace(&mut has_caught_up, true) {
-                self.state.save()?;
+                self.state.save().await?;
                 if self.args.once {
                     return Ok(());
                 }
@@ -202,7 +202,7 @@ impl Executor<'_> {
             let batch = tokio::select! {
                 Some(batch) = ready.recv() => batch?,
                 _ = saves.tick() => {
-                    self.state.save()?;
+                    self.state.save_soon().await?;
                     continue;
                 }
             };
@@ -220,7 +220,7 @@ impl Executor<'_> {
             None => return Ok(()),
             Some(GapCause::Restart) => {
                 terminal::note(format!(
-                    "shard {shard} has restarted; it still holds all that this executor has seen"
+                    "shard {shard} has restarted; nothing is missing unless its disks were rolled back"
                 ));
                 return Ok(());
             }
@@ -242,7 +242,7 @@ impl Executor<'_> {
         while let Err(why) = self.try_all(batch.shard, &mut rest).await {
             let why = why.context(format!("decision {}", rest[0].id));
             self.coprocess.iter().for_each(Coprocess::stop);
-            self.state.save()?;
+            self.state.save().await?;
             if self.args.once {
                 return Err(why);
             }
@@ -270,7 +270,7 @@ impl Executor<'_> {
                 None => {
                     self.run_program(&first.line).await?;
                     self.state.advance(shard, first.bookmark);
-                    self.state.save()?;
+                    self.state.save().await?;
                 }
             }
             *rest = later;

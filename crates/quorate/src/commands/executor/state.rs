@@ -10,9 +10,10 @@ use quorate_protocol::{Name, ShardId};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use tokio::task::{JoinHandle, spawn_blocking};
 
 /// A bookmark passes over whatever was not followed, so a file serves only one choice of these.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Followed {
     pub network: Hash,
@@ -21,7 +22,7 @@ pub struct Followed {
     pub part: (u32, u32),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Saved {
     version: Version,
@@ -33,6 +34,8 @@ pub struct State {
     path: PathBuf,
     saved: Saved,
     is_saved: bool,
+    /// A save that is under way.
+    saving: Option<JoinHandle<Result<()>>>,
     _lock: File,
 }
 
@@ -53,7 +56,7 @@ impl State {
         } else {
             Saved { version: Version, follows, bookmarks: Bookmarks::new() }
         };
-        Ok(Self { path, saved, is_saved: true, _lock: lock })
+        Ok(Self { path, saved, is_saved: true, saving: None, _lock: lock })
     }
 
     pub fn bookmarks(&self) -> &Bookmarks {
@@ -66,12 +69,31 @@ impl State {
     }
 
     /// Returns once it would survive a power cut.
-    pub fn save(&mut self) -> Result<()> {
-        if !self.is_saved {
-            files::write_json(&self.path, &self.saved)?;
-            File::open(self.path.parent().expect("the path is absolute"))?.sync_all()?;
-            self.is_saved = true;
+    pub async fn save(&mut self) -> Result<()> {
+        self.finish_saving().await?;
+        self.save_soon().await?;
+        self.finish_saving().await
+    }
+
+    /// Starts a save, unless one is under way. A slow disk then costs repeats after a crash, not speed.
+    pub async fn save_soon(&mut self) -> Result<()> {
+        if self.saving.as_ref().is_none_or(JoinHandle::is_finished) {
+            self.finish_saving().await?;
+            if !std::mem::replace(&mut self.is_saved, true) {
+                let (path, saved) = (self.path.clone(), self.saved.clone());
+                self.saving = Some(spawn_blocking(move || {
+                    files::write_json(&path, &saved)?;
+                    Ok(File::open(path.parent().expect("the path is absolute"))?.sync_all()?)
+                }));
+            }
         }
         Ok(())
+    }
+
+    async fn finish_saving(&mut self) -> Result<()> {
+        let Some(saving) = &mut self.saving else { return Ok(()) };
+        let saved = saving.await;
+        self.saving = None;
+        saved?
     }
 }

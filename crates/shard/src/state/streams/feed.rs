@@ -68,7 +68,8 @@ impl ShardState {
         let head = self.bookmark();
         let (mut number, mut gap) = match query.after {
             Some(bookmark) => self.resume(bookmark),
-            None => (if query.from_now { head.number } else { 0 }, None),
+            None if query.from_now => (head.number, None),
+            None => (0, (head.generation != 0).then_some(GapCause::Restart)),
         };
         while let Some(last) = self.saved.recovery.continuity.hole_after(number) {
             (number, gap) = (last, Some(GapCause::Loss));
