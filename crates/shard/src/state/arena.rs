@@ -5,7 +5,7 @@
 //! lists a committee's decisions, so only a leader pays for those indexes.
 
 use super::decision::Decision;
-use super::ids::IdIndex;
+use super::ids::{IdHash, IdIndex};
 use super::listing::Listing;
 use super::{Serial, Slot};
 use foldhash::HashMap;
@@ -159,13 +159,24 @@ impl Arena {
         self.indexes().by_id.candidates(id).map(|place| &self[place]).find(|it| it.id == *id)
     }
 
-    /// Where the decision probably is, found without reading any.
-    pub fn likely_place(&self, id: &Id) -> Option<Place> {
-        self.indexes().by_id.candidates(id).next()
+    // The steps of `find` and `by_id`, for a caller that prefetches what each will read.
+
+    pub fn in_ring(&self, serial: Serial) -> Option<&Place> {
+        self.ring.get(serial.0.checked_sub(self.ring_start.0)? as usize)
     }
 
-    /// In no order, a committee's decisions that come after `after` in its list, and perhaps some
-    /// before. If it has more than `most`, also the last id up to which none is left out.
+    pub fn hash_of(&self, id: &Id) -> IdHash {
+        self.indexes().by_id.hash(id)
+    }
+
+    pub fn in_index(&self, hash: IdHash) -> Option<&impl Sized> {
+        self.indexes().by_id.home(hash)
+    }
+
+    pub fn likely(&self, hash: IdHash) -> Option<&Decision> {
+        self.indexes().by_id.with_hash(hash).next().map(|place| &self[place])
+    }
+
     pub fn of_committee(
         &self,
         slot: Slot,

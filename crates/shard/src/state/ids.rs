@@ -2,10 +2,10 @@
 
 use foldhash::HashSet;
 use foldhash::quality::RandomState;
-use hashbrown::HashTable;
 use quorate_protocol::{Id, Millis};
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 /// An id starts with a SHA-256, so any part of it will do.
@@ -13,54 +13,102 @@ fn fingerprint(id: &Id) -> u64 {
     u64::from_le_bytes(*id.0.first_chunk().expect("an id starts with a hash"))
 }
 
+/// Stands for an id within one [`IdIndex`].
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct IdHash(NonZeroU32);
+
 /// Finds where the item with an id may be. The caller compares the whole id there.
+///
+/// Every vote asks it, so it probes one flat array: a search waits for memory once, at an address that
+/// can be prefetched. A general hash table waits twice, and shows neither address.
 pub(super) struct IdIndex<P> {
-    table: HashTable<(u32, P)>,
+    /// Empty, or a power of two long and at most half full.
+    slots: Vec<Option<(IdHash, P)>>,
+    len: usize,
     /// Secret, so that nobody can choose ids that crowd one part of the table.
     hasher: RandomState,
 }
 
 impl<P> Default for IdIndex<P> {
     fn default() -> Self {
-        Self { table: HashTable::new(), hasher: RandomState::default() }
+        Self { slots: Vec::new(), len: 0, hasher: RandomState::default() }
     }
-}
-
-/// The table looks at both ends of a hash.
-fn widen(short: u32) -> u64 {
-    u64::from(short) << 32 | u64::from(short)
 }
 
 impl<P: Copy + PartialEq> IdIndex<P> {
-    fn hash(&self, id: &Id) -> u32 {
-        self.hasher.hash_one(fingerprint(id)) as u32
+    pub fn hash(&self, id: &Id) -> IdHash {
+        IdHash(
+            NonZeroU32::new(self.hasher.hash_one(fingerprint(id)) as u32)
+                .unwrap_or(NonZeroU32::MAX),
+        )
     }
 
-    pub fn insert(&mut self, id: &Id, place: P) {
-        let hash = self.hash(id);
-        self.table.insert_unique(widen(hash), (hash, place), |(hash, _)| widen(*hash));
+    fn wrap(&self, at: usize) -> usize {
+        at & self.slots.len().wrapping_sub(1)
+    }
+
+    /// Where a search begins.
+    pub fn home(&self, hash: IdHash) -> Option<&Option<(IdHash, P)>> {
+        self.slots.get(self.wrap(hash.0.get() as usize))
+    }
+
+    /// The entries from the hash's home up to the first empty slot.
+    fn run(&self, hash: IdHash) -> impl Iterator<Item = (usize, (IdHash, P))> {
+        let places = (hash.0.get() as usize..).map(|at| self.wrap(at));
+        places.map_while(|at| Some((at, (*self.slots.get(at)?)?)))
+    }
+
+    pub fn with_hash(&self, hash: IdHash) -> impl Iterator<Item = P> {
+        self.run(hash).filter(move |(_, entry)| entry.0 == hash).map(|(_, entry)| entry.1)
     }
 
     pub fn candidates(&self, id: &Id) -> impl Iterator<Item = P> {
-        let hash = self.hash(id);
-        self.table.iter_hash(widen(hash)).filter(move |it| it.0 == hash).map(|it| it.1)
+        self.with_hash(self.hash(id))
     }
 
-    pub fn remove(&mut self, id: &Id, place: P) {
-        let entry = self.table.find_entry(widen(self.hash(id)), |it| it.1 == place);
-        entry.ok().expect("it was inserted").remove();
+    pub fn insert(&mut self, id: &Id, place: P) {
+        if 2 * self.len >= self.slots.len() {
+            self.retain(|_| true);
+        }
+        self.put((self.hash(id), place));
+    }
+
+    fn put(&mut self, entry: (IdHash, P)) {
+        let at = self.wrap(entry.0.0.get() as usize + self.run(entry.0).count());
+        self.slots[at] = Some(entry);
+        self.len += 1;
+    }
+
+    fn slot_of(&self, id: &Id, place: P) -> usize {
+        self.run(self.hash(id)).find(|(_, entry)| entry.1 == place).expect("it was inserted").0
     }
 
     pub fn replace(&mut self, id: &Id, old: P, new: P) {
-        let entry = self.table.find_mut(widen(self.hash(id)), |it| it.1 == old);
-        entry.expect("it was inserted").1 = new;
+        let at = self.slot_of(id, old);
+        self.slots[at] = self.slots[at].map(|(hash, _)| (hash, new));
     }
 
-    pub fn retain(&mut self, mut keep: impl FnMut(P) -> bool) {
-        self.table.retain(|it| keep(it.1));
-        if self.table.len() < self.table.capacity() / 16 {
-            self.table.shrink_to_fit(|(hash, _)| widen(*hash));
+    /// Later entries of the run move back into the hole, unless that would put them before their home.
+    pub fn remove(&mut self, id: &Id, place: P) {
+        let mut hole = self.slot_of(id, place);
+        let mut next = self.wrap(hole + 1);
+        while let Some((hash, _)) = self.slots[next] {
+            let from_home = self.wrap(next.wrapping_sub(hash.0.get() as usize));
+            if from_home >= self.wrap(next.wrapping_sub(hole)) {
+                self.slots[hole] = self.slots[next];
+                hole = next;
+            }
+            next = self.wrap(next + 1);
         }
+        self.slots[hole] = None;
+        self.len -= 1;
+    }
+
+    /// Builds the table anew, in a size that suits what is kept.
+    pub fn retain(&mut self, mut keep: impl FnMut(P) -> bool) {
+        let kept = Vec::from_iter(self.slots.iter().flatten().copied().filter(|it| keep(it.1)));
+        (self.slots, self.len) = (vec![None; (3 * kept.len()).max(16).next_power_of_two()], 0);
+        kept.into_iter().for_each(|entry| self.put(entry));
     }
 }
 

@@ -19,13 +19,13 @@ const MOST_LINES: usize = 6;
 type Few<T> = smallvec::SmallVec<[T; 2 * CHUNK]>;
 
 fn prefetch<T: ?Sized>(value: &T) {
-    prefetch_start(value, size_of_val(value));
+    let offset = std::ptr::from_ref(value).addr() % LINE_BYTES;
+    prefetch_lines(value, (offset + size_of_val(value)).div_ceil(LINE_BYTES).min(MOST_LINES));
 }
 
-fn prefetch_start<T: ?Sized>(value: &T, bytes: usize) {
+fn prefetch_lines<T: ?Sized>(value: &T, lines: usize) {
     let start = std::ptr::from_ref(value).cast::<u8>();
-    let lines = (start.addr() % LINE_BYTES + bytes).div_ceil(LINE_BYTES);
-    for line in 0..lines.min(MOST_LINES) {
+    for line in 0..lines {
         branches::prefetch_read_data::<_, 0>(start.wrapping_add(line * LINE_BYTES));
     }
 }
@@ -37,11 +37,7 @@ impl ShardState {
         let (mut votes, mut signers) = (Few::new(), Few::new());
         for request in requests {
             match request {
-                Request::Vote(vote) => {
-                    let decision =
-                        self.decisions.likely_place(&vote.id).map(|it| &self.decisions[it]);
-                    votes.extend(decision.inspect(|it| prefetch(*it)).map(|it| (it, &vote.voter)));
-                }
+                Request::Vote(vote) => votes.push((self.decisions.hash_of(&vote.id), &vote.voter)),
                 Request::Open(open) => {
                     let slot = self.slot_of(open.body.committee).ok();
                     signers.extend(slot.map(|slot| (slot, None, &open.body.opener)));
@@ -49,6 +45,10 @@ impl ShardState {
                 _ => {}
             }
         }
+        votes.iter().filter_map(|(hash, _)| self.decisions.in_index(*hash)).for_each(prefetch);
+        let likely = |(hash, key)| Some((self.decisions.likely(hash)?, key));
+        let votes: Few<_> =
+            votes.into_iter().filter_map(likely).inspect(|it| prefetch(it.0)).collect();
         signers.extend(votes.iter().map(|(it, key)| (it.slot, Some(it.epoch), *key)));
         self.warm_committees(signers.iter().map(|(slot, ..)| *slot));
         let epoch_of = |&(slot, number, key): &(Slot, Option<EpochNumber>, _)| {
@@ -62,11 +62,13 @@ impl ShardState {
 
     /// Readies the state to apply these votes.
     pub(super) fn warm_votes(&self, votes: &[VoteEffect]) {
-        let found = votes
-            .iter()
-            .filter_map(|it| Some((&self.decisions[self.decisions.find(it.decision)?], it)));
-        let found: Few<_> =
-            found.inspect(|(decision, _)| prefetch_start(*decision, 2 * LINE_BYTES)).collect();
+        votes.iter().filter_map(|vote| self.decisions.in_ring(vote.decision)).for_each(prefetch);
+        let mut found = Few::new();
+        for vote in votes {
+            let Some(place) = self.decisions.find(vote.decision) else { continue };
+            prefetch_lines(&self.decisions[place], 2);
+            found.push((&self.decisions[place], vote));
+        }
         // Only an ending goes on to the id and the committee.
         let may_end = |(decision, vote): &(&Decision, &VoteEffect)| {
             decision.approvals + Weight::from(vote.weight) >= decision.quorum.threshold
