@@ -238,8 +238,9 @@ impl Item {
                 Ok(())
             }
             (_, Refusal::PastRetention) => {
-                let may_seem_old =
-                    self.accepted_at.is_none() && moment.may_seem_dropped(self.terms.submit_by);
+                let is_unknown = self.accepted_at.is_none()
+                    || self.may_be_lost(moment) && self.held.since.is_none();
+                let may_seem_old = is_unknown && moment.may_seem_dropped(self.terms.submit_by);
                 let is_old = may_seem_old || self.may_be_dropped(moment);
                 require!(is_old, Durability, "it is not past the retention");
                 Ok(())

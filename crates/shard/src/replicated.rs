@@ -35,7 +35,8 @@ impl Replicated {
     }
 
     /// Gives no index if consensus is backed up, or this node is handing over or no longer leads.
-    pub fn propose(&mut self, draft: &Draft) -> Result<Option<Index>, Fault> {
+    pub fn propose(&mut self, mut draft: Draft) -> Result<Option<Index>, Fault> {
+        draft.settle(self.state.time_ms());
         match self.raft.propose(draft.encode().into()) {
             Err(Refusal::TooLarge { bytes, .. }) => {
                 Err(Fault::EntryTooLarge { shard: self.group.shard, bytes })

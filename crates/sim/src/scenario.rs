@@ -115,6 +115,7 @@ impl Scenario {
         calm.tuning.checkpoint_bytes = pick(rng, &[500, 5000, 2 << 20]);
         calm.tuning.checkpoint_ms = pick(rng, &[300, 2000, 30_000]);
         calm.tuning.heal_after_ms = pick(rng, &[1500, 60_000]);
+        calm.tuning.spare_log_bytes = pick(rng, &[0, calm.tuning.spare_log_bytes]);
         calm.tuning.segment_bytes = pick(rng, &[8 << 10, 64 << 10, 64 << 20]);
         calm.tuning.consensus.append_bytes = pick(rng, &[2 << 10, 256 << 10]);
         calm.tuning.consensus.tail_bytes = pick(rng, &[0, 256 << 10]);

@@ -289,7 +289,7 @@ impl Sweep {
         }
         // A piece carries no time, so that the adoption sees where the old log ended.
         let stage = vec![Command::Stage { ballot: self.ballot, piece }];
-        if shard.propose(&Draft::new(Clocks::default(), stage))?.is_some() {
+        if shard.propose(Draft::new(Clocks::default(), stage))?.is_some() {
             self.salvage.rest = rest;
         }
         Ok(Phase::Salvaging(self))
@@ -309,6 +309,6 @@ impl Sweep {
             had_intact_quorum: shard.raft.had_intact_quorum(),
             salvage,
         };
-        shard.propose(&Draft::new(shard.clocks(cx), vec![Command::Adopt(Box::new(adoption))]))
+        shard.propose(Draft::new(shard.clocks(cx), vec![Command::Adopt(Box::new(adoption))]))
     }
 }

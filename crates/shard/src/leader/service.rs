@@ -218,7 +218,7 @@ impl Service {
         let prepared =
             shard.state.prepare(&Vec::from_iter(self.queue.next_batch()), &mut draft, sign);
         let barrier = match self.has_internal_due || !draft.is_empty() {
-            true => shard.propose(&draft)?.map(Barrier::Entry),
+            true => shard.propose(draft)?.map(Barrier::Entry),
             false => shard.begin_round(),
         };
         // Consensus is backed up or handing over. The requests wait, and time out if that lasts.

@@ -16,6 +16,8 @@ const SIGNATURE_BYTES: usize = size_of::<Signature>();
 #[derive(Debug, Default)]
 pub(super) struct Batch {
     pub clocks: Clocks,
+    /// The time of the log that was committed when the entry was made.
+    pub settled_ms: Millis,
     /// Every replica takes a checkpoint after this entry, and archives the outcomes up to this one.
     ///
     /// It is the last that was committed when the entry was made. A recovery can commit a tail that a
@@ -57,6 +59,11 @@ impl Draft {
     /// An entry with this time and these commands.
     pub fn new(clocks: Clocks, commands: Vec<Command>) -> Self {
         Self { batch: Batch { clocks, commands, ..Batch::default() }, ..Self::default() }
+    }
+
+    /// Notes the time of the log that is committed.
+    pub fn settle(&mut self, time_ms: Millis) {
+        self.batch.settled_ms = time_ms;
     }
 
     /// Makes room for this many more votes.

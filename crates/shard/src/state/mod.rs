@@ -343,7 +343,7 @@ impl ShardState {
     fn apply_batch(
         &mut self,
         entry: EntryId,
-        Batch { clocks, checkpoint, votes, opens, commands }: Batch,
+        Batch { clocks, settled_ms, checkpoint, votes, opens, commands }: Batch,
         mut answers: Option<&mut Answers>,
     ) -> Option<Snapshot> {
         if self.is_v1() {
@@ -373,6 +373,8 @@ impl ShardState {
             }
         }
         commands.into_iter().for_each(|command| self.apply_command(command, times));
+        let recovery = &mut self.saved.recovery;
+        recovery.settled_ms = recovery.settled_ms.max(settled_ms).min(self.saved.time_ms);
         checkpoint.map(|committed| self.checkpoint(committed))
     }
 

@@ -49,7 +49,7 @@ impl ProposalState {
         let vetoes = wait.iter().flat_map(|it| &it.vetoes).map(|by| (Choice::Veto, *by));
         Some(Self {
             outcome: Outcome::Executed,
-            timer: wait.as_ref().map(|it| Timer { approved_ms: it.approved_ms, served_ms: None }),
+            timer: wait.as_ref().map(|it| Timer::new(it.approved_ms)),
             ..Self::new(slot, parent, proposal.clone(), approvals.chain(vetoes))
         })
     }

@@ -39,6 +39,9 @@ pub(super) struct Recovery {
     pub position: u64,
     /// Elections by every replica since the last adoption. Those under version 1 are not counted.
     pub elections: u64,
+    /// The log is known to have been committed up to this time. What is lost may start right after:
+    /// a leader that wakes from a pause logs the present time, and knows nothing of its successor.
+    pub settled_ms: Millis,
     /// Items with lower serials were in the log at the last recovery.
     pub doubted_decisions: Serial,
     pub doubted_proposals: Serial,
@@ -106,7 +109,7 @@ impl ShardState {
         } else if let Some(mut salvage) = salvage {
             let last = std::mem::replace(&mut salvage.rest, staged.unwrap_or_default().1);
             salvage.rest.extend(last);
-            let mut from_ms = self.earliest_resident_ms().min(times.before_ms);
+            let mut from_ms = self.earliest_resident_ms().min(self.saved.recovery.settled_ms);
             if self.abandon_lost_chains(&salvage.rest.epochs) {
                 from_ms = 0;
             }
@@ -115,7 +118,11 @@ impl ShardState {
             self.recover(times);
         } else if ledger.needs_sweep && has_served && !is_intact {
             self.doubt(reported);
-            self.saved.recovery.add_gap(times.before_ms, until_ms, GapCause::Restart);
+            self.saved.recovery.add_gap(
+                self.saved.recovery.settled_ms,
+                until_ms,
+                GapCause::Restart,
+            );
             self.recover(times);
         } else if !has_served && had_wiped_replica {
             // It looks like a founding, but the whole fleet may have been wiped.

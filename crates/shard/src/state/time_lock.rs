@@ -19,16 +19,25 @@ const LATE_BY_MS: Millis = 250;
 #[derive(Clone, Copy)]
 pub(super) struct Timer {
     pub approved_ms: Millis,
+    /// The time of the first step. That of the approval rests on clocks as heard before it came.
+    pub counted_from_ms: Millis,
     /// Nothing until the first step after the approval, since part of that step came before it.
     pub served_ms: Option<Millis>,
 }
 
 impl Timer {
+    pub fn new(approved_ms: Millis) -> Self {
+        Self { approved_ms, counted_from_ms: approved_ms, served_ms: None }
+    }
+
     /// Counts a step, and returns how much of the delay is left.
     fn advance(&mut self, delay_ms: Millis, span_ms: Millis, now: Millis) -> Millis {
         let span_ms = span_ms.min(step_ms(delay_ms) + LATE_BY_MS);
+        if self.served_ms.is_none() {
+            self.counted_from_ms = self.counted_from_ms.max(now);
+        }
         let served_ms = *self.served_ms.insert(self.served_ms.map_or(0, |it| it + span_ms));
-        delay_ms.saturating_sub(served_ms.min(now.saturating_sub(self.approved_ms)))
+        delay_ms.saturating_sub(served_ms.min(now.saturating_sub(self.counted_from_ms)))
     }
 }
 
@@ -43,7 +52,7 @@ impl ShardState {
     }
 
     pub(super) fn begin_wait(&mut self, serial: Serial) {
-        let timer = Timer { approved_ms: self.saved.time_ms, served_ms: None };
+        let timer = Timer::new(self.saved.time_ms);
         self.proposal_mut(serial).timer = Some(timer);
         self.next_step_ms = Some(0);
     }
@@ -78,6 +87,7 @@ impl ShardState {
         let waiting = self.saved.proposals.values_mut().filter(|it| it.is_waiting());
         for timer in waiting.filter_map(|it| it.timer.as_mut()) {
             timer.approved_ms = timer.approved_ms.min(self.saved.time_ms);
+            timer.counted_from_ms = timer.counted_from_ms.min(self.saved.time_ms);
         }
     }
 

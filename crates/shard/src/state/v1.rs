@@ -93,6 +93,7 @@ impl ShardState {
         let saved = &mut self.saved;
         saved.ledger.marks = Some(Marks::default());
         saved.retention = Retention::inheriting(saved.time_ms);
+        saved.recovery.settled_ms = saved.time_ms;
         saved.recovery.used.extend(0..saved.generation);
         if saved.generation > 0 {
             saved.recovery.add_gap(0, saved.time_ms, GapCause::Loss);

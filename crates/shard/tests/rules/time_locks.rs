@@ -197,11 +197,20 @@ fn a_leader_whose_monotonic_clock_races_opens_no_lock() {
 #[test]
 fn time_served_before_the_approval_does_not_count() {
     let (mut shard, proposal) = takeover();
+    shard.command(Command::Served { span_ms: DELAY_MS / 16 });
     shard.now += YEAR_MS;
-    (0..16).for_each(|_| shard.command(Command::Served { span_ms: DELAY_MS / 16 }));
+    (0..15).for_each(|_| shard.command(Command::Served { span_ms: DELAY_MS / 16 }));
     assert_eq!(shard.outcome(&proposal), Open);
     shard.command(Command::Served { span_ms: DELAY_MS / 16 });
     assert_eq!(shard.outcome(&proposal), Executed);
+}
+
+#[test]
+fn a_wait_is_not_shortened_because_the_logs_time_lagged_at_the_approval() {
+    let (mut shard, proposal) = takeover();
+    shard.now += DELAY_MS;
+    (0..100).for_each(|_| shard.command(Command::Served { span_ms: DELAY_MS }));
+    assert_eq!(shard.outcome(&proposal), Open);
 }
 
 #[test]

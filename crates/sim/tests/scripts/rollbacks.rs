@@ -357,3 +357,26 @@ fn what_a_restored_leader_writes_is_not_taken_for_the_real_log() {
     assert_eq!(script.outcome(leader, &real), Ok(Outcome::Open));
     assert_eq!(script.outcome(leader, &phantom), Err(Refusal::NoSuchItem));
 }
+
+#[test]
+fn a_history_owns_up_to_what_was_lost_while_its_last_leader_slept() {
+    let mut script = Script::new(Scenario { refusals: false, ..Scenario::calm(7, 3, 1) });
+    let shard = script.replicas(0);
+    let stray = script.sign_open(shard[0], 60_000);
+    script.world.isolate(&shard[..1]);
+    script.world.machine(shard[0]).paused_until = script.world.now() + 10_000;
+    script.world.sleep(3000);
+    let (opened_ms, lost) = (script.world.time_of_day(), script.approved(shard[1]));
+    // It wakes after the other two have started again, hears the time from them, and logs an open.
+    script.world.cuts.clear();
+    script.cut_power(&shard[1..]);
+    shard[1..].iter().for_each(|id| script.world.machine(*id).disk.wipe());
+    script.start(&shard[1..]);
+    let asleep_ms = script.world.machines[shard[0] as usize].paused_until - script.world.now();
+    script.world.submit_after(asleep_ms + 1, shard[0], 0, stray.request);
+    script.world.sleep(asleep_ms);
+    script.world.sleep(5000);
+    assert_eq!(script.outcome(shard[0], &lost), Err(Refusal::Interrupted));
+    let gaps = script.gaps(shard[0]);
+    assert!(gaps.iter().any(|gap| (gap.from_ms..gap.until_ms).contains(&opened_ms)), "{gaps:?}");
+}

@@ -36,6 +36,7 @@ layouts! {
 #[serde(remote = "time_lock::Timer")]
 struct Timer {
     approved_ms: u64,
+    counted_from_ms: u64,
     served_ms: Option<u64>,
 }
 
@@ -61,6 +62,7 @@ impl Read<2> for proposal::ProposalState {
 struct Batch {
     #[serde(with = "V2")]
     clocks: state::Clocks,
+    settled_before_reached_ms: u64,
     checkpoint: Option<u64>,
     /// The highest serial that a vote names.
     newest: u64,
@@ -95,6 +97,7 @@ pub(super) fn encode_batch(batch: &state::Batch, to: &mut Vec<u8>) {
     };
     let stored = Batch {
         clocks: batch.clocks,
+        settled_before_reached_ms: batch.clocks.reached_ms.saturating_sub(batch.settled_ms),
         checkpoint: batch.checkpoint,
         newest,
         votes: batch.votes.iter().map(vote).collect(),
@@ -106,8 +109,10 @@ pub(super) fn encode_batch(batch: &state::Batch, to: &mut Vec<u8>) {
 
 /// Also returns the bytes that follow it.
 pub(super) fn decode_batch(bytes: &[u8]) -> Result<(state::Batch, &[u8]), Unreadable> {
-    let (Batch { clocks, checkpoint, newest, votes, opens, commands }, evidence) =
-        postcard::take_from_bytes(bytes)?;
+    let (stored, evidence) = postcard::take_from_bytes(bytes)?;
+    let Batch { clocks, settled_before_reached_ms, checkpoint, newest, votes, opens, commands } =
+        stored;
+    let settled_ms = clocks.reached_ms.saturating_sub(settled_before_reached_ms);
     let vote = |(before, bits): (u64, u32)| VoteEffect {
         decision: Serial(newest.wrapping_sub(before)),
         mark: Mark::unpack(bits.into()),
@@ -119,7 +124,7 @@ pub(super) fn decode_batch(bytes: &[u8]) -> Result<(state::Batch, &[u8]), Unread
     };
     let (votes, opens) =
         (votes.into_iter().map(vote).collect(), opens.into_iter().map(open).collect());
-    Ok((state::Batch { clocks, checkpoint, votes, opens, commands }, evidence))
+    Ok((state::Batch { clocks, settled_ms, checkpoint, votes, opens, commands }, evidence))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -316,6 +321,7 @@ struct Recovery {
     used: BTreeSet<u16>,
     position: u64,
     elections: u64,
+    settled_ms: u64,
     doubted_decisions: Serial,
     doubted_proposals: Serial,
     #[serde(with = "V2")]
