@@ -168,6 +168,10 @@ impl Core {
 
     pub fn handle_frame(&mut self, now: Now, from: NodeId, frame: Frame) {
         self.handle(now, |this| {
+            // A machine that comes back quickly may never have closed its connections.
+            if this.rewinds.has_restarted(from, frame.numbering) {
+                this.lose_peer(from);
+            }
             if !this.rewinds.check(from, frame.numbering)? {
                 // The echo in this frame tells a restored node what has happened to it.
                 this.host.outbox.send(from, Message::Pong);

@@ -62,6 +62,12 @@ impl Rewinds {
         Numbering { own: *sent, echo: heard.front().copied() }
     }
 
+    /// Whether this is the first frame of a peer's new start, where an earlier one was heard.
+    pub fn has_restarted(&self, from: NodeId, numbering: Numbering) -> bool {
+        let heard = self.peers.get(&from).map(|it| &it.heard).filter(|it| !it.is_empty());
+        heard.is_some_and(|heard| heard.iter().all(|it| it.start != numbering.own.start))
+    }
+
     /// Says whether the frame may be used. One from an old lap is very late, or comes from a restored
     /// node, which as a leader could write other entries in a term that it has already used.
     pub fn check(

@@ -121,6 +121,7 @@ impl Router {
         }
         if reads_epochs(&pending.request)
             && let Some(way) = self.ways.get_mut(&shard).filter(|way| way.is_mute(host.clock()))
+            && !is_cut_off(host, shards, shard)
         {
             way.keep_probing(host.clock());
             return self.stranded.push((shard, pending));
@@ -231,6 +232,9 @@ impl Router {
             *owed.entry(routed.shard).or_default() |= routed.is_prompt();
         }
         for (&shard, way) in &mut self.ways {
+            if shards.get(&shard).is_some_and(|local| local.accepts()) {
+                way.hear(now, host.id());
+            }
             way.probe(host, shard, leader(shard).is_some(), owed.get(&shard).copied());
         }
         self.give_up(host, shards);
@@ -242,13 +246,14 @@ impl Router {
         self.give_up_at = now + GIVE_UP_EVERY_MS;
         for (&shard, way) in self.ways.iter_mut().filter(|(_, way)| !way.waiting.is_empty()) {
             let before = way.waiting.len();
-            if way.is_mute(now) {
+            let is_cut_off = is_cut_off(host, shards, shard);
+            if way.is_mute(now) && !is_cut_off {
                 let reads =
                     way.waiting.extract_if(.., |routed| reads_epochs(&routed.pending.request));
                 self.stranded.extend(reads.map(|routed| (shard, routed.pending)));
                 way.keep_probing(now);
             }
-            let is_hopeless = way.is_silent_for(now, GIVE_UP_WAITS_MS) || is_cut_off(host, shard);
+            let is_hopeless = way.is_silent_for(now, GIVE_UP_WAITS_MS);
             let local =
                 shards.get(&shard).filter(|local| local.leads() || local.raft().leader().is_none());
             let why = local
@@ -256,7 +261,9 @@ impl Router {
                 .or_else(|| way.why.clone())
                 .unwrap_or(Unknown::NoLeader { shard });
             let is_late = |routed: &mut Routed| {
-                now >= routed.pending.caller.until || is_hopeless && !routed.is_prompt()
+                is_cut_off
+                    || now >= routed.pending.caller.until
+                    || is_hopeless && !routed.is_prompt()
             };
             for late in way.waiting.extract_if(.., is_late) {
                 host.reply(late.pending.caller, Err(why.clone().into()));
@@ -280,10 +287,13 @@ impl Routed {
     }
 }
 
-/// Whether this node has just lost touch with most of the shard.
-fn is_cut_off(host: &Host, shard: ShardId) -> bool {
-    let placement = host.witness.placement(shard);
-    placement.is_lost(|node| host.peers.is_down(host.clock(), *node))
+/// Whether this node votes in the shard, and so is greeted, and yet hears nobody. It then gives up on
+/// requests at once, or each client would take a timeout to find that out.
+fn is_cut_off(host: &Host, shards: &Shards, shard: ShardId) -> bool {
+    let is_greeted = |local: &Shard| {
+        local.raft().membership().is_some_and(|it| it.is_voter(host.id()) && it.voters.len() > 1)
+    };
+    shards.get(&shard).is_some_and(is_greeted) && host.peers.are_all_lost(host.clock())
 }
 
 fn reads_epochs(request: &Request) -> bool {

@@ -138,6 +138,13 @@ impl Peers {
         self.closed_at.get(&node).is_some_and(|at| now < at + DOWN_FOR_MS)
     }
 
+    /// Whether every peer that it has ever heard is down, or has missed its greeting.
+    pub fn are_all_lost(&self, now: u64) -> bool {
+        let is_lost =
+            |it: &NodeId| self.is_down(now, *it) || !self.heard_within(now, *it, GREETED_MS);
+        !self.heard.is_empty() && self.heard.keys().all(is_lost)
+    }
+
     /// When its last frame came.
     pub fn heard_at(&self, node: NodeId) -> Option<u64> {
         self.heard.get(&node).map(|heard| heard.liveness.heard_at)

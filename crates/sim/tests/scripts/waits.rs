@@ -248,3 +248,17 @@ fn a_planned_stop_and_a_return_cost_one_short_handover_each() {
         assert_eq!(script.replicas(0)[0], shard[0]);
     }
 }
+
+#[test]
+fn a_leader_that_is_back_at_once_with_an_empty_disk_is_not_waited_for() {
+    for (refusals, entry) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
+        let mut script = Script::new(Scenario { refusals, ..Scenario::calm(5, 5, 1) });
+        let shard = script.replicas(0);
+        let opens = script.get_busy(shard[1]);
+        script.cut_power(&shard[..1]);
+        script.world.machine(shard[0]).disk.wipe();
+        script.start(&shard[..1]);
+        let wait = worst(&script.waits_for(shard[entry], opens, 5));
+        assert!(wait <= 100, "{wait} ms through replica {entry}; refusals: {refusals}");
+    }
+}
