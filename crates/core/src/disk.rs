@@ -166,8 +166,7 @@ impl LogDisk {
 
     pub fn measure(&mut self, now: u64, reserve_bytes: u64) -> Result<(), Stop> {
         self.slack.tick();
-        self.store
-            .set_scrub_rate(Scrub::default().bytes_per_s.min(self.slack.disk_bytes_per_s() / 4));
+        self.store.set_scrub_rate(Scrub::default().bytes_per_s.min(self.slack.disk_bytes_per_s()));
         let durable = self.store.durable();
         if durable != self.progress.0 || durable == self.store.staged() {
             self.progress = (durable, now);

@@ -3,20 +3,20 @@
 use std::cell::Cell;
 
 const MIB: u64 = 1 << 20;
-/// What a leader sends to followers that are behind, on top of what it logs meanwhile.
-const CATCH_UP_BYTES_PER_S: u64 = 64 * MIB;
+/// The most that a node sends to followers that are behind, on top of what it logs meanwhile.
+const MOST_SENT_BYTES_PER_S: u64 = 48 * MIB;
 const LEAST_DISK_BYTES_PER_S: u64 = 8 * MIB;
 /// Where each copy starts from.
-const FIRST_DISK_BYTES_PER_S: u64 = 64 * MIB;
+const FIRST_DISK_BYTES_PER_S: u64 = 16 * MIB;
 const MOST_DISK_BYTES_PER_S: u64 = 256 * MIB;
 /// Added at each tick that finds the log's writes as quick as ever.
-const DISK_GAIN_BYTES_PER_S: u64 = 8 * MIB;
+const DISK_GAIN_BYTES_PER_S: u64 = 4 * MIB;
 /// Writes of the log that take less than this are quick enough on any disk.
 const HARMLESS_WRITE_US: u64 = 5000;
 /// Unused time on the disk is made up for this long, since an idle node steps only at each tick.
 const DISK_SAVED_MS: u64 = 100;
 /// Whatever is sent at once holds up the follower's loop, and the answers that queue behind it.
-const SENDING_SAVED_MS: u64 = 15;
+const SENDING_SAVED_MS: u64 = 20;
 
 /// Bytes that may be spent. The last spending may overdraw it.
 struct Allowance {
@@ -32,7 +32,8 @@ impl Allowance {
 
     fn add(&self, bytes: u64) {
         let most = (self.bytes_per_s * self.saved_ms / 1000) as i64;
-        self.left.set(most.min(self.left.get() + bytes as i64));
+        let (left, bytes) = (self.left.get(), bytes as i64);
+        self.left.set((left + bytes).min(most.max(bytes)).max(left));
     }
 
     fn spend(&self, bytes: usize) {
@@ -40,7 +41,7 @@ impl Allowance {
     }
 }
 
-/// The disk's share rises steadily, and falls at once when the log's writes slow down.
+/// The rate rises steadily, and falls at once when the log's writes slow down.
 pub(crate) struct Slack {
     sending: Allowance,
     disk: Allowance,
@@ -56,7 +57,7 @@ pub(crate) struct Slack {
 /// What has happened since the last tick.
 #[derive(Default)]
 struct Tick {
-    has_copied: bool,
+    has_copied: Cell<bool>,
     write_ms: u64,
     squares: u64,
 }
@@ -64,7 +65,7 @@ struct Tick {
 impl Slack {
     pub fn new() -> Self {
         Self {
-            sending: Allowance::new(CATCH_UP_BYTES_PER_S, SENDING_SAVED_MS),
+            sending: Allowance::new(FIRST_DISK_BYTES_PER_S, SENDING_SAVED_MS),
             disk: Allowance::new(FIRST_DISK_BYTES_PER_S, DISK_SAVED_MS),
             now: 0,
             is_reading: false,
@@ -75,9 +76,9 @@ impl Slack {
     }
 
     pub fn advance_clock(&mut self, now: u64) {
-        let passed_ms = (now - std::mem::replace(&mut self.now, now)).min(DISK_SAVED_MS);
+        let passed_ms = now - std::mem::replace(&mut self.now, now);
         for allowance in [&self.sending, &self.disk] {
-            allowance.add(allowance.bytes_per_s * passed_ms / 1000);
+            allowance.add(allowance.bytes_per_s * passed_ms.min(allowance.saved_ms) / 1000);
         }
     }
 
@@ -87,6 +88,7 @@ impl Slack {
 
     pub fn count_sent(&self, bytes: usize) {
         self.sending.spend(bytes);
+        self.tick.has_copied.set(true);
     }
 
     /// A follower must be sent this too before it has caught up.
@@ -101,7 +103,7 @@ impl Slack {
     /// Notes bytes that were read or written for a copy.
     pub fn count_copied(&mut self, bytes: usize) {
         self.disk.spend(bytes);
-        self.tick.has_copied = true;
+        self.tick.has_copied.set(true);
     }
 
     /// Whether a long read may start. If so, its end must be reported.
@@ -131,6 +133,7 @@ impl Slack {
     /// Call this ten times a second.
     pub fn tick(&mut self) {
         let Tick { has_copied, write_ms, squares } = std::mem::take(&mut self.tick);
+        let has_copied = has_copied.get();
         // More requests wait for a long write than for a short one, so each is weighed by its length.
         let write_us = 1000 * squares / write_ms.max(1);
         let rate = &mut self.disk.bytes_per_s;
@@ -141,9 +144,11 @@ impl Slack {
         }
         let most = if has_copied { MOST_DISK_BYTES_PER_S } else { FIRST_DISK_BYTES_PER_S };
         *rate = match is_slowed {
-            true => LEAST_DISK_BYTES_PER_S.max(*rate * 3 / 4),
+            true => LEAST_DISK_BYTES_PER_S.max(*rate * 2 / 3),
             false => (*rate + DISK_GAIN_BYTES_PER_S).min(most.max(*rate * 15 / 16)),
         };
+        // The follower's disk may share its limits with this one, as on one host.
+        self.sending.bytes_per_s = MOST_SENT_BYTES_PER_S.min(*rate);
     }
 }
 

@@ -157,6 +157,7 @@ pub(crate) struct Checkpoints {
     last_size: u64,
     last_at: u64,
     logged_since: u64,
+    is_hastened: bool,
     /// Outcomes that the store has, and since when.
     archived: VecDeque<(OutcomeNumber, u64)>,
 }
@@ -169,6 +170,7 @@ impl Checkpoints {
             last_size: last_size as u64,
             last_at: now,
             logged_since: 0,
+            is_hastened: false,
             archived: VecDeque::new(),
         }
     }
@@ -178,7 +180,7 @@ impl Checkpoints {
     }
 
     pub fn begin(&mut self, now: u64, checkpoint: Checkpoint, out: &mut Output) {
-        (self.last_at, self.logged_since) = (now, 0);
+        (self.last_at, self.logged_since, self.is_hastened) = (now, 0, false);
         self.waiting.push_back(checkpoint);
         self.hand_out(out);
     }
@@ -213,6 +215,11 @@ impl Checkpoints {
         }
     }
 
+    pub fn hasten(&mut self, settings: &Settings) -> bool {
+        self.is_hastened |= self.logged_since >= settings.checkpoint_bytes * LOG_PER_CHECKPOINT;
+        self.is_hastened
+    }
+
     pub fn is_due(&self, cx: &Context<'_>, state: &ShardState) -> bool {
         let (settings, waited_ms) = (cx.settings, cx.clock() - self.last_at);
         // Only a checkpoint lets the log before it go, and even an idle shard logs its age.
@@ -222,7 +229,8 @@ impl Checkpoints {
         let is_wanted = self.logged_since
             >= settings.checkpoint_bytes.max(self.last_size * LOG_PER_CHECKPOINT)
             || waited_ms >= settings.checkpoint_ms && state.holds_ended()
-            || trails_retention;
+            || trails_retention
+            || self.is_hastened;
         is_wanted && self.are_stored()
     }
 }

@@ -310,6 +310,12 @@ impl Replica {
             .any(|it| !it.sure && !is_silent(cx, it.heard_at) && !cx.has_low_disk(it.id))
     }
 
+    /// Has a leader take a checkpoint soon, for a refill, if the log since the last one is long.
+    /// Returns whether it will.
+    pub fn hasten_checkpoint(&mut self, cx: &Context<'_>) -> bool {
+        self.replicated.checkpoints.hasten(cx.settings)
+    }
+
     /// What it has for the host.
     pub fn output(&mut self) -> &mut Output {
         &mut self.output

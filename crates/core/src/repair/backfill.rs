@@ -18,7 +18,7 @@ use quorate_store::{Supply, Want};
 use std::collections::BTreeMap;
 
 /// Pieces that may be on their way to this node, or to its disk.
-const MAX_UNDER_WAY: usize = 4;
+const MAX_UNDER_WAY: usize = 8;
 /// A lender may be reading for others first, and slowly.
 const PATIENCE_MS: u64 = 3000;
 const REST_MS: u64 = 300;

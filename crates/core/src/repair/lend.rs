@@ -11,7 +11,7 @@ use quorate_store::{Supply, Want};
 use serde::{Deserialize, Serialize};
 
 /// Loans that may wait for the disk. Further questions are dropped, and asked again.
-const MAX_LOANS: usize = 32;
+const MAX_LOANS: usize = 64;
 
 /// Which question a supply answers.
 #[derive(Debug, Clone, Serialize, Deserialize)]

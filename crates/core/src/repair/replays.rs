@@ -9,7 +9,7 @@ use quorate_store::{Run, Snapshot, Supply, Want};
 use std::collections::BTreeMap;
 
 /// What one step reads and applies.
-const STEP_BYTES: usize = 512 << 10;
+const STEP_BYTES: usize = 256 << 10;
 /// How soon a step that met damage is tried again.
 const RETRY_MS: u64 = 50;
 

@@ -6,15 +6,19 @@ use crate::host::Host;
 use crate::stop::unless_damaged;
 use crate::{Stop, format};
 use quorate_consensus::{Base, Entry, History, Index};
-use quorate_shard::summary_of;
+use quorate_shard::{Replica, summary_of};
 use quorate_store::{Error, Snapshot};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
 
-/// What one job reads, and how much is kept ready ahead of each reader.
-const READ_BYTES: usize = 1 << 20;
+/// What one job reads. A lookup may have to wait for it.
+const READ_BYTES: usize = 256 << 10;
+/// How much is kept ready ahead of each reader.
+const AHEAD_BYTES: usize = 2 * READ_BYTES;
+/// How long a refill waits for a fresh checkpoint. There may be no quorum to log one.
+const FRESH_CHECKPOINT_MS: u64 = 1500;
 /// What was read and not taken is dropped after this long.
 const KEPT_MS: u64 = 2000;
 /// How soon a read is tried again that met damage, or history that is still being copied.
@@ -29,6 +33,8 @@ pub(super) struct ReadAhead {
     /// Counts the times that stored entries were replaced. A read from before one is void.
     edition: u64,
     turns: usize,
+    /// While a fresh checkpoint is awaited: the index of the old one, and when to make do with that.
+    stale_checkpoint: Option<(Option<Index>, u64)>,
     read_at: u64,
     retry_at: u64,
 }
@@ -41,13 +47,6 @@ struct Ready {
     wanted: Vec<Wanted>,
     /// A follower had to wait for its turn in this step.
     is_held_up: bool,
-}
-
-/// The replica that reads.
-pub(super) struct Reader {
-    pub group: Group,
-    pub instance: u64,
-    pub applied: Index,
 }
 
 #[derive(Clone)]
@@ -118,11 +117,8 @@ impl Fetched {
 
 impl ReadAhead {
     /// Starts the next read, if it may. Returns when consensus should ask again, unless a read comes back.
-    pub fn read_more(
-        &mut self,
-        host: &mut Host,
-        Reader { group, instance, applied }: Reader,
-    ) -> u64 {
+    pub fn read_more(&mut self, host: &mut Host, replica: &mut Replica, instance: u64) -> u64 {
+        let group = replica.group();
         let Ready { wanted, is_held_up, .. } = self.ready.get_mut();
         let (mut wanted, soon) = (std::mem::take(wanted), host.clock() + POLL_MS);
         let next_turn = if std::mem::take(is_held_up) { soon } else { u64::MAX };
@@ -134,8 +130,21 @@ impl ReadAhead {
         }
         // Readers take turns, so that one whose entry is damaged does not hold up the others.
         let wanted = wanted.swap_remove(self.turns % wanted.len());
+        if let Wanted::Checkpoint = wanted {
+            let stored = host.disk.store.stored_checkpoint_index(group.id());
+            if self.stale_checkpoint.is_none() && replica.hasten_checkpoint(&host.context()) {
+                self.stale_checkpoint = Some((stored, host.clock() + FRESH_CHECKPOINT_MS));
+            }
+            if self
+                .stale_checkpoint
+                .is_some_and(|(old, until)| old == stored && host.clock() < until)
+            {
+                self.turns += 1;
+                return soon;
+            }
+        }
         // What this replica has yet to apply does not wait for slack.
-        let is_paced = !matches!(&wanted, Wanted::Entries(it) if *it.start() > applied);
+        let is_paced = !matches!(&wanted, Wanted::Entries(it) if *it.start() > replica.applied());
         if is_paced && !host.disk.slack.begin_read() {
             return soon;
         }
@@ -154,7 +163,9 @@ impl ReadAhead {
             Some(Found::Entries(entries)) => {
                 ready.entries.extend(entries.into_iter().map(|entry| (entry.index, entry)))
             }
-            Some(Found::Checkpoint(base)) => ready.checkpoint = Some(base),
+            Some(Found::Checkpoint(base)) => {
+                (ready.checkpoint, self.stale_checkpoint) = (Some(base), None)
+            }
             None => self.retry_at = now + RETRY_MS,
         }
         Ok(())
@@ -208,17 +219,17 @@ impl History for Stored<'_> {
             next += 1;
         }
         let mut ahead = 0;
-        while let Some(entry) = entries.get(&next).filter(|_| ahead < READ_BYTES) {
+        while let Some(entry) = entries.get(&next).filter(|_| ahead < AHEAD_BYTES) {
             (ahead, next) = (ahead + entry.size(), next + 1);
         }
-        if ahead < READ_BYTES && next <= last {
+        if ahead < AHEAD_BYTES && next <= last {
             wanted.push(Wanted::Entries(next..=last));
         }
         if taken.is_empty() { Err(io::ErrorKind::WouldBlock.into()) } else { Ok(taken) }
     }
 
     fn checkpoint(&self) -> io::Result<Option<Base>> {
-        if !self.disk.store.has_checkpoint(self.group.id()) {
+        if self.disk.store.stored_checkpoint_index(self.group.id()).is_none() {
             return Ok(None);
         }
         let Ready { checkpoint, wanted, .. } = &mut *self.ahead.ready.borrow_mut();

@@ -17,7 +17,7 @@ use crate::waits::Stopwatch;
 use archive::LookedUp;
 pub(crate) use archive::{Encoded, Encoding, Lookup};
 pub(crate) use history::Fetch;
-use history::{Fetched, ReadAhead, Reader, Stored};
+use history::{Fetched, ReadAhead, Stored};
 use log::Log;
 pub(crate) use log::{holds, position_reaching};
 use quorate_consensus::{Entry, Membership, Payload, Write};
@@ -138,8 +138,8 @@ impl Shard {
         self.replica.advance(&host.context(), &stored, budget)?;
         self.stopwatch.after_step(now, &self.replica, &mut host.outbox.output.waits);
         self.perform(host)?;
-        let reader = Reader { group, instance: self.instance, applied: self.applied() };
-        self.deadline = self.replica.next_deadline().min(self.ahead.read_more(host, reader));
+        let reads_at = self.ahead.read_more(host, &mut self.replica, self.instance);
+        self.deadline = self.replica.next_deadline().min(reads_at);
         Ok(())
     }
 

@@ -173,3 +173,25 @@ fn a_replica_that_was_only_away_keeps_its_log_however_far_behind() {
     }
     assert_eq!(script.certify(away, &oldest), Ok(Outcome::Approved));
 }
+
+#[test]
+fn a_refill_starts_from_a_fresh_checkpoint_if_the_last_is_far_back() {
+    let mut scenario = Scenario::calm(3, 3, 1);
+    (scenario.tuning.checkpoint_bytes, scenario.tuning.consensus.tail_bytes) = (1, 0);
+    let mut script = Script::new(scenario);
+    // Open decisions make checkpoints large, and so rare.
+    (0..300).for_each(|_| drop(script.open(0, 600_000)));
+    let item = script.sign_open_of(0, 2000, Payload(vec![7; 100_000].into()));
+    (0..3).for_each(|_| drop(script.approved(0)));
+    script.send(0, item.request).unwrap();
+    let (shard, fleet) = (script.replicas(0), script.fleet(0));
+    let logged = fleet.reports[shard[0] as usize].replicas[0].applied;
+    script.world.sleep(200);
+    script.replace_disk(shard[2]);
+    let mut most = 0;
+    for _ in 0..1000 {
+        script.world.sleep(5);
+        most = most.max(script.world.metrics(shard[2]).unwrap().entries_to_copy);
+    }
+    assert!(most > logged, "it started from entry {most}, of {logged}");
+}

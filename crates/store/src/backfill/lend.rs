@@ -3,9 +3,11 @@
 use super::{Content, Cursor, Lack, Original, Piece, Source, Step};
 use crate::catalog::Group;
 use crate::files::{Name, PREAMBLE_BYTES};
-use crate::repair::STEP_BYTES;
 use crate::{Error, Snapshot, Supply, checkpoint};
 use std::ops::Range;
+
+/// Entries lie scattered, so even this much keeps a reader for some milliseconds.
+const PIECE_BYTES: u64 = 256 << 10;
 
 /// A piece that has been chosen, and not yet read.
 pub enum Loanable {
@@ -73,12 +75,12 @@ impl Loanable {
             Self::Step(step) => Content::Step(step),
             Self::Entries(wanted) => {
                 let (from, entries) =
-                    (wanted.start, snapshot.read_among(wanted, STEP_BYTES as usize)?);
+                    (wanted.start, snapshot.read_among(wanted, PIECE_BYTES as usize)?);
                 Content::Entries { from, entries }
             }
             Self::Frames(source, offset) => {
                 let file = snapshot.dir.open(source.file.name())?;
-                let until = source.file.end().min(offset.saturating_add(STEP_BYTES));
+                let until = source.file.end().min(offset.saturating_add(PIECE_BYTES));
                 file.file.prefetch(offset, until.saturating_sub(offset));
                 let mut bytes = file.read(0, PREAMBLE_BYTES.saturating_sub(offset))?;
                 while offset + (bytes.len() as u64) < until {

@@ -6,48 +6,27 @@
 //! its read-ahead; the kernel drops the cached pages that a direct write covers.
 
 use super::File;
+use std::cell::RefCell;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
 use std::{fs, io};
 
 const BLOCK: usize = 4096;
-/// A larger buffer is freed after its write, so that one burst does not hold memory for ever.
-const MAX_KEPT_BYTES: usize = 2 << 20;
+/// A longer append is several writes.
+const MAX_WRITE_BYTES: usize = 1 << 20;
 
 pub struct RealFile {
     cached: fs::File,
     /// The same file, if its file system offers direct writes.
     direct: Option<fs::File>,
-    appender: Mutex<Appender>,
+    /// Where the last append ended, and the bytes of its last, partial block.
+    last_append: Mutex<(Option<u64>, Vec<u8>)>,
 }
 
-#[derive(Default)]
-struct Appender {
-    /// Where the last append ended, if the buffer starts with its last, partial block.
-    end: Option<u64>,
-    buffer: AlignedBuffer,
-}
-
-#[derive(Default)]
-struct AlignedBuffer {
-    bytes: Vec<u8>,
-    start: usize,
-}
-
-impl AlignedBuffer {
-    /// Growing keeps only the first block.
-    fn first(&mut self, len: usize) -> &mut [u8] {
-        if self.start + len > self.bytes.len() {
-            let mut bytes = vec![0; len + len / 4 + 2 * BLOCK];
-            let start = bytes.as_ptr().addr().wrapping_neg() % BLOCK;
-            if let Some(block) = self.bytes.get(self.start..self.start + BLOCK) {
-                bytes[start..start + BLOCK].copy_from_slice(block);
-            }
-            *self = Self { bytes, start };
-        }
-        &mut self.bytes[self.start..][..len]
-    }
+thread_local! {
+    /// Kept, because fresh memory costs a page fault for each block. Only the part in use is resident.
+    static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; MAX_WRITE_BYTES + BLOCK]);
 }
 
 impl RealFile {
@@ -58,11 +37,11 @@ impl RealFile {
 
     pub fn open(path: &Path) -> io::Result<Self> {
         let cached = fs::File::options().read(true).write(true).open(path)?;
-        Ok(Self { cached, direct: open_direct(path)?, appender: Mutex::default() })
+        Ok(Self { cached, direct: open_direct(path)?, last_append: Mutex::default() })
     }
 
-    fn appender(&self) -> MutexGuard<'_, Appender> {
-        self.appender.lock().expect("an append does not panic")
+    fn last_append(&self) -> MutexGuard<'_, (Option<u64>, Vec<u8>)> {
+        self.last_append.lock().expect("an append does not panic")
     }
 }
 
@@ -98,33 +77,35 @@ impl File for RealFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         // A repair writes from another thread, and must not overlap an append to the same block.
-        let mut appender = self.appender();
-        appender.end = None;
+        let mut last_append = self.last_append();
+        last_append.0 = None;
         self.cached.write_all_at(bytes, offset)
     }
 
     fn append(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let Some(direct) = &self.direct else { return self.write_at(offset, bytes) };
-        let repeated = offset as usize % BLOCK;
-        let start = offset - repeated as u64;
-        let len = repeated + bytes.len();
-        let Appender { end, buffer } = &mut *self.appender();
-        let follows = end.take() == Some(offset);
-
-        let blocks = buffer.first(len.next_multiple_of(BLOCK));
-        if !follows {
-            self.read_at(start, &mut blocks[..repeated])?;
+        let (end, partial) = &mut *self.last_append();
+        if end.take() != Some(offset) {
+            partial.resize(offset as usize % BLOCK, 0);
+            self.read_at(offset - partial.len() as u64, partial)?;
         }
-        blocks[repeated..len].copy_from_slice(bytes);
-        blocks[len..].fill(0);
-        direct.write_all_at(blocks, start)?;
-
-        blocks.copy_within(len - len % BLOCK..len, 0);
-        *end = Some(start + len as u64);
-        if len > MAX_KEPT_BYTES {
-            (*end, *buffer) = Default::default();
-        }
-        Ok(())
+        BUFFER.with_borrow_mut(|buffer| {
+            let aligned = buffer.as_ptr().addr().wrapping_neg() % BLOCK;
+            let (blocks, mut at) = (&mut buffer[aligned..], offset);
+            for piece in bytes.chunks(MAX_WRITE_BYTES - BLOCK) {
+                let (repeated, len) = (partial.len(), partial.len() + piece.len());
+                let blocks = &mut blocks[..len.next_multiple_of(BLOCK)];
+                blocks[..repeated].copy_from_slice(partial);
+                blocks[repeated..len].copy_from_slice(piece);
+                blocks[len..].fill(0);
+                direct.write_all_at(blocks, at - repeated as u64)?;
+                partial.clear();
+                partial.extend_from_slice(&blocks[len - len % BLOCK..len]);
+                at += piece.len() as u64;
+            }
+            *end = Some(at);
+            Ok(())
+        })
     }
 
     #[cfg(target_os = "linux")]
@@ -134,7 +115,7 @@ impl File for RealFile {
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.appender().end = None;
+        self.last_append().0 = None;
         self.cached.set_len(size)
     }
 

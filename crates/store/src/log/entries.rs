@@ -16,6 +16,8 @@ use std::sync::Arc;
 const LOCATIONS_PER_STEP: u64 = 256;
 /// Entries this close together are read at once, since the bytes between cost less than a seek.
 const MAX_GAP_BYTES: u64 = 16 << 10;
+/// A write of the log may queue behind this many: 3 ms, on a disk that does 3,000 a second.
+const READS_AT_ONCE: usize = 8;
 
 /// Gives an entry that has not reached its segment yet.
 pub type Unwritten<'a> = &'a dyn Fn(u64, Location) -> Option<Bytes>;
@@ -105,7 +107,7 @@ impl Entries {
         Ok(())
     }
 
-    /// A group's entries lie among those of others. Asking for all at once lets the disk overlap them.
+    /// A group's entries lie among those of others. Asking for several at once lets the disk overlap them.
     fn read_written(
         &self,
         entries: &mut Vec<Bytes>,
@@ -118,11 +120,13 @@ impl Entries {
         };
         let stretches: Vec<_> = locations.chunk_by(are_close).collect();
         let bounds = |it: &[Location]| (it[0].offset, it[it.len() - 1].end() - it[0].offset);
-        for (offset, len) in stretches.iter().copied().map(bounds).filter(|_| stretches.len() > 1) {
-            file.file.prefetch(offset, len);
-        }
+        let mut ahead = stretches.iter().copied().map(bounds).filter(|_| stretches.len() > 1);
+        let mut prefetch =
+            |count| ahead.by_ref().take(count).for_each(|it| file.file.prefetch(it.0, it.1));
+        prefetch(READS_AT_ONCE - 1);
         let mut indexes = first..;
-        for stretch in stretches {
+        for stretch in &stretches {
+            prefetch(1);
             let (offset, len) = bounds(stretch);
             let bytes = unless_damaged(file.read(offset, len))?.unwrap_or_default();
             for (location, index) in stretch.iter().zip(&mut indexes) {

@@ -36,8 +36,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use write::{Rollover, encode_head, reservation};
 
-/// A larger buffer is freed after its write, so that one burst does not hold memory for ever.
-const MAX_SPARE_BYTES: usize = 2 << 20;
+/// A larger buffer is freed after its write, and so is any once the store is idle.
+const MAX_SPARE_BYTES: usize = 8 << 20;
 /// After this long without a write, an empty batch is added. Recovery takes a bad last batch for a
 /// torn one and drops it, so the last batch should hold nothing that could be lost that way.
 const CAP_AFTER_MS: u64 = 300;
@@ -176,7 +176,8 @@ impl Log {
             (segment, offset, self.tail_appends) = (segment + 1, next_head.len() as u64, 0);
             Rollover { extents, next_head }
         });
-        let next = Batch::new(segment, offset, std::mem::take(&mut self.spare));
+        let spare = Some(std::mem::take(&mut self.spare)).filter(|_| !self.is_capped);
+        let next = Batch::new(segment, offset, spare.unwrap_or_default());
         Write {
             tail: self.tail.as_ref().map(|tail| tail.file.clone()),
             bases: std::mem::take(&mut self.bases),
@@ -192,7 +193,8 @@ impl Log {
         self.tail = Some(OpenFile { dir: self.dir.clone(), name, file });
         self.durable += 1;
         let buffer = self.writing.take().and_then(Arc::into_inner).map(|write| write.batch.bytes);
-        self.spare = buffer.filter(|bytes| bytes.capacity() <= MAX_SPARE_BYTES).unwrap_or_default();
+        let is_kept = |bytes: &Vec<u8>| bytes.capacity() <= MAX_SPARE_BYTES && !self.is_capped;
+        self.spare = buffer.filter(is_kept).unwrap_or_default();
     }
 
     /// An open file keeps its space even after it is deleted, and its old bytes after it is replaced.

@@ -93,9 +93,9 @@ impl Store {
         newest.map(|file| file.index)
     }
 
-    /// Whether the log names a checkpoint of the group, which a snapshot can read.
-    pub fn has_checkpoint(&self, group: GroupId) -> bool {
-        self.group(group).is_some_and(|group| group.newest_checkpoint().is_some())
+    /// The index of the newest checkpoint that the log names, which is the one that a snapshot reads.
+    pub fn stored_checkpoint_index(&self, group: GroupId) -> Option<u64> {
+        Some(self.group(group)?.newest_checkpoint()?.index)
     }
 
     /// Short for [`Snapshot::get`](crate::Snapshot::get).

@@ -57,7 +57,7 @@ fn a_real_file_shows_each_append_to_a_reader_that_cached_its_end() {
     let root = tempfile::tempdir().unwrap();
     let disk = RealDisk::open(root.path()).unwrap();
     let (mut file, mut expected) = (disk.create("d/f").unwrap(), Vec::new());
-    for (round, len) in (1..).zip([1, 4095, 4096, 100, 9000, 0, 3, 70_000, 5]) {
+    for (round, len) in (1..).zip([1, 4095, 4096, 100, 9000, 0, 3, 70_000, 5, 2_500_000, 7]) {
         if round % 4 == 0 {
             file = disk.open("d/f").unwrap();
         }
