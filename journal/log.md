@@ -85,6 +85,12 @@ the segment's size so far, and 8 MiB at most. A huge page for the buffer saved u
 buffer is reused. Over six alternated pairs on an overloaded machine, the whole store went from a median of 10.8 µs a decision to 10.0, which is near the noise. What is left is
 the fixed cost of a sync, so only fewer syncs can lower it.
 
+Each batch also rewrites 4,096 bytes of partial blocks on average. Writing in units of 512 brought the kernel's count of that to 515, at the same CPU and
+wait. I left it: this disk reports physical blocks of 4,096 bytes, so it must still write whole ones, and mostly the count would have improved.
+
+The aligned buffer first grew with the batch and was freed above 2 MiB. At four times the peak, page faults were half of the log thread's CPU. Each
+thread now keeps one buffer of a megabyte, and a longer batch is several writes before its one sync.
+
 ## Torn or damaged
 
 A batch is written only after the one before it is synced, so a valid header anywhere behind a bad batch proves damage.

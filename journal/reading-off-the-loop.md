@@ -27,26 +27,32 @@ the damage that it then met would never be found again by an inspection.
 
 A leader of four shards at the peak logs 1,300 entries a second, and a cold read took 150 to 200 µs. So one thread that reads them in turn
 gains on the log only fourfold, and on a disk that takes a millisecond it never catches up. Reading whole segments moves five to twenty
-times the bytes. More threads break the limit of eight. So a read first names every place to the kernel (`POSIX_FADV_WILLNEED`), which
+times the bytes. More threads break the limit of eight. So a read first names its next eight places to the kernel (`POSIX_FADV_WILLNEED`), which
 fetches them at once, and joins entries that lie within 16 KiB. This was calculated; the three were not measured against each other.
 
-There is one long read on the lane at a time, of about a megabyte, so a certificate waits for at most that.
+There is one long read on the lane at a time, so a certificate waits for at most that. It was a megabyte at first. On five machines at the peak, reads then had
+a p99 of 32 to 41 ms during a refill, beside 12 for votes, so it is now 256 KiB.
 
 ## Asking consensus to wait
 
 Consensus asks for entries as before, and the host may answer "would block", fetch them, and call again. The other design, a read effect
-with a completion, would have put a second flow control into the crate that the models check. The host reads one megabyte ahead of each
+with a completion, would have put a second flow control into the crate that the models check. The host reads half a megabyte ahead of each
 reader, and drops everything whenever stored entries are replaced.
 
 ## Yielding
 
-A fixed rate is wrong on every disk but one. The rate rises by 8 MiB/s each 100 ms, and falls by a quarter when the log's own writes slow
+A fixed rate is wrong on every disk but one. The rate rises by 4 MiB/s each 100 ms, and falls by a third when the log's own writes slow
 down. Each write is weighed by its length, which is what a request feels. The worst write would not do: on a busy shared disk, with nothing being
 copied, one sync in a hundred took 5 to 25 ms, which would pin the rate to the floor. "Slow" is relative to what writes take while nothing is copied, so a disk with
 slow syncs is not punished for them.
 
-Sending has its own allowance, 64 MiB/s above what the node logs, since entries from memory cost the disk nothing and still load the
-follower's loop. Entries that are not yet committed are never held back.
+Sending has its own allowance above what the node logs, since entries from memory cost the disk nothing and still load the
+follower. Entries that are not yet committed are never held back.
+
+My first numbers were too bold. Both rates started at 64 MiB/s, sending never fell, a tenth of a second's worth could go at once, and a read put all its
+places in the disk's queue together. On five machines at the peak, a node that returned after 15 s caught up in 7 s, writing up to 280 MiB a second, and the
+worst second had a p99 of 81 ms against a goal of 40. It took no requests then, so the waits arose on the leaders. Nobody needs it back
+that fast. Both rates now start at 16, and sending follows the disk's rate up to 48.
 
 ## The tail in memory
 

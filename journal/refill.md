@@ -20,7 +20,10 @@ The first version took "no log" from the follower's hint of where the logs match
 an old entry. The follower now says that it is empty.
 
 Keeping the follower's old log with a hole after it would let a long-absent node skip too. It needs a rule for the entries that it holds and
-does not know to be committed, and a store with holes in the middle. A returning node catches up at 64 MiB/s a leader, so I left it.
+does not know to be committed, and a store with holes in the middle. A returning node catches up at up to 48 MiB/s a leader, so I left it.
+
+A busy shard may have logged hundreds of megabytes since its checkpoint, so past 32 MiB the leader takes a new one first. Always doing so would
+make all shards checkpoint in the same instant, and stay in step afterwards.
 
 ## Where the history goes
 
