@@ -14,7 +14,7 @@ pub(crate) struct Executor {
     collected: BTreeMap<Id, Outcome>,
     /// What has come since the last loss, before which nothing may come twice.
     since_loss: BTreeSet<Id>,
-    /// It was told of a gap, or began after something may have been dropped or lost.
+    /// It was told of a gap, or began after the retention may have taken something.
     may_have_missed: bool,
 }
 
@@ -53,8 +53,9 @@ impl Executor {
             Some(GapCause::Loss | GapCause::Retention) => true,
             // A restart that lost nothing leaves no gap, though the shard cannot know that.
             Some(GapCause::Restart) => may_be_lost,
-            None => self.bookmark.is_none() && (client.has_retention || may_be_lost),
+            None => false,
         };
+        self.may_have_missed |= self.bookmark.is_none() && client.has_retention;
         let mut last = self.bookmark.map_or(0, |it| it.number);
         if page.gap == Some(GapCause::Loss) {
             self.since_loss.clear();

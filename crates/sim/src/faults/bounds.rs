@@ -51,9 +51,13 @@ impl Bounds {
     }
 
     pub fn allow_from_now_on(&mut self, upset: Upset) {
-        if !self.lasting.contains(&upset) {
+        if !self.allows(upset) {
             self.lasting.push(upset);
         }
+    }
+
+    pub fn allows(&self, upset: Upset) -> bool {
+        self.lasting.contains(&upset)
     }
 
     /// Every disk is empty, as at the first start.

@@ -378,8 +378,17 @@ impl Faults {
         self.bounds.causes(world, may_move)
     }
 
-    /// Ends every fault that can end. One node's clock stays wrong, unless it is slow beside a dead
-    /// node: time may then stand still, so that no time lock opens and no proposal makes room.
+    /// Beside a dead node, one wrong clock leaves no quorum of right ones. If it is slow, time stands
+    /// still, so no lock opens and no proposal makes room. If it is fast, time is never set back.
+    fn needs_every_clock(&self, world: &World) -> bool {
+        let Scenario { safeguarded, limits, .. } = world.scenario;
+        match world.machines[self.wrong_clock as usize].clock_error_ms < 0 {
+            true => safeguarded > 0.0 || limits.proposals_per_member == 2,
+            false => self.bounds.allows(Upset::Clocks),
+        }
+    }
+
+    /// Ends every fault that can end. One node's clock stays wrong, if the shards can do without it.
     pub fn heal(&mut self, world: &mut World) {
         tracing::debug!(now = world.now(), "healing");
         mend(world);
@@ -388,10 +397,8 @@ impl Faults {
         for (_, sequel) in Vec::from_iter(self.sequels.extract_if(.., is_a_spell)) {
             self.play(world, sequel);
         }
-        let Scenario { safeguarded, limits, .. } = world.scenario;
-        if (safeguarded > 0.0 || limits.proposals_per_member == 2) && !self.destroyed.is_empty() {
-            let error_ms = &mut world.machine(self.wrong_clock).clock_error_ms;
-            *error_ms = 0.max(*error_ms);
+        if !self.destroyed.is_empty() && self.needs_every_clock(world) {
+            world.machine(self.wrong_clock).clock_error_ms = 0;
         }
         (world.scenario.loss, world.scenario.delayed) = (0.0, 0.0);
         self.sequels.retain(|(_, it)| !it.restores());
