@@ -165,6 +165,9 @@ impl ShardState {
         {
             return Err(Unreadable::Inconsistent("a checkpoint names a committee that it lacks"));
         }
+        if !decisions.iter().map(|it| it.serial).chain([next_decision]).is_sorted_by(|a, b| a < b) {
+            return Err(Unreadable::Inconsistent("a checkpoint's decisions are out of order"));
+        }
         for decision in &mut decisions {
             let committee = saved.committees.get(decision.slot.0 as usize);
             let pinned = committee.and_then(|committee| committee.find(decision.epoch));

@@ -244,6 +244,14 @@ impl Read<1> for proposal::ProposalState {
     fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let ProposalState { slot, outcome, parent, proposal, votes, .. } =
             ProposalState::deserialize(from)?;
+        let mut seen = foldhash::HashSet::default();
+        let could_count = |(choice, by): &(Choice, Endorsement)| {
+            let is_known = parent.holds(&by.key) || proposal.body.next.holds(&by.key);
+            is_known && seen.insert((by.key, *choice as u8))
+        };
+        if !votes.iter().all(could_count) {
+            return Err(serde::de::Error::custom("a stranger's vote, or one twice"));
+        }
         Ok(Self { outcome, ..Self::new(slot, parent, proposal, votes) })
     }
 }
