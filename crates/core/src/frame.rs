@@ -78,6 +78,29 @@ pub(crate) enum Message {
 }
 
 impl Message {
+    /// Makes this message answer `next`'s call too, if both give the same epoch or proposal. Votes that
+    /// share an entry all get the whole proposal, which for 1,000 members is slow to decode.
+    pub fn absorb(&mut self, next: &Self) -> bool {
+        let Self::Call {
+            from,
+            to,
+            id,
+            call: Call::Answer(answer @ Ok(Reply::Proposal(_) | Reply::Committee(_))),
+            ..
+        } = next
+        else {
+            return false;
+        };
+        let Self::Call { from: own_from, to: own_to, call, .. } = self else { return false };
+        match call {
+            _ if (&*own_from, &*own_to) != (from, to) => return false,
+            Call::Answer(own) if own == answer => *call = Call::Answers(answer.clone(), vec![*id]),
+            Call::Answers(own, others) if own == answer => others.push(*id),
+            _ => return false,
+        }
+        true
+    }
+
     /// No less than its encoding. Votes and their answers are too many to measure one by one.
     pub fn size(&self) -> usize {
         match self {
@@ -100,8 +123,34 @@ pub(crate) enum Call {
         /// The node had put the request in its log, while it led.
         in_doubt: bool,
     },
+    /// The answer to these other calls too.
+    Answers(Answer, Vec<u64>),
     /// Asks whether the node serves this shard.
     Probe(ShardId),
     /// It does, in this term. Other nodes keep quiet.
     Serving(ShardId, quorate_consensus::Term),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quorate_crypto::{Hash, SecretKey};
+    use quorate_protocol::reply::CommitteeView;
+    use quorate_protocol::{Config, Epoch, Member, Name};
+
+    #[test]
+    fn only_the_same_answer_to_the_same_node_travels_once() {
+        let member = Member::voter(Name::fleet(), SecretKey::from_seed([1; 32]).public_key());
+        let epoch = Epoch::first(Hash::ZERO, Name::fleet(), Config::new(vec![member], 1)).unwrap();
+        let answer = |to, id, generation| {
+            let reply = Reply::Committee(CommitteeView { epoch: epoch.clone().into(), generation });
+            Message::Call { from: 0, to, hops: 1, id, call: Call::Answer(Ok(reply)) }
+        };
+        let mut first = answer(1, 10, 0);
+        let later = [answer(2, 11, 0), answer(1, 12, 0), answer(1, 13, 7), answer(1, 14, 0)];
+        assert_eq!(later.map(|next| first.absorb(&next)), [false, true, false, true]);
+        assert!(
+            matches!(first, Message::Call { id: 10, call: Call::Answers(_, others), .. } if others == [12, 14])
+        );
+    }
 }

@@ -288,6 +288,11 @@ impl Core {
                 Call::Request(request) => {
                     self.dispatch(Pending::new(now, Origin::Peer { node: from, id }, request))
                 }
+                Call::Answers(answer, others) => {
+                    for id in [id].into_iter().chain(others) {
+                        self.router.handle_answer(&mut self.host, from, id, answer.clone());
+                    }
+                }
                 Call::Answer(answer) => self.router.handle_answer(&mut self.host, from, id, answer),
                 Call::Declined { leader, why, in_doubt } => {
                     self.router.handle_declined(&self.host, from, id, leader, why, in_doubt)

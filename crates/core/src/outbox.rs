@@ -32,6 +32,9 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub fn send(&mut self, to: NodeId, message: Message) {
         let (bytes, messages) = self.filling.entry(to).or_default();
+        if messages.last_mut().is_some_and(|last| last.absorb(&message)) {
+            return *bytes += size_of::<u64>();
+        }
         *bytes += message.size();
         messages.push(message);
         if *bytes >= FULL_FRAME_BYTES {
