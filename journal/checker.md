@@ -25,6 +25,24 @@ each live decision and nothing for one that the generator has forgotten.
 Twenty seconds of the full peak made 27.9 million records and a file of 571 MB. `quorate check` took
 6.6 s for them, and 21 s of CPU.
 
+## What may excuse an answer
+
+An allowance is added in a minute when a seed fails, and hides a bug for good. So each was removed again, to see what would fail.
+
+| Allowance | Without it | Now |
+|---|---|---|
+| One wrong clock and any lost frame excused a deadline accepted too far ahead | A leader that woke from a pause went by its own clock alone | Fixed. Left only where no more right clocks run than fast ones |
+| The same excused a history's gap that missed its item | The gap was dated by a log whose time stood still | Fixed, and gone |
+| The same excused `too_far_ahead` | A clock's reading can be as old as the frame that carried it | Any answer may rest on a reading ten seconds old |
+| Wrong clocks excused an open item that was interrupted | Nothing failed | Gone |
+| Once a restored fleet brought back an overwritten open, nothing about that decision was judged | | It is judged afresh, by the epoch that it now has |
+
+The first could be closed by accepting a deadline only if a quorum's clocks allow it. But one slow clock beside one dead node would then
+stop every committee with a short longest life, rotations included. [Time](time-and-retention.md) has that choice.
+
+Two things are judged more loosely than they might be. After a rollback of the whole fleet, or a spell in which most clocks were wrong, the
+simulator never tells the checker that it is over, because nothing outside a shard shows when it is.
+
 ## Does it find anything?
 
 Each check has a doctored history in `crates/check/tests/doctored.rs`. But those show only that the

@@ -9,11 +9,12 @@ together with the rules, and the design's own notes said that the two layers had
 
 The replica owns no thread, socket or clock, so `crates/sim` runs the shipped code with a heap of events and
 an in-memory disk. We kept real signatures. Sharing one verifier and one set of keys across seeds made that
-affordable: a seed is about 21 simulated seconds, 30 faults and 23 decisions or proposals, and costs about
-0.1 s of CPU. Each run leaves out 40% of the fault kinds, so that the rest meet more often.
+affordable: a seed is about 22 simulated seconds, 30 faults and 65 decisions or proposals, and costs about
+0.15 s of CPU. Each run leaves out half the fault kinds, so that the rest meet more often.
 
-The oracle sees only requests and answers. It is not the bench's checker, because it must also judge runs in
-which a shard is allowed to lose its decisions.
+The judge sees only requests and answers. At first it was an oracle of its own, which gave up on finality in any run that might lose
+a shard. It is now [the bench's checker](checker.md), which is told when most of a shard restarts or loses its disks. The feed of
+outcomes and [waits](#judging-waits) are judged in the simulator itself.
 
 ## What it found
 
@@ -44,13 +45,41 @@ epoch goes unnoticed, and has the same flaw. So every election by all replicas n
 the clock plus 20 random bits, and a follower whose committed log is contradicted starts again empty. Safety
 rests on the random bits; the clock only makes the newer life win.
 
+### With the stricter checker and the new data path
+
+Each has a script that fails without its fix, but for the one marked *.
+
+| How often | Failure | Cause |
+|---|---|---|
+| 1 in 2,000 | A history's gap ended before an item that it lacked | The log's time had stood still, beside one slow clock and one silent node. The checker had been excusing it |
+| 1 in 13,000 | A gap began after an item that it lacked | A leader woke from a pause and logged the present time, though its successor's entries were lost. Each entry now says up to what time the log was committed |
+| 1 in 7,000 | A time lock opened up to 30 ms early | Its time of day counted from a reading made before the approval, and a leap of the monotonic clock supplied the rest |
+| 1 in 3,000 | Every request was `too_late` for good | Time was set back to the later of two clocks, which was fast too |
+| 1 in 3,000 | A chain could never be read again | A restored fleet lacked a link that the best log held as witnessed. The committee now goes on from the fleet's epoch |
+| 1 in 5,000 | No read of the archive was ever answered | Each waited in its queue for longer than the time between two trims, and a trim made it start again |
+| 1 in 80 | The feed said `busy` for ever | It took a whole log to mean a whole archive, and one open decision keeps the log whole |
+| 1 in 5,000 | A shard never served again | Its leader's last entry was damaged and on no other node. Only a start gave such an entry up |
+| 1 in 12,000 | The same * | A leader waited for history, from followers that waited for it to overwrite their tails |
+| 1 in 12,000 | A node was never ready again | It voted by a move that the shard had lost, and nobody would ever tell it |
+
+One more is left to the operator. A shard goes joint, loses most of its new voters before that is witnessed, and its old voters are
+removed from the roster. No survey hears from those, so nobody can know that they will not elect a leader, and a rebuild beside a living
+shard could judge a decision twice. Switching one off and writing it off settles it.
+
+## Judging waits
+
+Judging waits during the random faults was not tried: it needs a model of which overlapping faults excuse which request, and that model
+would be a second copy of the protocols. Instead a healed run makes one node unwell, and every request through the others has a budget
+that follows from the run's latency, sync time and pace. On its first 2,000 seeds, 53 failed on a slow disk or link, and 34 on a node outside
+the shard that kept trying a silent replica.
+
 ## What it missed
 
 **An approved decision became expired.** The independent check found this in its first minutes, after the
 simulator had passed tens of thousands of seeds. The entry that salvages a shard carries a timestamp like any
 other, which expired the rolled-back decision an instant before the salvage, and the salvage kept ended
-decisions. The oracle could not see it, because it gives up on finality in runs where a shard may lose most of
-its disks: an unnoticed loss really can change an outcome. That gap is still there; a script covers the case.
+decisions. The oracle could not see it, because it gave up on finality in runs where a shard might lose most of
+its disks. Promise F closed that gap.
 
 **Two of sixteen planted bugs survived the first 300 seeds**: no gate, and reads without ReadIndex. Random
 faults almost never lose a shard in the few milliseconds before its link is witnessed, or wake a deposed leader
@@ -64,3 +93,7 @@ other nodes. A review by a model that had not written the change found that this
 removed nodes, so reads go there again, and need not be answered. In one seed the simulated operator read the
 roster from a wiped node, and so never wrote off a dead one that a shard was rightly waiting for. It now waits for a
 current roster, and the runbook warns of the trap.
+
+The run's last step asked a shard of three to open a time lock with one node dead and one clock slow. Time rightly stands still there, so
+that clock is now corrected first. The checker also took a shard to stay on its first nodes unless replicas were replaced quickly, but a leap
+of a leader's monotonic clock replaces them too.

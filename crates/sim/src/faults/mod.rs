@@ -235,11 +235,13 @@ impl Faults {
                 let most_ms = pick(&mut world.rng, &[20_000, HOUR_MS, YEAR_MS]);
                 let (leap_ms, both) =
                     (world.rng.random_range(-most_ms..most_ms), world.rng.random());
+                let both = both && self.may_leap(world);
                 let machine = world.machine(self.wrong_clock);
                 machine.clock_error_ms += leap_ms;
                 machine.monotonic_error_ms += if both { leap_ms.max(0) } else { 0 };
                 self.has_leapt |= both;
             }
+            MonotonicLeap if !self.may_leap(world) => {}
             MonotonicLeap => {
                 self.has_leapt = true;
                 world.machine(id).monotonic_error_ms +=
@@ -307,6 +309,11 @@ impl Faults {
             }
             FleetWipe => self.wipe_fleet(world),
         }
+    }
+
+    /// Promise L excepts a leap while most times of day are fast, so no run with locks has both.
+    fn may_leap(&self, world: &World) -> bool {
+        world.scenario.safeguarded == 0.0 || !self.kinds.contains(&WrongTimeSource)
     }
 
     /// Plays the sequels that are due, restarts what has stopped, and notes who has caught up.
