@@ -22,6 +22,9 @@ pub(crate) struct Item {
     pub accepted_at: Option<Micros>,
     /// The one way in which it ended. An interruption only says that this is not known.
     pub outcome: Option<Outcome>,
+    /// The fleet lost its disks while it may have been withdrawn. Another backup can bring that back,
+    /// though it has been decided since.
+    may_have_lost_a_withdrawal: bool,
     pub held: Held,
     pub ballots: Ballots,
     /// The epoch that votes must be signed for, once it is known.
@@ -49,6 +52,7 @@ impl Item {
             had_stray_send: false,
             accepted_at: None,
             outcome: None,
+            may_have_lost_a_withdrawal: false,
             held: Held::default(),
             ballots: Ballots::default(),
             judged_by: None,
@@ -101,6 +105,12 @@ impl Item {
         }
     }
 
+    /// Most of the fleet's disks have just been lost.
+    pub fn note_fleet_loss(&mut self) {
+        let is_decided = matches!(self.outcome, Some(Outcome::Approved | Outcome::Rejected));
+        self.may_have_lost_a_withdrawal |= !is_decided && self.may_be_withdrawn();
+    }
+
     /// An answer says where it stood at some time after `moment.sent`.
     pub fn show(&mut self, outcome: Outcome, moment: &Moment) -> Checked {
         require!(self.may_exist(), R, "it was refused, yet it exists");
@@ -122,7 +132,8 @@ impl Item {
             None => {
                 if outcome != Outcome::Interrupted {
                     let first = *self.outcome.get_or_insert(outcome);
-                    require!(outcome == first, F, "it was {first:?} before the loss");
+                    let is_back = outcome == Outcome::Withdrawn && self.may_have_lost_a_withdrawal;
+                    require!(outcome == first || is_back, F, "it was {first:?} before the loss");
                 }
                 let early = outcome == Outcome::Expired && !self.may_have_expired(0, moment);
                 require!(!early, Justification, "it expired early");

@@ -239,3 +239,13 @@ fn only_a_loss_of_the_fleet_brings_back_an_overwritten_open_and_its_epoch_then_j
     restored(2, FleetLoss).vote("", ITEM, approve(1), voted(&one(), Open, 1)).passes();
     restored(2, FleetLoss).vote("", ITEM, approve(1), voted(&one(), Approved, 1)).breaks(P4);
 }
+
+#[test]
+fn only_a_withdrawal_that_the_fleet_lost_can_come_back_after_an_approval() {
+    let approve_then_withdraw = |mut story: Story| {
+        story.upset(FleetLoss).vote("", ITEM, approve(2), voted(&one(), Approved, 2));
+        story.upset(FleetLoss).vote("", ITEM, withdraw(1), voted(&one(), Withdrawn, 1)).clone()
+    };
+    approve_then_withdraw(withdrawn()).passes();
+    approve_then_withdraw(pending()).breaks(F);
+}
