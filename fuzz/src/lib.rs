@@ -256,10 +256,12 @@ impl ArchiveReader for Shard {
         first: EpochNumber,
         last: EpochNumber,
     ) -> Result<Vec<Arc<Link>>, Failure> {
-        let links = self.book.ledger().records_after(0).filter_map(|record| match record {
-            ledger::Record::Link(link) => Some(link),
+        let Request::Found(genesis) = &STORY.past[0] else { unreachable!("the story starts with it") };
+        let later = self.book.ledger().records_after(0).filter_map(|record| match record {
+            ledger::Record::Link(link) if link != genesis => Some(link),
             _ => None,
         });
+        let links = [genesis].into_iter().chain(later);
         let wanted = |epoch: &Epoch| {
             epoch.committee() == committee && (first..=last).contains(&epoch.number())
         };

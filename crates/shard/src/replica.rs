@@ -323,7 +323,7 @@ impl Replica {
 
     /// When to advance if no input comes first.
     pub fn next_deadline(&self) -> u64 {
-        let leader = self.leader.as_ref().map_or(u64::MAX, Leader::next_deadline);
+        let leader = self.leader.as_ref().map_or(u64::MAX, |it| it.next_deadline(&self.replicated));
         leader.min(self.raft().next_deadline().max(self.rests_until))
     }
 

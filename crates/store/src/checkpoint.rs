@@ -25,7 +25,7 @@ pub fn part(size: u64, chunk: u64) -> Range<u64> {
 
 /// Where the last frame ends, for a state of `size` bytes.
 pub fn file_size(size: u64) -> u64 {
-    PREAMBLE_BYTES + size.div_ceil(CHUNK_BYTES).max(1) * FRAME_HEADER_BYTES + size
+    (PREAMBLE_BYTES + size.div_ceil(CHUNK_BYTES).max(1) * FRAME_HEADER_BYTES).saturating_add(size)
 }
 
 pub fn chunk_checksum(number: u64, chunk: u64, bytes: &[u8]) -> u64 {

@@ -137,8 +137,8 @@ impl Leader {
         self.service().map_or(0, Service::held)
     }
 
-    pub fn next_deadline(&self) -> u64 {
-        self.service().map_or(u64::MAX, Service::next_deadline)
+    pub fn next_deadline(&self, shard: &Replicated) -> u64 {
+        self.service().map_or(u64::MAX, |service| service.next_deadline(shard))
     }
 
     pub fn wants_to_seal(&self) -> bool {

@@ -79,8 +79,10 @@ impl Service {
         self.gate.held()
     }
 
-    pub fn next_deadline(&self) -> u64 {
-        if self.woken.is_empty() { self.wake_at } else { 0 }
+    pub fn next_deadline(&self, shard: &Replicated) -> u64 {
+        // A lone replica confirms its own round, so no message comes to say so.
+        let has_passed = self.sealed.front().is_some_and(|it| shard.has_passed(it.barrier));
+        if has_passed || !self.woken.is_empty() { 0 } else { self.wake_at }
     }
 
     pub fn wants_to_seal(&self) -> bool {

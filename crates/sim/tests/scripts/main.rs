@@ -2,6 +2,7 @@
 
 mod clocks;
 mod fleet;
+mod floods;
 mod items;
 mod refills;
 mod refusals;

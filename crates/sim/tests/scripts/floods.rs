@@ -1,0 +1,51 @@
+//! One committee's flood of costly requests does not hold up another's on the same shard.
+
+use crate::script::Script;
+use quorate_protocol::*;
+use quorate_sim::{Scenario, operator};
+
+impl Script {
+    fn time(&mut self, request: Request) -> u64 {
+        let start = self.world.now();
+        self.insist(0, request).unwrap();
+        self.world.now() - start
+    }
+}
+
+#[test]
+fn a_rotation_overtakes_the_large_opens_of_another_committee() {
+    const FLOOD: u64 = 400;
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let (key, member) = operator(1);
+    let config = Config::new(vec![member], 1);
+    let hog = Epoch::first(script.world.charter.network(), "hog".parse().unwrap(), config).unwrap();
+    script.insist(0, Request::Found(Link::found(hog.clone(), [key]).into())).unwrap();
+    let (_, consent) = script.prepare_rotation(0);
+    let Request::Open(sample) = script.decision(0).0 else { unreachable!() };
+    let (start, payload) = (script.world.now(), Payload(vec![0; 64 << 10].into()));
+    for nth in 0..FLOOD {
+        let terms = Terms { nonce: Nonce(u128::from(nth).to_be_bytes()), ..sample.body.terms };
+        let (committee, genesis, payload) = (hog.committee(), hog.genesis(), payload.clone());
+        let open = Open { committee, genesis, terms, payload, opener: key.public_key() };
+        script.world.submit_after(0, 0, nth, Request::Open(open.sign(key).into()));
+    }
+    script.world.submit_after(1, 0, FLOOD, consent);
+    let mut order = Vec::new();
+    while order.len() as u64 <= FLOOD {
+        for (nth, answer) in script.world.advance(u64::MAX) {
+            answer.unwrap_or_else(|why| {
+                panic!("{nth} after {} ms: {why}", script.world.now() - start)
+            });
+            order.push(nth);
+        }
+    }
+    let place = order.iter().position(|nth| *nth == FLOOD).unwrap();
+    assert!(place < 100, "it was answered after {place} of the flood");
+}
+
+#[test]
+fn a_lone_replica_answers_a_read_without_waiting_for_a_timer() {
+    let mut script = Script::new(Scenario::calm(1, 1, 1));
+    let waits = Vec::from_iter((0..10).map(|_| script.time(script.reading())));
+    assert!(waits.iter().all(|wait| *wait < 30), "{waits:?}");
+}
