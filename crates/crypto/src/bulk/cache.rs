@@ -13,12 +13,14 @@ use hashbrown::HashTable;
 use memmap2::MmapMut;
 use std::hash::BuildHasher;
 use std::marker::PhantomData;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 /// A key's share of the index and the owners when both have just doubled.
 const BOOKKEEPING_BYTES: usize = 96;
 /// Bounds the work of one eviction, which runs under the write lock.
 const MAX_KEYS_SPARED: usize = 32;
+/// About as many as repay the building of a wide table.
+pub(super) const BUSY_USES: u8 = 32;
 const CHUNK_BYTES: usize = 16 << 20;
 
 pub(super) struct Cache<Table> {
@@ -34,7 +36,8 @@ pub(super) struct Cache<Table> {
 
 struct Owner {
     key: Bytes,
-    used: AtomicBool,
+    /// Since the hand last came by, up to [`BUSY_USES`].
+    uses: AtomicU8,
 }
 
 impl<Table: Pod> Cache<Table> {
@@ -63,12 +66,24 @@ impl<Table: Pod> Cache<Table> {
 
     pub fn get(&self, key: &Bytes) -> Option<&Table> {
         let slot = self.slot_of(key)?;
-        let used = &self.owners[slot].used;
-        // Writing every time would bounce a hot key's cache line between cores.
-        if !used.load(Relaxed) {
-            used.store(true, Relaxed);
+        let uses = &self.owners[slot].uses;
+        // Writing for ever would bounce a hot key's cache line between cores. A lost count is harmless.
+        if let count @ ..BUSY_USES = uses.load(Relaxed) {
+            uses.store(count + 1, Relaxed);
         }
         Some(bytemuck::from_bytes(&self.chunks[slot / Self::PER_CHUNK][Self::place(slot)]))
+    }
+
+    pub fn is_busy(&self, key: &Bytes) -> bool {
+        self.slot_of(key).is_some_and(|slot| self.owners[slot].uses.load(Relaxed) == BUSY_USES)
+    }
+
+    pub fn forget_uses(&self, key: &Bytes) {
+        self.slot_of(key).inspect(|slot| self.owners[*slot].uses.store(0, Relaxed));
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.capacity > 0
     }
 
     fn slot_of(&self, key: &Bytes) -> Option<usize> {
@@ -87,7 +102,7 @@ impl<Table: Pod> Cache<Table> {
             return;
         }
         let Some(slot) = self.grow().or_else(|| self.evict()) else { return };
-        self.owners[slot] = Owner { key, used: AtomicBool::new(false) };
+        self.owners[slot] = Owner { key, uses: AtomicU8::new(0) };
         self.chunks[slot / Self::PER_CHUNK][Self::place(slot)]
             .copy_from_slice(bytemuck::bytes_of(table));
         let hash = |slot: &u32| self.hasher.hash_one(self.owners[*slot as usize].key);
@@ -106,14 +121,14 @@ impl<Table: Pod> Cache<Table> {
             }
             self.chunks.push(chunk);
         }
-        self.owners.push(Owner { key: Bytes::default(), used: AtomicBool::new(false) });
+        self.owners.push(Owner { key: Bytes::default(), uses: AtomicU8::new(0) });
         Some(slot)
     }
 
     fn evict(&mut self) -> Option<usize> {
         let len = Some(self.len()).filter(|len| *len > 0)?;
         for _ in 0..MAX_KEYS_SPARED {
-            if !std::mem::take(self.owners[self.hand].used.get_mut()) {
+            if std::mem::take(self.owners[self.hand].uses.get_mut()) == 0 {
                 break;
             }
             self.hand = (self.hand + 1) % len;

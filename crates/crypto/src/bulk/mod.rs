@@ -18,7 +18,7 @@ mod cache;
 pub(crate) mod tests;
 
 use crate::challenge::{Transcript, challenges};
-use crate::engine::{Engine, KeyTable};
+use crate::engine::{Engine, KeyTable, Table, WideTable};
 use crate::key::Encoded;
 use crate::{PublicKey, Signature};
 use cache::Cache;
@@ -42,7 +42,44 @@ pub struct Claim<'a> {
 /// Checks many signatures. One instance serves every thread of a process.
 pub struct BulkVerifier {
     engine: Engine,
-    cache: RwLock<Cache<KeyTable>>,
+    cache: RwLock<Tables>,
+}
+
+struct Tables {
+    narrow: Cache<KeyTable>,
+    /// For the busiest keys.
+    wide: Cache<WideTable>,
+}
+
+impl Tables {
+    fn of(&self, transcripts: &[Transcript<'_>]) -> Vec<Option<Table<'_>>> {
+        let get = |key| {
+            self.wide.get(key).map(Table::Wide).or_else(|| self.narrow.get(key).map(Table::Narrow))
+        };
+        transcripts.iter().map(|transcript| get(transcript.key)).collect()
+    }
+
+    /// Keys that have earned a wide table: as many as are built at once for the price of one, or none.
+    fn busy_keys(
+        &self,
+        transcripts: &[Transcript<'_>],
+        tables: &[Option<Table<'_>>],
+        lanes: usize,
+    ) -> Vec<Bytes> {
+        if !self.wide.has_room() {
+            return Vec::new();
+        }
+        let narrow =
+            transcripts.iter().zip(tables).filter(|it| matches!(it.1, Some(Table::Narrow(_))));
+        let mut busy =
+            Vec::from_iter(narrow.map(|it| *it.0.key).filter(|key| self.narrow.is_busy(key)));
+        busy.sort_unstable();
+        busy.dedup();
+        busy.truncate(if busy.len() < lanes { 0 } else { lanes });
+        // No other thread builds them too, and a key that loses its wide table must earn it again.
+        busy.iter().for_each(|key| self.narrow.forget_uses(key));
+        busy
+    }
 }
 
 impl Default for BulkVerifier {
@@ -52,7 +89,7 @@ impl Default for BulkVerifier {
 }
 
 impl BulkVerifier {
-    /// Enough for 80,000 keys on any CPU.
+    /// Enough for 80,000 keys, or without IFMA for 40,000 and wide tables for 10,000 of them.
     pub const DEFAULT_CACHE_BYTES: usize = 512 << 20;
 
     /// A verifier on [`Engine::chosen`]. Its tables grow with the keys it meets, to `cache_bytes`.
@@ -61,7 +98,11 @@ impl BulkVerifier {
     }
 
     pub fn on(engine: Engine, cache_bytes: usize) -> Self {
-        Self { engine, cache: RwLock::new(Cache::new(cache_bytes)) }
+        // Eight lanes already take rows as fast as memory gives them.
+        let wide = std::env::var("WIDE").map_or(engine.0.lanes() < 8, |it| it == "1");
+        let wide_bytes = if wide { cache_bytes / 2 } else { 0 };
+        let (narrow, wide) = (Cache::new(cache_bytes - wide_bytes), Cache::new(wide_bytes));
+        Self { engine, cache: RwLock::new(Tables { narrow, wide }) }
     }
 
     /// One verdict per claim, each equal to that of [`PublicKey::verify`].
@@ -82,12 +123,13 @@ impl BulkVerifier {
 
     /// How many keys have a table.
     pub fn cached_keys(&self) -> usize {
-        self.read().len()
+        self.read().narrow.len()
     }
 
     /// The memory of those tables.
     pub fn cached_bytes(&self) -> usize {
-        self.read().bytes()
+        let tables = self.read();
+        tables.narrow.bytes() + tables.wide.bytes()
     }
 
     /// `None` leaves a claim to the reference.
@@ -96,9 +138,12 @@ impl BulkVerifier {
             .filter_map(|(place, claim)| Some((place, ordinary(claim)?)))
             .unzip();
         let mut cache = self.read();
-        transcripts.iter().for_each(|transcript| cache.prefetch(transcript.key));
+        for Transcript { key, .. } in &transcripts {
+            cache.narrow.prefetch(key);
+            cache.wide.prefetch(key);
+        }
         let challenges = challenges(self.engine, &transcripts);
-        let mut tables = tables_of(&cache, &transcripts);
+        let mut tables = cache.of(&transcripts);
 
         // Building a table costs little more than one verification without it, so there is no
         // path without it. No lock is held meanwhile.
@@ -111,9 +156,10 @@ impl BulkVerifier {
             drop(cache);
             fresh = self.engine.0.prepare(&strangers);
             cache = self.read();
-            tables = tables_of(&cache, &transcripts);
+            tables = cache.of(&transcripts);
         }
 
+        let busy = cache.busy_keys(&transcripts, &tables, self.engine.0.lanes());
         let mut pending = Vec::with_capacity(places.len());
         let mut equations = Vec::with_capacity(places.len());
         for (((place, transcript), k), table) in
@@ -121,7 +167,7 @@ impl BulkVerifier {
         {
             let stranger = strangers.binary_search(transcript.key).ok();
             // No table means a key off the curve, or one evicted a moment ago.
-            let table = stranger.map_or(table, |i| fresh[i].as_deref());
+            let table = stranger.map_or(table, |i| fresh[i].as_deref().map(Table::Narrow));
             if let Some(key) = table.filter(|_| is_short(&k)) {
                 equations.push(Equation { s: *halves(&claims[place]).1, k, key });
                 pending.push((place, transcript.r, stranger));
@@ -140,30 +186,27 @@ impl BulkVerifier {
                 proven.extend(fresh[i].take().map(|table| (strangers[i], table)));
             }
         }
-        if !proven.is_empty() {
+        let widened = self.engine.0.prepare_wide(&busy);
+        if !proven.is_empty() || !busy.is_empty() {
             let mut cache = self.cache.write().expect("no panic under the lock");
-            proven.into_iter().for_each(|(key, table)| cache.admit(key, &table));
+            proven.into_iter().for_each(|(key, table)| cache.narrow.admit(key, &table));
+            for (key, table) in busy.into_iter().zip(widened) {
+                cache.wide.admit(key, &table.expect("a key with a table is on the curve"));
+            }
         }
         verdicts
     }
 
-    fn read(&self) -> std::sync::RwLockReadGuard<'_, Cache<KeyTable>> {
+    fn read(&self) -> std::sync::RwLockReadGuard<'_, Tables> {
         self.cache.read().expect("no panic under the lock")
     }
-}
-
-fn tables_of<'a>(
-    cache: &'a Cache<KeyTable>,
-    transcripts: &[Transcript<'_>],
-) -> Vec<Option<&'a KeyTable>> {
-    transcripts.iter().map(|transcript| cache.get(transcript.key)).collect()
 }
 
 /// Asks for `[s]B - [k]A`. Both scalars are [`is_short`].
 pub(crate) struct Equation<'a> {
     pub s: Bytes,
     pub k: Bytes,
-    pub key: &'a KeyTable,
+    pub key: Table<'a>,
 }
 
 /// R and S.

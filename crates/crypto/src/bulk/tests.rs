@@ -168,6 +168,21 @@ fn honest_signatures_never_need_the_reference() {
 }
 
 #[test]
+fn busy_keys_get_wide_tables_and_the_same_verdicts() {
+    let mut cases: Vec<_> =
+        (0..20).map(|n| Case::honest(&SecretKey::from_seed([n / 2; 32]), vec![n])).collect();
+    cases.iter_mut().step_by(2).for_each(|case| case.message.push(0));
+    let claims: Vec<_> = cases.iter().map(Case::claim).collect();
+    for verifier in verifiers(usize::MAX) {
+        for _ in 0..cache::BUSY_USES {
+            assert_eq!(verifier.judge(&claims), [Some(false), Some(true)].repeat(10));
+        }
+        let wide = &verifier.read().wide;
+        assert_eq!(wide.len() >= 8, wide.has_room(), "{}", verifier.engine());
+    }
+}
+
+#[test]
 fn only_a_valid_signature_earns_a_table() {
     let mut case = Case::honest(&SecretKey::from_seed([1; 32]), vec![1]);
     case.message.push(2);
@@ -189,13 +204,19 @@ fn extreme_scalar(rng: &mut StdRng) -> Bytes {
 
 fn check_curve(Engine(curve): Engine, rng: &mut StdRng) {
     let keys: Vec<_> = (0..30).map(|_| Forged::draw(rng).bytes).filter(is_ordinary_point).collect();
-    for (key, table) in keys.iter().zip(curve.prepare(&keys)) {
+    for ((key, table), wide) in keys.iter().zip(curve.prepare(&keys)).zip(curve.prepare_wide(&keys))
+    {
         let point = CompressedEdwardsY(*key).decompress();
         assert_eq!(table.is_some(), point.is_some());
         let Some((point, table)) = point.zip(table) else { continue };
         assert!(!point.mul_by_cofactor().is_identity());
-        let equations: Vec<_> = (0..11)
-            .map(|_| Equation { s: extreme_scalar(rng), k: extreme_scalar(rng), key: &table })
+        let tables = [Table::Narrow(&table), Table::Wide(wide.as_ref().unwrap())];
+        let equations: Vec<_> = (0..19)
+            .map(|_| Equation {
+                s: extreme_scalar(rng),
+                k: extreme_scalar(rng),
+                key: *tables.choose(rng).unwrap(),
+            })
             .collect();
         let expected = equations.iter().map(|equation| {
             let [s, k] = [equation.s, equation.k].map(Scalar::from_bytes_mod_order);

@@ -9,6 +9,9 @@
 //! The base point has one comb of all 12 teeth (192 KiB, shared). A key has two of 6 (6 KiB). An
 //! even scalar is treated as the odd one above it, and P is taken off at the end. So a signature
 //! costs 65 additions and 20 doublings.
+//!
+//! A busy key may have a *wide* table, laid out as 28 teeth of 9 columns: four combs of 7 (24 KiB),
+//! beside two of 14 for the base point (1.5 MiB). That costs 56 additions and 8 doublings.
 
 use super::field::Field;
 use super::lanes::{Lanes, MAX_LANES, Mask, Word, bits_from, in_lane};
@@ -17,24 +20,41 @@ use crate::bulk::{Bytes, Equation};
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use std::sync::OnceLock;
 
-const TEETH: usize = 12;
-const COLUMNS: usize = 21;
-const KEY_COMBS: usize = 2;
-const KEY_TEETH: usize = TEETH / KEY_COMBS;
-const _: () = assert!(TEETH * COLUMNS == 252 && KEY_COMBS * KEY_TEETH == TEETH);
+/// Columns, then the combs of a key, then those of the base point.
+struct Shape<const COLUMNS: usize, const KEY_COMBS: usize, const BASE_COMBS: usize>;
+type Narrow = Shape<21, 2, 1>;
+type Wide = Shape<9, 4, 2>;
+
+const BITS: usize = 252;
+const MAX_TEETH: usize = Wide::TEETH;
 
 /// How many columns ahead rows are fetched from memory.
 const PREFETCH_COLUMNS: usize = 2;
 
-/// A key's table takes one inversion, and the base point's needs no more scratch memory than that.
-const ROWS_PER_INVERSION: usize = table_rows(KEY_TEETH);
+/// A narrow table takes one inversion, and larger ones need no more scratch memory than that.
+const ROWS_PER_INVERSION: usize = Narrow::KEY_ROWS;
 
 /// The rows of each comb in turn, and last the point itself.
-pub type KeyTable = [Row; table_rows(KEY_TEETH)];
-type BaseTable = [Row; table_rows(TEETH)];
+pub type KeyTable = [Row; Narrow::KEY_ROWS];
+pub type WideTable = [Row; Wide::KEY_ROWS];
 
-const fn table_rows(teeth_per_comb: usize) -> usize {
-    ((TEETH / teeth_per_comb) << (teeth_per_comb - 1)) + 1
+#[derive(Clone, Copy)]
+pub enum Table<'a> {
+    Narrow(&'a KeyTable),
+    Wide(&'a WideTable),
+}
+
+impl<'a> Table<'a> {
+    fn rows(self) -> &'a [Row] {
+        match self {
+            Self::Narrow(rows) => rows,
+            Self::Wide(rows) => rows,
+        }
+    }
+}
+
+const fn table_rows(teeth: usize, combs: usize) -> usize {
+    (combs << (teeth / combs - 1)) + 1
 }
 
 /// What one column of one comb asks for, in each lane.
@@ -45,37 +65,42 @@ struct Pick {
 }
 
 /// A scalar in each lane, as the picks that multiply by it.
-struct Recoded<const COMBS: usize> {
+struct Recoded<const COLUMNS: usize, const COMBS: usize> {
     columns: [[Pick; COMBS]; COLUMNS],
     even: Mask,
 }
 
 pub fn prepare<F: Field>(cpu: F, keys: &[Bytes]) -> Vec<Option<Box<KeyTable>>> {
-    keys.chunks(F::LANES).flat_map(|keys| tabulate(cpu, keys, KEY_TEETH)).collect()
+    Narrow::prepare(cpu, keys)
+}
+
+pub fn prepare_wide<F: Field>(cpu: F, keys: &[Bytes]) -> Vec<Option<Box<WideTable>>> {
+    Wide::prepare(cpu, keys)
 }
 
 /// Tables for at most one point in each lane.
-fn tabulate<F: Field, const ROWS: usize>(
+fn tabulate<F: Field>(
     cpu: F,
     encodings: &[Bytes],
-    teeth_per_comb: usize,
-) -> Vec<Option<Box<[Row; ROWS]>>> {
+    columns: usize,
+    combs: usize,
+) -> Vec<Option<Box<[Row]>>> {
     let (point, on_curve) = Point::decode(cpu, encodings);
-    let mut teeth = [point; TEETH];
-    for i in 1..TEETH {
+    let mut teeth = vec![point; BITS / columns];
+    for i in 1..teeth.len() {
         teeth[i] = teeth[i - 1];
-        for _ in 0..COLUMNS {
+        for _ in 0..columns {
             teeth[i].double();
         }
     }
 
-    let blank = || vec![Row::default(); ROWS].try_into().ok().expect("ROWS rows");
-    let mut tables: Vec<Box<[Row; ROWS]>> = encodings.iter().map(|_| blank()).collect();
+    let (rows, teeth_per_comb) = (table_rows(teeth.len(), combs), teeth.len() / combs);
+    let mut tables = vec![vec![Row::default(); rows].into_boxed_slice(); encodings.len()];
     let (mut places, mut points) = (Vec::new(), Vec::with_capacity(ROWS_PER_INVERSION));
     let mut write = |place: usize, point: Point<F>| {
         places.push(place);
         points.push(point);
-        if points.len() == ROWS_PER_INVERSION || place == ROWS - 1 {
+        if points.len() == ROWS_PER_INVERSION || place == rows - 1 {
             Point::to_rows(cpu, &points, |index, lane, row| {
                 if let Some(table) = tables.get_mut(lane) {
                     table[places[index]] = row;
@@ -88,7 +113,7 @@ fn tabulate<F: Field, const ROWS: usize>(
     for (comb, teeth) in teeth.chunks(teeth_per_comb).enumerate() {
         for_each_sum(teeth, |row, sum| write(comb << (teeth_per_comb - 1) | row, sum));
     }
-    write(ROWS - 1, point);
+    write(rows - 1, point);
     (0..).zip(tables).map(|(lane, table)| (on_curve >> lane & 1 == 1).then_some(table)).collect()
 }
 
@@ -111,73 +136,115 @@ fn for_each_sum<F: Field>(teeth: &[Point<F>], mut visit: impl FnMut(usize, Point
 }
 
 pub fn evaluate<F: Field>(cpu: F, equations: &[Equation<'_>]) -> Vec<Bytes> {
-    static BASE: OnceLock<Box<BaseTable>> = OnceLock::new();
+    static BASES: [OnceLock<Box<[Row]>>; 2] = [const { OnceLock::new() }; 2];
     if equations.is_empty() {
         return Vec::new();
     }
-    let base = BASE.get_or_init(|| {
-        tabulate(cpu, &[ED25519_BASEPOINT_COMPRESSED.0], TEETH)
-            .remove(0)
-            .expect("B is on the curve")
-    });
-    let points: Vec<_> = equations
-        .chunks(F::LANES)
-        .map(|group| compiled_for!(cpu, multiply(cpu, base, group)))
-        .collect();
-    let mut encodings = Point::encode_all(cpu, &points);
-    encodings.truncate(equations.len());
-    encodings
+    let is_wide = |equation: &&Equation<'_>| matches!(equation.key, Table::Wide(_));
+    let (wide, narrow): (Vec<_>, Vec<_>) = equations.iter().partition(is_wide);
+    let mut points = Vec::with_capacity(equations.len() / F::LANES + 2);
+    Narrow::multiply_all(cpu, &BASES[0], &narrow, &mut points);
+    let first_wide = points.len() * F::LANES;
+    Wide::multiply_all(cpu, &BASES[1], &wide, &mut points);
+    let encodings = Point::encode_all(cpu, &points);
+    let mut places = [0..first_wide, first_wide..encodings.len()];
+    let place = |equation| places[usize::from(is_wide(&equation))].next().expect("one for each");
+    equations.iter().map(place).map(|place| encodings[place]).collect()
 }
 
-/// `[s]B - [k]A` in each lane.
-#[inline(always)]
-fn multiply<F: Field>(cpu: F, base: &BaseTable, equations: &[Equation<'_>]) -> Point<F> {
-    let bases = [base; MAX_LANES];
-    let keys = std::array::from_fn(|lane| in_lane(equations, lane).key);
-    let k = recode::<F, KEY_COMBS>(cpu, cpu.load(|lane| &in_lane(equations, lane).k));
-    let prefetch_column = |column: usize| {
-        k.columns[column].iter().for_each(|pick| prefetch::<F>(rows::<F, _>(&keys, pick)));
+impl<const COLUMNS: usize, const KEY_COMBS: usize, const BASE_COMBS: usize>
+    Shape<COLUMNS, KEY_COMBS, BASE_COMBS>
+{
+    const TEETH: usize = {
+        assert!(
+            BITS.is_multiple_of(COLUMNS * KEY_COMBS) && BITS.is_multiple_of(COLUMNS * BASE_COMBS)
+        );
+        BITS / COLUMNS
     };
-    (COLUMNS - PREFETCH_COLUMNS..COLUMNS).rev().for_each(prefetch_column);
-    let s = recode::<F, 1>(cpu, cpu.load(|lane| &in_lane(equations, lane).s));
+    const KEY_ROWS: usize = table_rows(Self::TEETH, KEY_COMBS);
 
-    let mut sum = Point::identity(cpu);
-    for column in (0..COLUMNS).rev() {
-        match column.checked_sub(PREFETCH_COLUMNS) {
-            Some(ahead) => prefetch_column(ahead),
-            None => prefetch::<F>(own_rows(keys)),
-        }
-        let [pick] = &s.columns[column];
-        sum.add_rows(&rows::<F, _>(&bases, pick), pick.negative);
-        for pick in &k.columns[column] {
-            sum.add_rows(&rows::<F, _>(&keys, pick), !pick.negative);
-        }
-        if column > 0 {
-            sum.double();
+    fn prepare<F: Field, const ROWS: usize>(
+        cpu: F,
+        keys: &[Bytes],
+    ) -> Vec<Option<Box<[Row; ROWS]>>> {
+        let tables = keys.chunks(F::LANES).flat_map(|keys| tabulate(cpu, keys, COLUMNS, KEY_COMBS));
+        tables.map(|table| Some(table?.try_into().ok().expect("a table of this shape"))).collect()
+    }
+
+    fn multiply_all<F: Field>(
+        cpu: F,
+        base: &OnceLock<Box<[Row]>>,
+        equations: &[&Equation<'_>],
+        points: &mut Vec<Point<F>>,
+    ) {
+        let tabulate_base = || {
+            let mut tables = tabulate(cpu, &[ED25519_BASEPOINT_COMPRESSED.0], COLUMNS, BASE_COMBS);
+            tables.remove(0).expect("B is on the curve")
+        };
+        for group in equations.chunks(F::LANES) {
+            let base = base.get_or_init(tabulate_base);
+            points.push(compiled_for!(cpu, Self::multiply(cpu, base, group)));
         }
     }
 
-    for (rows, even, negative) in [(own_rows(bases), s.even, !0), (own_rows(keys), k.even, 0)] {
-        let mut corrected = sum;
-        corrected.add_rows(&rows, negative);
-        sum = sum.unless(even, &corrected);
+    /// `[s]B - [k]A` in each lane.
+    #[inline(always)]
+    fn multiply<F: Field>(cpu: F, base: &[Row], equations: &[&Equation<'_>]) -> Point<F> {
+        let bases = [base; MAX_LANES];
+        let keys = std::array::from_fn(|lane| in_lane(equations, lane).key.rows());
+        let k = recode::<F, COLUMNS, KEY_COMBS>(cpu, cpu.load(|lane| &in_lane(equations, lane).k));
+        let prefetch_column = |column: usize| {
+            k.columns[column].iter().for_each(|pick| prefetch::<F>(rows::<F>(&keys, pick)));
+        };
+        (COLUMNS - PREFETCH_COLUMNS..COLUMNS).rev().for_each(prefetch_column);
+        let s = recode::<F, COLUMNS, BASE_COMBS>(cpu, cpu.load(|lane| &in_lane(equations, lane).s));
+
+        let mut sum = Point::identity(cpu);
+        for column in (0..COLUMNS).rev() {
+            match column.checked_sub(PREFETCH_COLUMNS) {
+                Some(ahead) => prefetch_column(ahead),
+                None => prefetch::<F>(own_rows(keys)),
+            }
+            // A single comb is small enough to stay near.
+            if BASE_COMBS > 1 {
+                s.columns[column].iter().for_each(|pick| prefetch::<F>(rows::<F>(&bases, pick)));
+            }
+            for pick in &k.columns[column] {
+                sum.add_rows(&rows::<F>(&keys, pick), !pick.negative);
+            }
+            for pick in &s.columns[column] {
+                sum.add_rows(&rows::<F>(&bases, pick), pick.negative);
+            }
+            if column > 0 {
+                sum.double();
+            }
+        }
+
+        for (rows, even, negative) in [(own_rows(bases), s.even, !0), (own_rows(keys), k.even, 0)] {
+            let mut corrected = sum;
+            corrected.add_rows(&rows, negative);
+            sum = sum.unless(even, &corrected);
+        }
+        sum
     }
-    sum
 }
 
 /// With n = 2m + 1, the sign of 2^i is plus where m + 2^251 has bit i set.
 #[inline(always)]
-fn recode<L: Lanes, const COMBS: usize>(cpu: L, mut scalar: [L::Word; 4]) -> Recoded<COMBS> {
+fn recode<L: Lanes, const COLUMNS: usize, const COMBS: usize>(
+    cpu: L,
+    mut scalar: [L::Word; 4],
+) -> Recoded<COLUMNS, COMBS> {
     let one = cpu.splat(1);
     scalar[3] = scalar[3] | one << (252 - 192);
-    let mut teeth = [one; TEETH];
+    let teeth = &mut [one; MAX_TEETH][..BITS / COLUMNS];
     for (tooth, signs) in teeth.iter_mut().enumerate() {
         *signs = bits_from(&scalar, 1 + tooth * COLUMNS);
     }
 
     let mut columns = [[Pick::default(); COMBS]; COLUMNS];
     for (column, picks) in columns.iter_mut().enumerate() {
-        for (comb, teeth) in teeth.chunks_exact(TEETH / COMBS).enumerate() {
+        for (comb, teeth) in teeth.chunks_exact(BITS / COLUMNS / COMBS).enumerate() {
             let (&top, lower) = teeth.split_last().expect("a comb has teeth");
             // A row's number is its comb's, then a bit for each sign that is like the top one.
             let mut row = cpu.splat((((comb as u64) + 1) << lower.len()) - 1);
@@ -200,10 +267,7 @@ fn prefetch<L: Lanes>(rows: [&Row; MAX_LANES]) {
 }
 
 #[inline(always)]
-fn rows<'a, L: Lanes, const ROWS: usize>(
-    tables: &[&'a [Row; ROWS]; MAX_LANES],
-    pick: &Pick,
-) -> [&'a Row; MAX_LANES] {
+fn rows<'a, L: Lanes>(tables: &[&'a [Row]; MAX_LANES], pick: &Pick) -> [&'a Row; MAX_LANES] {
     let mut rows = [&tables[0][0]; MAX_LANES];
     for lane in 0..L::LANES {
         rows[lane] = &tables[lane][usize::from(pick.row[lane])];
@@ -212,6 +276,6 @@ fn rows<'a, L: Lanes, const ROWS: usize>(
 }
 
 #[inline(always)]
-fn own_rows<const ROWS: usize>(tables: [&[Row; ROWS]; MAX_LANES]) -> [&Row; MAX_LANES] {
-    tables.map(|table| &table[ROWS - 1])
+fn own_rows(tables: [&[Row]; MAX_LANES]) -> [&Row; MAX_LANES] {
+    tables.map(|table| &table[table.len() - 1])
 }

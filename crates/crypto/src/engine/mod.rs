@@ -25,7 +25,7 @@ mod sha512;
 
 use crate::bulk::{Bytes, Equation};
 use crate::challenge::Transcript;
-pub(crate) use comb::KeyTable;
+pub(crate) use comb::{KeyTable, Table, WideTable};
 use field::Field;
 use std::sync::LazyLock;
 
@@ -81,10 +81,14 @@ impl Engine {
 pub(crate) trait Curve: Send + Sync {
     fn name(&self) -> &'static str;
 
+    fn lanes(&self) -> usize;
+
     fn digests(&self, transcripts: &[Transcript<'_>]) -> Vec<[u8; 64]>;
 
     /// A table for each key, or `None` if it is off the curve. No key has y >= p or x = 0.
     fn prepare(&self, keys: &[Bytes]) -> Vec<Option<Box<KeyTable>>>;
+
+    fn prepare_wide(&self, keys: &[Bytes]) -> Vec<Option<Box<WideTable>>>;
 
     /// The encoding of `[s]B - [k]A` for each equation.
     fn evaluate(&self, equations: &[Equation<'_>]) -> Vec<Bytes>;
@@ -93,6 +97,10 @@ pub(crate) trait Curve: Send + Sync {
 impl<F: Field> Curve for F {
     fn name(&self) -> &'static str {
         F::NAME
+    }
+
+    fn lanes(&self) -> usize {
+        F::LANES
     }
 
     fn digests(&self, transcripts: &[Transcript<'_>]) -> Vec<[u8; 64]> {
@@ -104,6 +112,10 @@ impl<F: Field> Curve for F {
 
     fn prepare(&self, keys: &[Bytes]) -> Vec<Option<Box<KeyTable>>> {
         comb::prepare(*self, keys)
+    }
+
+    fn prepare_wide(&self, keys: &[Bytes]) -> Vec<Option<Box<WideTable>>> {
+        comb::prepare_wide(*self, keys)
     }
 
     fn evaluate(&self, equations: &[Equation<'_>]) -> Vec<Bytes> {
