@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 /// half of this many: from the eighth crowded batch of a burst, and for as long as half are crowded.
 const MOST_CREDIT: u64 = 32;
 /// Slow syncs lengthen the period up to this.
-const LONGEST_PERIOD: u64 = 16_000;
+const LONGEST_PERIOD: u64 = 8_000;
 /// No frame from another machine's zone comes sooner than this.
 const FAR: u64 = 300;
 /// How often the period is chosen.
@@ -30,6 +30,8 @@ pub(crate) struct Pulse {
     clock: u64,
     /// By that clock, if it beats.
     next_seal: Option<u64>,
+    /// Whether its peers seem far. To a node whose clock lags, all seem near, so it must be told.
+    sees_far: bool,
 }
 
 pub(crate) struct Beat {
@@ -52,16 +54,16 @@ pub(crate) struct Beat {
     sync_time: u64,
     /// Since the last review, the least time that each leader's frames took.
     journeys: BTreeMap<NodeId, u64>,
+    sees_far: bool,
+    /// Since the last review.
+    was_told_far: bool,
+    is_far: bool,
     review_at: u64,
-    x_grace: u64,
-    x_free: bool,
-    x_lock: bool,
 }
 
 impl Beat {
     pub fn new(tuning: &Tuning, now: Now) -> Self {
         let near_period = tuning.pace_ms * 1000;
-        let x = |name| std::env::var(name).ok().map(|it| it.parse::<u64>().unwrap());
         Self {
             near_period,
             far_period: near_period.min(tuning.far_pace_ms * 1000),
@@ -75,10 +77,10 @@ impl Beat {
             syncing_since: None,
             sync_time: 0,
             journeys: BTreeMap::new(),
+            sees_far: false,
+            was_told_far: false,
+            is_far: false,
             review_at: 0,
-            x_grace: x("QUORATE_X_GRACE").unwrap_or(50),
-            x_free: x("QUORATE_X_FREE").is_some(),
-            x_lock: x("QUORATE_X_LOCK").is_some(),
         }
     }
 
@@ -100,22 +102,25 @@ impl Beat {
     }
 
     pub fn pulse(&self, now: u64) -> Pulse {
-        Pulse { clock: self.clock(now), next_seal: self.next_seal.map(|at| self.clock(at)) }
+        Pulse {
+            clock: self.clock(now),
+            next_seal: self.next_seal.map(|at| self.clock(at)),
+            sees_far: self.sees_far,
+        }
+    }
+
+    pub fn is_in_haste(&self) -> bool {
+        self.is_far && self.far_period < self.near_period
     }
 
     pub fn hear(&mut self, now: u64, from: NodeId, pulse: Pulse, brings_entries: bool) {
         self.shift = self.shift.max(pulse.clock.saturating_sub(now));
         if brings_entries {
             self.count_arrival();
-            self.gather(now + self.period * self.x_grace / 100);
-            if self.x_lock
-                && let Some(at) = &mut self.next_seal
-                && *at < now + self.period / 2
-            {
-                *at = now.min(*at);
-            }
+            self.gather(now + self.period / 2);
         }
         if brings_entries || self.leaders.contains_key(&from) {
+            self.was_told_far |= pulse.sees_far;
             let journey = self.clock(now) - pulse.clock;
             let least = self.journeys.entry(from).or_insert(journey);
             *least = journey.min(*least);
@@ -151,11 +156,7 @@ impl Beat {
         }
         self.review(now);
         let beats = self.period > 0 && self.credit_until > now + MOST_CREDIT / 2 * self.period;
-        let last = self.next_seal;
         self.next_seal = beats.then(|| now + self.period - self.clock(now) % self.period);
-        if (self.x_free || self.x_lock) && beats {
-            self.next_seal = Some((last.unwrap_or(now) + self.period).max(now + 1));
-        }
         true
     }
 
@@ -190,7 +191,7 @@ impl Beat {
     }
 
     /// Where peers are far, their round trip takes the time that batching could have had. And a
-    /// period that is shorter than a sync gains nothing. Doubling keeps all nodes' instants nested.
+    /// period that is far shorter than a sync gains nothing. Doubling keeps all nodes' instants nested.
     fn review(&mut self, now: u64) {
         if now < self.review_at {
             return;
@@ -198,9 +199,10 @@ impl Beat {
         self.review_at = now + REVIEW_EVERY;
         let journeys = std::mem::take(&mut self.journeys);
         let far = journeys.values().filter(|least| **least >= FAR).count();
-        let is_far = far > 0 && 2 * far >= journeys.len();
-        self.period = if is_far { self.far_period } else { self.near_period };
-        while self.period < self.sync_time && (1..=LONGEST_PERIOD / 2).contains(&self.period) {
+        self.sees_far = far > 0 && 2 * far >= journeys.len();
+        self.is_far = std::mem::take(&mut self.was_told_far) || self.sees_far;
+        self.period = if self.is_far { self.far_period } else { self.near_period };
+        while 2 * self.period < self.sync_time && (1..=LONGEST_PERIOD / 2).contains(&self.period) {
             self.period *= 2;
         }
     }

@@ -32,6 +32,8 @@ use tracing::{Level, error, info, warn};
 
 /// One loop cannot keep more threads than this busy.
 const MAX_DEFAULT_THREADS: NonZeroUsize = NonZeroUsize::new(16).unwrap();
+/// A smaller machine cannot afford a short beat, however far its peers are.
+const THREADS_FOR_HASTE: usize = 6;
 /// How long a helper thread outlives its work.
 const HELPER_KEEP_ALIVE: Duration = Duration::from_secs(1);
 const MAX_PACE_MS: u64 = 50;
@@ -159,7 +161,7 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
         contacts: others.into_iter().collect(),
         stand_ins: Arc::new(config.stand_ins.as_deref().map_or(Ok(<_>::default()), read_json)?),
         seed: rand::random(),
-        tuning: Tuning { state_bytes: budget.for_states(), ..tuning(config, args)? },
+        tuning: Tuning { state_bytes: budget.for_states(), ..tuning(config, args, threads)? },
     };
     let peers = transport::Settings {
         id,
@@ -218,7 +220,7 @@ fn addresses(
     ])
 }
 
-fn tuning(config: &Config, args: &Args) -> Result<Tuning> {
+fn tuning(config: &Config, args: &Args, threads: NonZeroUsize) -> Result<Tuning> {
     let default = Tuning::default();
     let chosen_pace = args.pace_ms.or(config.pace.map(millis));
     let pace_ms = chosen_pace.unwrap_or(default.pace_ms);
@@ -226,7 +228,11 @@ fn tuning(config: &Config, args: &Args) -> Result<Tuning> {
     let reserve = config.disk_reserve_mib.map(|mib| u64::from(mib) << 20);
     Ok(Tuning {
         pace_ms,
-        far_pace_ms: chosen_pace.unwrap_or(default.far_pace_ms),
+        far_pace_ms: if chosen_pace.is_none() && threads.get() >= THREADS_FOR_HASTE {
+            default.far_pace_ms
+        } else {
+            pace_ms
+        },
         heal_after_ms: config.heal_after.map_or(default.heal_after_ms, millis),
         disk_reserve_bytes: reserve.unwrap_or(default.disk_reserve_bytes),
         ..default

@@ -139,7 +139,8 @@ impl EventLoop {
     /// When clients get their turn for the next seal, unless they have had it: so long before the
     /// seal that their requests will just be ready for it.
     fn next_turn_us(&self, core: &Core) -> Option<u64> {
-        let seal_us = core.next_seal_us().filter(|at| *at != self.read_for_us)?;
+        let seal_us =
+            core.next_seal_us().filter(|at| *at != self.read_for_us && !self.crew.is_away())?;
         let lead_us = (self.crew.turn_time().as_micros() as u64).min(core.period_us()? * 3 / 4);
         Some(seal_us.saturating_sub(lead_us))
     }
@@ -174,10 +175,10 @@ impl EventLoop {
             if core.period_us().is_none() && next_report_ms.is_multiple_of(COLLECT_EVERY_MS) {
                 mimalloc::collect(false);
             }
-            self.crew.review();
+            self.crew.review(core.is_in_haste());
             // Each hop of a commit would change threads, so peers leave last.
             if self.crew.is_away() || self.peer_crew.is_away() {
-                self.peer_crew.review();
+                self.peer_crew.review(false);
             }
             (report.clients_away, report.peers_away) =
                 (self.crew.is_away(), self.peer_crew.is_away());

@@ -4,7 +4,7 @@
 //! on the runtime's own thread, which in a node also orders requests. Only when it is too busy do they
 //! go *away*, to the runtime's pool of threads, which exist only while they have work.
 //!
-//! While the node batches, it holds them, wherever they are, and gives them a *turn* when it can use
+//! While the node batches, it holds those at home, and gives them a *turn* when it can use
 //! what they read. So a socket is read once for many packets, and signatures are checked in full slices.
 
 use crate::Waits;
@@ -23,6 +23,8 @@ use tokio::task::coop::has_budget_remaining;
 const STRETCH: Duration = Duration::from_millis(1);
 /// The share of a core above which connections leave home, and below which they return.
 const BUSY: f32 = 0.8;
+/// The same where waits matter more than CPU.
+const BUSY_IN_HASTE: f32 = 0.4;
 /// What work costs at home, for each second that it costs away.
 const HOME_COST: f32 = 0.75;
 /// The weight of the latest review in the estimate of that share.
@@ -53,7 +55,7 @@ struct State {
     is_held: bool,
     /// When the first of the tasks that wait for a turn became ready.
     held_since: Option<Instant>,
-    /// A turn lasts until no task is ready or running.
+    /// A turn lasts until no task is ready.
     has_turn: bool,
     /// When the last turn began, and how long it has taken so far.
     last_turn: Option<(Instant, Duration)>,
@@ -85,9 +87,10 @@ impl Crew {
         self.lock().most_helpers = threads.get() - 1;
     }
 
-    /// While they are held, connections run only when they are given a turn.
+    /// While they are held, connections at home run only when they are given a turn.
     pub fn hold(&self, is_held: bool) {
         let mut state = self.lock();
+        let is_held = is_held && !state.is_away;
         state.is_held = is_held;
         state.held_since.take_if(|_| !is_held);
         self.call(state);
@@ -96,7 +99,7 @@ impl Crew {
     /// Returns whether any task waits for it. Those at home run once the caller yields.
     pub fn give_turn(&self) -> bool {
         let (mut state, now) = (self.lock(), Instant::now());
-        if state.ready.is_empty() {
+        if state.is_away || state.ready.is_empty() {
             return false;
         }
         if let Some((_, took)) =
@@ -130,7 +133,7 @@ impl Crew {
     /// Sends the connections away, or calls them home. Call it on the home thread, ten times a second.
     ///
     /// It goes by CPU time, since more threads would not help one that waits for a crowded machine.
-    pub fn review(&self) {
+    pub fn review(&self, is_in_haste: bool) {
         let (now, cpu) = (Instant::now(), thread_cpu());
         let mut state = self.lock();
         let helped = std::mem::take(&mut state.helped);
@@ -140,7 +143,7 @@ impl Crew {
                 (cpu.saturating_sub(cpu_then) + helped.mul_f32(HOME_COST)).div_duration_f32(span);
             state.load += SMOOTHING * (share - state.load);
         }
-        let busy = std::env::var("QUORATE_X_BUSY").map_or(BUSY, |it| it.parse().unwrap());
+        let busy = if is_in_haste { BUSY_IN_HASTE } else { BUSY };
         state.is_away = state.load > busy && state.most_helpers > 0;
         self.call(state);
     }
@@ -202,10 +205,8 @@ impl Crew {
         let next = || {
             let (now, mut state) = (thread_cpu(), self.lock());
             state.helped += now.saturating_sub(std::mem::replace(&mut since, now));
-            let task =
-                (state.is_away && state.may_run()).then(|| state.ready.pop_front()).flatten();
+            let task = if state.is_away { state.ready.pop_front() } else { None };
             state.helpers -= usize::from(task.is_none());
-            state.has_turn &= state.helpers > 0 || !state.ready.is_empty();
             task
         };
         for task in std::iter::from_fn(next) {
@@ -242,7 +243,7 @@ impl Crew {
 
 impl State {
     fn may_run(&self) -> bool {
-        (self.has_turn || !self.is_held) && !self.ready.is_empty()
+        (self.is_away || self.has_turn || !self.is_held) && !self.ready.is_empty()
     }
 
     fn take_at_home(&mut self) -> Option<Runnable> {
