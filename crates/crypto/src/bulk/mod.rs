@@ -99,8 +99,7 @@ impl BulkVerifier {
 
     pub fn on(engine: Engine, cache_bytes: usize) -> Self {
         // Eight lanes already take rows as fast as memory gives them.
-        let wide = std::env::var("WIDE").map_or(engine.0.lanes() < 8, |it| it == "1");
-        let wide_bytes = if wide { cache_bytes / 2 } else { 0 };
+        let wide_bytes = if engine.0.lanes() < 8 { cache_bytes / 2 } else { 0 };
         let (narrow, wide) = (Cache::new(cache_bytes - wide_bytes), Cache::new(wide_bytes));
         Self { engine, cache: RwLock::new(Tables { narrow, wide }) }
     }
