@@ -34,7 +34,7 @@ They stand in the log, and a decision's votes are spread over a dozen entries.
 | Read and search each entry for each decision | What single certificates do. An export measured 8,000 a second |
 | **A cache of indexed entries, beside the reader** | Chosen. Each entry is read once for all pages. It drops what a second has not used, so it holds about as much log as votes take to come |
 
-The receipt's signature is then about half of a reader's work, so it is made after the cache's lock is released. A proof leaves out its epoch, which is
+The receipt's signature is then about half of a reader's work, so it is made after the cache's lock is released, and lookups have a small pool of threads apart from refills. A proof leaves out its epoch, which is
 2 KB, and which a reader must take from its own chain anyway.
 
 ## Bookmarks across a rollback
@@ -61,7 +61,11 @@ On one shared 32-core machine with a load average of 40 to 75, so these show bot
 |---|---|
 | The bench at 0.3 of the peak with 200 streams | Nothing missed. The reader was 19% of the nodes' CPU |
 | A long-lived signer, on a backlog of 80,000 | 34,000 votes a second |
-| The executor's CPU for each approval | 118 µs, then 57 once a certificate's signatures and its receipt shared one call of the bulk verifier |
+| The executor's CPU for each approval | 118 µs; 57 once a certificate's signatures and its receipt shared one call of the bulk verifier; 49 without the votes in its line |
+| One executor, on a backlog of 500,000 | 32,000 a second at first, and 62,000 after those two, with one reader thread on each node |
+| An export of 80,000 | 8,000 a second one by one, and 29,000 from the feed. One shard's pages are read one after another |
+| A tenth of the peak with 10,000 streams | About 20 µs for each notice. Each has its own write, and the profile is flat across HTTP/2 and the kernel |
+| `--faults all`, growth and a full restart, with the executor killed 31 times | All 19,058 approvals, in the order of a fresh reading, and 408 repeats |
 | Python, verified | 13,900 decisions and 3,200 certificates of three votes a second |
 
 ## Wrong guesses

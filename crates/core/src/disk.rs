@@ -21,6 +21,8 @@ pub enum Lane {
     Background,
     /// Reads of what has left memory. It never writes.
     Reader,
+    /// The same for callers, who must not wait behind a refill. Several may run at once.
+    Lookup,
 }
 
 pub struct Job {
@@ -64,7 +66,7 @@ impl Job {
     }
 
     pub(crate) fn of_lookup(lookup: Lookup) -> Self {
-        Self { lane: Lane::Reader, work: Work::Lookup(lookup.into()) }
+        Self { lane: Lane::Lookup, work: Work::Lookup(lookup.into()) }
     }
 
     pub(crate) fn of_fetch(fetch: Fetch) -> Self {

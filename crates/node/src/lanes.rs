@@ -6,7 +6,8 @@ use quorate_server::Waits;
 use std::io;
 use std::sync::{Arc, mpsc};
 use std::thread::{Builder, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
+use tokio::runtime::{self, Runtime};
 
 const LANES: [(Lane, &str); 4] = [
     (Lane::Log, "disk-log"),
@@ -15,25 +16,40 @@ const LANES: [(Lane, &str); 4] = [
     (Lane::Reader, "disk-reader"),
 ];
 
-/// Dropping this waits until every job has run.
+const LOOKUP: &str = "disk-lookup";
+/// Enough for an executor that catches up, beside the live feed and the inboxes.
+const MOST_LOOKUP_THREADS: usize = 3;
+/// A node that nobody reads from keeps no thread for it.
+const LOOKUP_THREAD_LIFE: Duration = Duration::from_secs(1);
+
+/// Dropping this waits until every job but the lookups has run.
 pub struct Lanes {
     queues: Vec<(Lane, mpsc::Sender<Job>)>,
     threads: Vec<JoinHandle<()>>,
+    /// Only its pool of threads is used.
+    lookups: Option<Runtime>,
+    inbox: Arc<Inbox>,
+    waits: Waits,
 }
 
 impl Lanes {
     pub fn start(inbox: &Arc<Inbox>, waits: &Waits) -> io::Result<Self> {
-        let mut lanes = Self { queues: Vec::new(), threads: Vec::new() };
+        let lookups = runtime::Builder::new_current_thread()
+            .max_blocking_threads(MOST_LOOKUP_THREADS)
+            .thread_keep_alive(LOOKUP_THREAD_LIFE)
+            .thread_name(LOOKUP)
+            .build()?;
+        let mut lanes = Self {
+            queues: Vec::new(),
+            threads: Vec::new(),
+            lookups: Some(lookups),
+            inbox: inbox.clone(),
+            waits: waits.clone(),
+        };
         for (lane, name) in LANES {
             let (queue, jobs) = mpsc::channel::<Job>();
             let (inbox, waits) = (inbox.clone(), waits.clone());
-            let work = move || {
-                for job in jobs {
-                    let began = Instant::now();
-                    inbox.push(Input::Done(job.run()));
-                    waits.record(name, began.elapsed());
-                }
-            };
+            let work = move || jobs.into_iter().for_each(|job| perform(job, name, &inbox, &waits));
             lanes.threads.push(Builder::new().name(name.into()).spawn(work)?);
             lanes.queues.push((lane, queue));
         }
@@ -41,13 +57,24 @@ impl Lanes {
     }
 
     pub fn run(&self, job: Job) {
+        if let Some(lookups) = self.lookups.as_ref().filter(|_| job.lane() == Lane::Lookup) {
+            let (inbox, waits) = (self.inbox.clone(), self.waits.clone());
+            return drop(lookups.spawn_blocking(move || perform(job, LOOKUP, &inbox, &waits)));
+        }
         let queue = self.queues.iter().find(|(lane, _)| *lane == job.lane());
         queue.expect("every lane has a thread").1.send(job).expect("the lane is running");
     }
 }
 
+fn perform(job: Job, name: &'static str, inbox: &Inbox, waits: &Waits) {
+    let began = Instant::now();
+    inbox.push(Input::Done(job.run()));
+    waits.record(name, began.elapsed());
+}
+
 impl Drop for Lanes {
     fn drop(&mut self) {
+        self.lookups.take().into_iter().for_each(Runtime::shutdown_background);
         self.queues.clear();
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }

@@ -22,6 +22,8 @@ use tokio::{task::JoinSet, time::sleep};
 
 /// Deliveries a second that one thread decodes with room to spare.
 const DELIVERIES_PER_THREAD: f64 = 200_000.0;
+/// With many connections each delivery has a packet of its own, and costs several times as much.
+const CONNECTIONS_PER_THREAD: f64 = 2500.0;
 const POLL: Duration = Duration::from_millis(10);
 
 /// What the lanes and the followers of one machine share.
@@ -113,7 +115,9 @@ impl Followers {
         let workload = &plan.layout.workload;
         let deliveries =
             workload.mean_rate() * f64::from(workload.size.most()) / f64::from(plan.part.1);
-        let threads = (deliveries / DELIVERIES_PER_THREAD).ceil().max(1.0) as usize;
+        let threads = (deliveries / DELIVERIES_PER_THREAD
+            + f64::from(self.connections) / CONNECTIONS_PER_THREAD)
+            .ceil() as usize;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(threads)
             .enable_all()

@@ -155,7 +155,9 @@ impl Lane<'_> {
             wait_ms: 0,
         };
         let sent = self.observer.sending(item.deliveries.due, &request, false);
-        let reply = if item.serial.is_multiple_of(VERIFY_EVERY) {
+        // A node that has joined since the start is trusted only from the read-back on.
+        let is_known = self.observer.network.trust.accepts(&proof.receipt.key);
+        let reply = if is_known && item.serial.is_multiple_of(VERIFY_EVERY) {
             self.measures.count(Count::Proofs, 1);
             Reply::Certificate(
                 ending.into_certificate(epoch.clone()).expect("it has a proof").into(),

@@ -210,7 +210,8 @@ impl Lane<'_> {
                 times: false,
             },
             Task::CatchUp(committee) => {
-                let from = self.committees[&committee].known().epoch.number() + 1;
+                // Another answer may have brought the lane up to date, and then there is no next one.
+                let from = self.committees[&committee].known().epoch.number();
                 Request::Chain {
                     committee: layout.name(committee),
                     from,
