@@ -36,6 +36,8 @@ pub(crate) struct Handover {
     successor: Option<NodeId>,
     deadline: u64,
     asked: bool,
+    /// The successor is asked once it has been sent every entry, and not once it has said so.
+    pub is_hasty: bool,
 }
 
 impl Leader {
@@ -131,7 +133,7 @@ impl Leader {
 
     pub fn hand_over(&mut self, local: &Local, successor: Option<NodeId>) {
         let deadline = local.awake + local.config.election_ms.start;
-        self.handover = Some(Handover { successor, deadline, asked: false });
+        self.handover = Some(Handover { successor, deadline, asked: false, is_hasty: false });
     }
 
     /// Whether it must go: it has won as a learner or an outsider, or has committed its own removal.
@@ -215,10 +217,13 @@ impl Leader {
 
     fn ask_successor(&mut self, local: &mut Local) {
         let Some(handover) = self.handover.as_mut().filter(|it| !it.asked) else { return };
+        let last = local.log.last().index;
+        let has_all = |it: &Progress| {
+            it.counted_index() == last || handover.is_hasty && it.has_been_sent(last)
+        };
         let is_ready = |node: &&NodeId| {
             handover.successor.is_none_or(|successor| successor == **node)
-                && self.followers.get(node).map(Progress::counted_index)
-                    == Some(local.log.last().index)
+                && self.followers.get(node).is_some_and(has_all)
         };
         if let Some(&node) = self.membership.voters.iter().find(is_ready) {
             local.send(node, Body::TakeOver);

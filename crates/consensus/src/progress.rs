@@ -113,6 +113,10 @@ impl Progress {
         if self.is_sure() { self.matched } else { 0 }
     }
 
+    pub fn has_been_sent(&self, index: Index) -> bool {
+        self.next > index
+    }
+
     /// The newest round that it answered while sure.
     pub fn counted_round(&self) -> Round {
         self.confirmed_round

@@ -117,6 +117,14 @@ impl Raft {
         Ok(())
     }
 
+    /// Lets a transfer that has begun go ahead unacknowledged. It is for a leader whose round trip
+    /// may outlast the transfer. If the successor lacks an entry, another replica wins instead.
+    pub fn hasten_transfer(&mut self) {
+        if let Ok((leader, _)) = self.leading() {
+            leader.handover.iter_mut().for_each(|handover| handover.is_hasty = true);
+        }
+    }
+
     /// Starts sending the log to a new node. Like each step below, it gives its entry's index.
     pub fn add_learner(&mut self, node: NodeId) -> Result<Index, Refusal> {
         self.change_membership(|_, _, next| {

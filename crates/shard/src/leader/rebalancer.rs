@@ -223,6 +223,9 @@ impl Rebalancer {
             || (is_young || now >= fit_since + SETTLED_MS) && followers.iter().any(is_close);
         let has_begun = (must_go || is_time && now >= self.retry_at)
             && shard.raft.transfer_leadership(chosen).is_ok();
+        if has_begun && cx.is_slow {
+            shard.raft.hasten_transfer();
+        }
         if has_begun {
             self.retry_at = now + (RETRY_MS << self.handovers.min(MAX_RETRY_DOUBLINGS));
             self.handovers += 1;
