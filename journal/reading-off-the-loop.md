@@ -68,4 +68,5 @@ Five processes on one machine at 0.4 of the peak, with one away for 18 s: it was
 from the disk meanwhile (`/proc/PID/task/*/io`). Waits on that machine showed nothing: in a second such run the loops spent
 60 to 70% of their time waiting for a core that other programs held.
 
-Still on the loop: a start, the opening of a replica after a repair, and small records of the witness store.
+Still on the loop: a start, the opening of a replica after a repair, and small records of the witness store. A loop had read 3 MB from the disk
+by the time that 4,000 committees were founded, and none in the next 8 s. Making the witness asynchronous for that would be out of proportion, so its log now goes through the page cache, and the loop then read nothing.

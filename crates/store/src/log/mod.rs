@@ -184,6 +184,7 @@ impl Log {
             aside: self.aside.take(),
             reserve: reservation(self.staged.offset..self.staged.end(), options.segment_bytes),
             batch: std::mem::replace(&mut self.staged, next),
+            is_cached: options.is_cached,
             rollover,
         }
     }

@@ -38,6 +38,7 @@ pub struct Write {
     /// Where to keep the store as it is before the batch.
     pub aside: Option<String>,
     pub batch: Batch,
+    pub is_cached: bool,
     /// Space to set aside for later batches.
     pub reserve: Range<u64>,
     pub rollover: Option<Rollover>,
@@ -67,7 +68,10 @@ impl Write {
         if !self.reserve.is_empty() {
             tail.reserve(self.reserve.start, self.reserve.end - self.reserve.start);
         }
-        tail.append(offset, bytes)?;
+        match self.is_cached {
+            true => tail.write_at(offset, bytes)?,
+            false => tail.append(offset, bytes)?,
+        }
         tail.sync()?;
 
         let Some(rollover) = &self.rollover else { return Ok(tail) };

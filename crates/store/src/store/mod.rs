@@ -32,6 +32,8 @@ pub struct Options {
     pub segment_bytes: u64,
     /// A segment is sealed at this many entries, which bounds its index in memory (16 bytes each).
     pub segment_entries: usize,
+    /// Writes the log through the page cache, for a caller that reads new entries and cannot wait.
+    pub is_cached: bool,
     pub scrub: Scrub,
     /// How far back the caller will [`Store::trim`], if at all. With a retention, checkpoints a
     /// sixteenth of it apart are kept as future bases. Without, only the newest is.
@@ -45,6 +47,7 @@ impl Default for Options {
         Self {
             segment_bytes: 256 << 20,
             segment_entries: 1 << 15,
+            is_cached: false,
             scrub: Scrub::default(),
             retention_ms: None,
             opening: 0,

@@ -143,7 +143,9 @@ pub(crate) struct Ledgers {
 
 impl Ledgers {
     pub fn open(disk: Arc<dyn Disk>, shards: u32) -> Result<Self, Error> {
-        let options = Options { segment_bytes: SEGMENT_BYTES, ..Options::default() };
+        // Recent records are read on the node's loop, to pass them on and to link new ones to them.
+        let options =
+            Options { segment_bytes: SEGMENT_BYTES, is_cached: true, ..Options::default() };
         let (store, mut recovered) = Store::open(disk, STORE_DIR, options)?;
         if let Some(copy) = &recovered.set_aside {
             tracing::error!(
