@@ -97,3 +97,6 @@ current roster, and the runbook warns of the trap.
 The run's last step asked a shard of three to open a time lock with one node dead and one clock slow. Time rightly stands still there, so
 that clock is now corrected first. The checker also took a shard to stay on its first nodes unless replicas were replaced quickly, but a leap
 of a leader's monotonic clock replaces them too.
+
+One vote in several thousand runs waited 700 ms with no fault near. Our first guess was a gate that waited for a slow witness. The simulated
+network had let two round trips overtake its frame, which a node then drops as a restored machine's. Frames now keep their order while waits are judged.

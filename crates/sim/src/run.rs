@@ -230,6 +230,7 @@ impl Run {
 
     /// One node falls ill and recovers, and the others keep answering at their usual speed.
     fn prove_haste(&mut self) {
+        self.world.keep_frames_in_order();
         self.await_fleet("become healthy", |fleet| {
             let is_sure = |it: &NodeReport| it.witness_sure && it.lacks.is_empty();
             fleet.down.is_empty() && fleet.reports.iter().all(is_sure)

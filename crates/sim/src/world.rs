@@ -26,6 +26,8 @@ pub struct World {
     /// Frames from the first of a pair to the second are held until this time.
     pub stalls: BTreeMap<(NodeId, NodeId), u64>,
     pub machines: Vec<Machine>,
+    /// Once frames keep their order, when the last arrives on each link.
+    last_arrivals: Option<BTreeMap<(NodeId, NodeId), u64>>,
     now: u64,
     agenda: BTreeMap<(u64, u64), (NodeId, Arrival)>,
     count: u64,
@@ -70,6 +72,7 @@ impl World {
             cuts: BTreeSet::new(),
             stalls: BTreeMap::new(),
             machines: Vec::new(),
+            last_arrivals: None,
             now: 0,
             agenda: BTreeMap::new(),
             count: 0,
@@ -216,6 +219,12 @@ impl World {
         for other in self.ids().filter(|id| !side.contains(id)) {
             self.cuts.extend(side.iter().flat_map(|id| [(*id, other), (other, *id)]));
         }
+    }
+
+    /// From now on no frame overtakes another, as on a connection that lasts. A node drops one that
+    /// is two round trips late, which costs a resend.
+    pub fn keep_frames_in_order(&mut self) {
+        self.last_arrivals.get_or_insert_default();
     }
 
     /// Loses every frame that is on its way.
@@ -381,6 +390,12 @@ impl World {
         let delay = self.rng.random_range(self.scenario.latency_ms / 2..=self.scenario.latency_ms);
         let held = self.stalls.get(&(from, to)).map_or(0, |until| until.saturating_sub(self.now));
         let slowed = self.machine(from).slow_link_ms + self.machine(to).slow_link_ms;
-        self.schedule(held + slowed + delay, to, Arrival::Input(Input::Frame(from, bytes)));
+        let mut delay = held + slowed + delay;
+        if let Some(arrivals) = &mut self.last_arrivals {
+            let last = arrivals.entry((from, to)).or_default();
+            *last = (self.now + delay).max(*last);
+            delay = *last - self.now;
+        }
+        self.schedule(delay, to, Arrival::Input(Input::Frame(from, bytes)));
     }
 }
