@@ -107,7 +107,7 @@ impl EventLoop {
                 self.next_turn_us(&core).and_then(|at| now.monotonic_us().checked_sub(at))
             {
                 self.read_for_us = core.next_seal_us().unwrap_or(0);
-                self.crew.waits().record("lag", Duration::from_micros(lag));
+                self.crew.note_lag(Duration::from_micros(lag));
                 if self.crew.give_turn() {
                     yield_now().await;
                     now = self.clock.now();

@@ -60,6 +60,7 @@ struct State {
     /// When the last turn began, and how long it has taken so far.
     last_turn: Option<(Instant, Duration)>,
     turn_time: Duration,
+    lag: Duration,
     is_away: bool,
     helpers: usize,
     most_helpers: usize,
@@ -93,6 +94,7 @@ impl Crew {
         let is_held = is_held && !state.is_away;
         state.is_held = is_held;
         state.held_since.take_if(|_| !is_held);
+        state.lag *= u32::from(is_held);
         self.call(state);
     }
 
@@ -119,6 +121,17 @@ impl Crew {
     /// How long most turns take to bring what they read to the backend.
     pub fn turn_time(&self) -> Duration {
         self.lock().turn_time
+    }
+
+    /// Notes how late the backend was for a turn. Its own backlog shows in nothing else.
+    pub fn note_lag(&self, lag: Duration) {
+        self.0.waits.record("lag", lag);
+        let mut state = self.lock();
+        state.lag = (3 * state.lag + lag) / 4;
+    }
+
+    pub(crate) fn lag(&self) -> Duration {
+        self.lock().lag
     }
 
     /// Requests that were read at `since` have had their signatures checked.

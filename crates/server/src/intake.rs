@@ -185,7 +185,7 @@ impl Intake {
         let slice_time = queues.slice_time;
         let queue = queues.turns.of(&grant.account);
         let delay = queue.delay(now);
-        queue.pace.advance(now);
+        queue.pace.advance(now, delay.max(self.crew.lag()));
         session.with_desk(|desk| {
             for (more, (tag, decoded)) in (0..batch.len()).rev().zip(batch) {
                 let request = match decoded {

@@ -1,53 +1,110 @@
-//! Evens out new work under lasting overload.
+//! Admits opens by the votes that they will cause.
 //!
 //! An open costs little until its votes come, seconds later. So a node that only looks at its
 //! backlog takes every open for a second, drowns in their votes, refuses all, and then stands idle.
-//! Once it has been full for a while, it therefore takes at most half as much again as its recent
-//! average. That average settles at what the node can carry, and grows when it can carry more.
+//! But the opens that it took over several such seconds are those whose votes it could carry. So once
+//! it has been full for a while, it takes opens evenly at a little under that rate.
+//!
+//! The rate then creeps up, since a mistake shows only seconds later, and steps back at a short
+//! backlog. If none comes it grows ever faster, until it holds nothing back and the pacing ends.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 const PERIOD: Duration = Duration::from_millis(100);
-/// The share of the average that one period makes up.
-const SMOOTHING: f32 = 1.0 / 40.0;
-const HEADROOM: f32 = 1.5;
+/// Longer than most votes take to follow their open.
+const REMEMBERED_PERIODS: usize = 50;
+/// The share of the recent average that it steps back to.
+const STEP_BACK: f32 = 0.96;
+/// The rate gains this share in each period,
+const CREEP: f32 = 0.001;
+/// and has doubled besides after this many, most of it in the last few.
+const DOUBLING_PERIODS: f32 = 100.0;
+const SHORT_BACKLOG: Duration = Duration::from_millis(15);
+/// A step back takes this long to show. A crowded machine's backlog stays, and costs no more than the
+/// rate has gained by then.
+const SETTLING_PERIODS: f32 = 30.0;
 /// What a period always allows.
 const LEAST: f32 = 50.0;
-/// Strain rises by this in a period in which the node was full, and falls by one in any other.
+/// Strain rises by this in a period in which the node was full, and falls by one in any other. It rises
+/// only by one if the node had no backlog, since it may be waiting out an outage.
 const STRAIN_STEP: u32 = 6;
 /// Reached after 0.8 s of being full, so a failover or a burst does not start the pacing.
 const STRAINED: u32 = 8 * STRAIN_STEP;
-/// Pacing ends at most 6 s after the node was last full.
-const MOST_STRAIN: u32 = STRAINED + 60;
+/// Pacing ends at most 3 s after it last held anything back.
+const MOST_STRAIN: u32 = STRAINED + 30;
 
 #[derive(Default)]
 pub(crate) struct Pace {
     period_start: Option<Instant>,
-    admitted: f32,
-    was_full: bool,
-    average: f32,
+    period: Period,
+    /// What the last periods took, the newest first.
+    taken: VecDeque<f32>,
+    /// The rate at the last step back, and the periods since.
+    base: f32,
+    since_step: f32,
+    /// For each period.
+    rate: f32,
+    allowance: f32,
+    allowed_at: Option<Instant>,
     strain: u32,
 }
 
+#[derive(Default)]
+struct Period {
+    taken: f32,
+    was_full: bool,
+    was_paced: bool,
+    had_backlog: bool,
+    least_backlog: Option<Duration>,
+}
+
 impl Pace {
-    pub fn advance(&mut self, now: Instant) {
+    /// `backlog` is how long a request would wait at this node now.
+    pub fn advance(&mut self, now: Instant, backlog: Duration) {
         let start = *self.period_start.get_or_insert(now);
-        let periods = (now - start).div_duration_f32(PERIOD) as u32;
-        if periods > 0 {
-            self.average += SMOOTHING * (self.admitted - self.average);
-            let strain = self.strain + if self.was_full { STRAIN_STEP + 1 } else { 0 };
-            self.strain = strain.saturating_sub(periods).min(MOST_STRAIN);
-            (self.period_start, self.admitted, self.was_full) = (Some(now), 0.0, false);
+        let periods = (now - start).div_duration_f32(PERIOD);
+        if periods >= 1.0 {
+            self.period_start = Some(now);
+            self.review(periods);
         }
+        let least = self.period.least_backlog.get_or_insert(backlog);
+        *least = backlog.min(*least);
+        self.period.had_backlog |= backlog >= SHORT_BACKLOG;
+        let passed = now - self.allowed_at.replace(now).unwrap_or(now);
+        self.allowance =
+            self.rate.min(self.allowance + self.rate * passed.div_duration_f32(PERIOD));
+    }
+
+    fn review(&mut self, periods: f32) {
+        let Period { taken, was_full, was_paced, had_backlog, least_backlog } =
+            std::mem::take(&mut self.period);
+        self.taken.truncate(REMEMBERED_PERIODS - 1);
+        self.taken.push_front(taken / periods);
+        let step = match (was_paced || was_full && had_backlog, was_full) {
+            (true, _) => STRAIN_STEP + 1,
+            (false, true) => 2,
+            (false, false) => 0,
+        };
+        self.strain = (self.strain + step).saturating_sub(periods as u32).min(MOST_STRAIN);
+        self.since_step = (self.since_step + periods).min(10.0 * DOUBLING_PERIODS);
+        let average = self.taken.iter().sum::<f32>() / self.taken.len() as f32;
+        if was_full || least_backlog >= Some(SHORT_BACKLOG) && self.since_step >= SETTLING_PERIODS {
+            (self.base, self.since_step) = (STEP_BACK * average, 0.0);
+        }
+        let gain = CREEP * self.since_step + (self.since_step / DOUBLING_PERIODS).powi(6);
+        self.rate = LEAST.max(self.base) * (1.0 + gain);
     }
 
     /// Whether to take one more piece of new work, given whether there is room for it.
     pub fn admit(&mut self, has_room: bool) -> bool {
-        self.was_full |= !has_room;
-        let paced = self.strain >= STRAINED && self.admitted >= LEAST.max(HEADROOM * self.average);
-        let admitted = has_room && !paced;
-        self.admitted += f32::from(admitted);
-        admitted
+        let is_paced = self.strain >= STRAINED && self.allowance < 1.0;
+        self.period.was_full |= !has_room;
+        self.period.was_paced |= is_paced;
+        let is_taken = has_room && !is_paced;
+        self.period.taken += f32::from(is_taken);
+        self.allowance = (self.allowance - f32::from(is_taken)).max(0.0);
+        is_taken
     }
 }
 
@@ -57,9 +114,19 @@ mod tests {
 
     /// Offers 1,000 in each period, and returns how many the last one took.
     fn offer(pace: &mut Pace, now: &mut Instant, periods: u32, has_room: bool) -> usize {
+        offer_with(pace, now, periods, has_room, SHORT_BACKLOG * u32::from(!has_room))
+    }
+
+    fn offer_with(
+        pace: &mut Pace,
+        now: &mut Instant,
+        periods: u32,
+        has_room: bool,
+        backlog: Duration,
+    ) -> usize {
         let period = |_| {
             *now += PERIOD.mul_f32(1.01);
-            pace.advance(*now);
+            pace.advance(*now, backlog);
             (0..1000).filter(|_| pace.admit(has_room)).count()
         };
         (0..periods).map(period).fold(0, |_, last| last)
@@ -73,6 +140,46 @@ mod tests {
         assert_eq!(offer(pace, now, 1, true), 1000);
         assert_eq!(offer(pace, now, 20, false), 0);
         assert!((100..400).contains(&offer(pace, now, 1, true)));
-        assert_eq!(offer(pace, now, 61, true), 1000);
+        assert_eq!(offer(pace, now, 120, true), 1000);
+    }
+
+    #[test]
+    fn neither_an_outage_nor_a_crowded_machine_is_paced() {
+        let (pace, now) = (&mut Pace::default(), &mut Instant::now());
+        assert_eq!(offer_with(pace, now, 100, true, 2 * SHORT_BACKLOG), 1000);
+        assert_eq!(offer_with(pace, now, 30, false, Duration::ZERO), 0);
+        assert_eq!(offer(pace, now, 2, true), 1000);
+    }
+
+    /// A node that carries 10 decisions a millisecond is offered 30. Each is an open, and 12 votes over
+    /// `spread_ms`. Gives the share of its capacity that it used, and its worst backlog, after 15 s.
+    fn overload(spread_ms: usize, quiet_ms: usize) -> (f32, Duration) {
+        const CAPACITY: f32 = 130.0;
+        let (mut pace, start) = (Pace::default(), Instant::now());
+        let (mut opens, mut voting) = (Vec::new(), 0);
+        let (mut queued, mut done, mut worst) = (0.0, 0.0, Duration::ZERO);
+        for ms in 0..quiet_ms + 45_000 {
+            let backlog = Duration::from_secs_f32(queued / CAPACITY / 1000.0);
+            pace.advance(start + Duration::from_millis(ms as u64), backlog);
+            let offered = if ms < quiet_ms { 2 } else { 30 };
+            let has_room = backlog < Duration::from_millis(50);
+            opens.push((0..offered).filter(|_| pace.admit(has_room)).count());
+            voting = voting + opens[ms] - ms.checked_sub(spread_ms).map_or(0, |then| opens[then]);
+            queued += opens[ms] as f32 + 12.0 * voting as f32 / spread_ms as f32;
+            let served = queued.min(CAPACITY);
+            queued -= served;
+            if ms >= quiet_ms + 15_000 {
+                (done, worst) = (done + served, worst.max(backlog));
+            }
+        }
+        (done / CAPACITY / 30_000.0, worst)
+    }
+
+    #[test]
+    fn three_times_too_many_opens_leave_a_node_busy_and_quick() {
+        for (spread_ms, quiet_ms) in [(100, 0), (2000, 0), (2000, 10_000), (3000, 10_000)] {
+            let (used, worst) = overload(spread_ms, quiet_ms);
+            assert!(used > 0.9 && worst.as_millis() < 80, "{spread_ms} ms: {used}, {worst:?}");
+        }
     }
 }

@@ -3,6 +3,7 @@
 //! Without it, an outage ends with the whole backlog on the wire at once, where it times out and is
 //! sent again for ever. Each answer widens the window by its request and each failure narrows it,
 //! so a failing shard is soon probed with a few requests, and a healed one doubles at each round trip.
+//! An open that is turned away narrows only the opens' part of it, since the node is making room for votes.
 
 use super::Job;
 use foldhash::HashMap;
@@ -13,6 +14,8 @@ use tokio::time::Instant;
 /// In units of [`Job::weight`].
 const FIRST_WINDOW: usize = 4096;
 const LEAST_WINDOW: usize = 64;
+/// Each refusal makes room for the next try, so this bounds what a busy node spends on refusing.
+const LEAST_OPENS_WINDOW: usize = 4;
 const MOST_WINDOW: usize = 16_384;
 
 #[derive(Default)]
@@ -31,6 +34,8 @@ type ByDeadline = BTreeMap<(Instant, u64), Job>;
 struct Lane {
     window: usize,
     sent: usize,
+    opens_window: usize,
+    opens_sent: usize,
     governance: ByDeadline,
     ordinary: ByDeadline,
     opens: ByDeadline,
@@ -41,7 +46,7 @@ struct Lane {
 impl Default for Lane {
     fn default() -> Self {
         let [governance, ordinary, opens] = Default::default();
-        Self { window: FIRST_WINDOW, sent: 0, governance, ordinary, opens, obstacle: None }
+        Self { window: FIRST_WINDOW, sent: 0, opens_window: FIRST_WINDOW, opens_sent: 0, governance, ordinary, opens, obstacle: None }
     }
 }
 
@@ -50,8 +55,14 @@ impl Lane {
         self.sent < self.window
     }
 
-    fn has_jobs(&self) -> bool {
-        !(self.governance.is_empty() && self.ordinary.is_empty() && self.opens.is_empty())
+    fn has_room_for_opens(&self) -> bool {
+        self.opens_sent < self.opens_window
+    }
+
+    /// Whether it has both a job and room for it.
+    fn is_ready(&self) -> bool {
+        let has_open = !self.opens.is_empty() && self.has_room_for_opens();
+        self.has_room() && (has_open || !self.governance.is_empty() || !self.ordinary.is_empty())
     }
 
     /// In the order in which nodes shed. The newest open goes first, because under lasting overload
@@ -70,8 +81,10 @@ impl Backlog {
     /// Returns the job if it may be sent now. Its attempt must then be settled.
     pub fn admit(&mut self, job: Job) -> Option<Job> {
         let lane = self.lanes.entry(job.shard).or_default();
-        if lane.has_room() {
+        let is_open = matches!(job.request, Request::Open(_));
+        if lane.has_room() && (!is_open || lane.has_room_for_opens()) {
             lane.sent += job.weight();
+            lane.opens_sent += if is_open { job.weight() } else { 0 };
             return Some(job);
         }
         let queue = match job.request {
@@ -88,14 +101,26 @@ impl Backlog {
     /// Ends an attempt, which got an answer unless there is an obstacle.
     pub fn settle(&mut self, job: &Job, obstacle: Option<&Unknown>) {
         let lane = self.lanes.entry(job.shard).or_default();
-        let (was_full, weight) = (!lane.has_room(), job.weight());
+        let (was_ready, weight) = (lane.is_ready(), job.weight());
+let is_open = matches!(job.request, Request::Open(_));
         lane.sent -= weight;
         lane.window = match obstacle {
             None => MOST_WINDOW.min(lane.window + weight),
+            Some(Unknown::Busy) if is_open => lane.window,
             Some(_) => LEAST_WINDOW.max(lane.window.saturating_sub(weight)),
         };
+        if is_open {
+            lane.opens_sent -= weight;
+            // A window that was mostly unused says nothing about what the node can take.
+            let narrowed = lane.opens_window.saturating_sub(weight).min(2 * lane.opens_sent);
+            lane.opens_window = match obstacle {
+                None => MOST_WINDOW.min(lane.opens_window + weight),
+                Some(Unknown::Busy) => LEAST_OPENS_WINDOW.max(narrowed),
+                Some(_) => lane.opens_window,
+            };
+        }
         lane.obstacle = obstacle.cloned();
-        if was_full && lane.has_room() && lane.has_jobs() {
+        if !was_ready && lane.is_ready() {
             self.ready.push(job.shard);
         }
     }
@@ -104,7 +129,7 @@ impl Backlog {
     pub fn pop_ready(&mut self) -> Option<Job> {
         loop {
             let lane = self.lanes.get_mut(self.ready.last()?)?;
-            if lane.has_room()
+            if lane.is_ready()
                 && let Some(job) = lane.pop()
             {
                 self.len -= 1;
