@@ -46,7 +46,16 @@ struct Lane {
 impl Default for Lane {
     fn default() -> Self {
         let [governance, ordinary, opens] = Default::default();
-        Self { window: FIRST_WINDOW, sent: 0, opens_window: FIRST_WINDOW, opens_sent: 0, governance, ordinary, opens, obstacle: None }
+        Self {
+            window: FIRST_WINDOW,
+            sent: 0,
+            opens_window: FIRST_WINDOW,
+            opens_sent: 0,
+            governance,
+            ordinary,
+            opens,
+            obstacle: None,
+        }
     }
 }
 
@@ -102,7 +111,7 @@ impl Backlog {
     pub fn settle(&mut self, job: &Job, obstacle: Option<&Unknown>) {
         let lane = self.lanes.entry(job.shard).or_default();
         let (was_ready, weight) = (lane.is_ready(), job.weight());
-let is_open = matches!(job.request, Request::Open(_));
+        let is_open = matches!(job.request, Request::Open(_));
         lane.sent -= weight;
         lane.window = match obstacle {
             None => MOST_WINDOW.min(lane.window + weight),
