@@ -1,26 +1,77 @@
-# Batching, and where the CPU went
+# Batching: one beat
 
 ## The problem
 
-The goal of 10,000 decisions a second per core leaves 100 µs for a decision: 13.5 signatures, each received,
-verified, logged on five disks, applied five times and answered. One write with its fsync costs about 200 µs
-of CPU here whatever its size, and a packet tens of microseconds. So the number of steps sets the cost at low
-load, and the work per vote sets it at the peak.
+A sync costs about the same whatever it carries, and so does a packet. So a busy node must batch. The first design paced
+the whole *step* (apply, answer, seal, write, send) with one token bucket, at 3 ms. That gave one frame for each peer and one sync for
+all shards, but a vote waited for four steps: to be sealed, written, acknowledged and answered. On five machines 1 to 2 ms apart the
+median was 13 ms, around a sync of half a millisecond. The goal is 6.
 
-## One pace for everything
+## The design
 
-A node does all its work in *steps*: apply, answer, seal, write, send. We could have paced sealing, syncing
-and sending separately. One token bucket over the whole step is simpler, and gives one frame to each peer and
-one fsync for all shards. Sixteen unused steps are saved up, so a lone request meets no delay. The price is that
-a write crosses about five steps, so the median wait under load is about five times the pace. A client that
-sent one read after another drained the bucket too, and saw 8.9 ms at the median. Making a step free when it writes
-nothing and has at most four inputs took that to 3.0 ms, and left CPU at 5,000 decisions a second as it was.
+Only sealing is paced (`core/src/beat.rs`). All nodes seal at the same instants, each syncs once when its peers' entries have
+come, and everything else leaves at once.
 
-`pace = 0` is batching at once, and the number of shards is a setting, so both sides of each trade-off are in
-the shipped code.
+- **The beat clock** starts at the time of day and jumps forward to any peer's that is ahead, as a Lamport clock does. With good clocks
+  nodes agree exactly, and with any clocks to within one frame's journey. No offset is estimated.
+- **Frames announce their sender's next seal.** So a follower knows whom to wait for, whatever their periods. It waits half a period at most,
+  and never twice for a leader that stayed silent.
+- **A node beats only while batches are crowded,** which means that a request or entry came before the last was finished. A client
+  that asks one thing after another never waits, and an idle node has no timer.
+- **The period is what the network leaves.** It is 4 ms where peers are near. Where they are far, on a machine of six cores or more, it is 1 ms, or 2 at
+  light load. It doubles, up to 8, while a sync takes over two periods.
+- **The witness's messages keep the old token bucket,** on their way in, because the relay merges what it finds waiting. To the
+  witness that is only a slower network, so no argument about it changes.
+- **A step advances only the shards that something touched.** There are now many more steps, and each concerns a few shards.
 
-The full peak on five nodes of one 32-core machine, at `8dc3769`. Each row but the second is one short run, and the two
-that are starred shared the machine with a compiler.
+## What was measured
+
+Each row is one run of `peak.toml` for 18 s, with waits of votes in ms. CPU is µs a decision over all five nodes. Rented machines differ
+by half from one hour to the next, so compare rows within a table only.
+
+Five 8-core machines with IFMA, 1 to 2 ms apart. Clients' connections are off the loop in every row.
+
+| Beat | p50 | p99 | Reads' p50 | CPU |
+|---|---:|---:|---:|---:|
+| Shared, 2 ms, connections read once a beat | 6.6 | 15.1 | 7.6 | 164 |
+| Shared, 2 ms | 6.3 | 13.3 | 7.0 | 161 |
+| Free-running, 2 ms | 6.3 | 9.9 | 7.1 | 162 |
+| **Shared, 1 ms** | 5.2; 5.4 | 8.8; 11.6 | 6.0; 6.2 | 184; 186 |
+| Shared, 4 ms | 7.4 | 11.8 | 8.3 | 97 |
+| Shared, 1 ms, a hundredth of the rate (10 s) | 4.0 | 5.6 | 4.4 | 6,500 |
+
+So the last 2 ms of the median nearly double the CPU. We pay that by default only where the machine has cores to spare, and `pace = "4ms"` takes
+it back. The last row is two thirds of a core on each node for 500 decisions a second, which is why a light load now gets 2 ms; that was not run again.
+A read that enters at another node than its leader costs one more round trip, which no beat removes.
+
+Five nodes on one 32-core machine without IFMA:
+
+| Beat | p50 | p99 | Syncs a second | CPU |
+|---|---:|---:|---:|---:|
+| One pace for everything (`f81403a`) | 22.7 | 53 | | 297 |
+| **Shared, 4 ms** (three runs) | 12.7 to 15.0 | 25 to 45 | 1,240 to 1,280 | 256 to 257 |
+| Free-running, 4 ms | 14.1 | 32 | 1,390 | 269 |
+| Locked to peers' arrivals, 4 ms | 14.5 | 212 | 1,450 | 273 |
+| Shared, 2 ms | 13.6 | 99 | 1,760 | 304 |
+
+The two losers are in "Seal on a beat that all nodes share, and sync once for it", behind `QUORATE_X_FREE` and `QUORATE_X_LOCK`. The free-running beat keeps its
+own phase. The locked one seals early when a peer's entries arrive in the second half of its period. The shared beat makes the fewest syncs, one for each node and
+beat. **Its lead is small:** a tenth of the syncs, CPU within the noise, and nothing that showed on five machines. Most of the gain is in pacing only
+the seal, and in waiting for announced entries, which all three do.
+
+## Wrong guesses
+
+- **That each node could tell by itself whether its peers are far.** To a node whose beat clock lags, frames seem to take no time. On five machines
+  two nodes beat at 4 ms and three at 2, and the median was 6.7 ms. Frames now carry the sender's verdict.
+- **That the period should be at least one sync.** The core sees a sync's end late when its loop is busy, so a busy node lengthened its own
+  batches, to 10 and 13 ms on average. It now takes a sync of two periods.
+- **That the fast verifier was done.** The first run on a quiet machine gave a third of what a busy one had. It had no AVX-512 (see `verifier.md`).
+- **That a returning node's own replay caused the 600 ms stall at its return.** It was on the *other* nodes: a leader read 256 KB of small
+  entries for it in one step, each a cold read. At most 32 entries a step took the worst wait from 700 ms to 109.
+
+## The first design's numbers
+
+The full peak on five nodes of one machine, at `8dc3769`. The starred rows shared it with a compiler.
 
 | Pace | Shards | Decisions per core-second | Vote p50, ms | Vote p99, ms |
 |---|---|---|---|---|
@@ -30,43 +81,8 @@ that are starred shared the machine with a compiler.
 | 3 ms* | 5 | 4,469 | 78 | 1,556 |
 | 5 ms | 80 | 4,628 | 37 | 100 |
 
-We kept 3 ms: 5 buys 6% of CPU for half as much delay again, and batching at once costs a fifth more. Shards are nearly
-free, because they share packets and syncs. Few shards make each checkpoint's pause long. Twenty also lets five nodes grow to
-a hundred. Earlier runs on the same machine while it was *busier* showed 5,200 to 6,100 per core-second at worse waits;
-a starved node batches more, so CPU per decision means little without its latency.
+Shards are nearly free, because they share packets and syncs. A starved node batches more, so CPU for a decision means little without its wait.
 
-## The ordering thread
-
-The first profile (`first-working`, peak at 0.3 on one 8-core machine) surprised us. We had budgeted for
-signatures and system calls. Signatures were 16% of the nodes' CPU and the kernel 23%, but the book was 24%, in
-functions that do almost nothing. It was waiting for memory: a vote went from a hash table to a decision, to its
-committee, to the pinned epoch, to the member, to the list of votes, and five replicas did most of that.
-
-| Change | Commit | Effect |
-|---|---|---|
-| A decision carries its quorum and a logged vote its weight; seats are found by two-byte tags; each batch is touched ahead so that misses overlap | f7b2535 | `Book::apply` fell from 10.5% of the profile to 2 to 3.4%. On one machine, back to back: 4,035 to 4,386 decisions per core-second |
-| Votes as varints, so that a checkpoint copies bytes | f7b2535 | A loss: the small `memmove` of each push became the top line of the thread, at 7.5% |
-| Votes as fixed 7-byte records; a logged vote is answered without a second lookup; requests are boxed | c327eff | That line is gone. The whole was within the noise of those machines |
-| Transparent huge pages (a one-word change to the allocator's features, not committed) | | No gain in eight pairs of runs, from 4% worse to 3% better, with 2 GB of them in use. They double an idle node's memory, so they stay off |
-
-Those machines varied by 10% from one minute to the next, so only the profiles are firm.
-
-## Wrong guesses
-
-- **That the fast verifier was done.** The first run on a quiet machine gave 1,300 decisions per core-second, a
-  third of what a busy one had given. That machine had no AVX-512, and our fallback cost 35 µs a signature. The
-  comb now runs on every CPU (see `verifier.md`).
-- **That a returning node's own replay caused the 600 ms stall at its return.** Its first steps did take up to
-  190 ms, and we bounded them, and the stall stayed. It was on the *other* nodes: a leader read 256 KB of small
-  entries for it in one step, each a cold read among other shards' entries. At most 32 entries a step took the
-  worst wait from 700 ms to 109.
-- **That the same return at the full peak stalls because leadership is handed back too early.** The worst second's p99
-  is 4 s there. We let a node decline to lead while it had much left to apply, and measured 5.4 s, so that change was not
-  kept. The shared disk, already near its limit, is the next suspect.
-
-## What is left
-
-The ordering thread is the bottleneck on a CPU with AVX-512, and signatures are on one without. The tail is set
-by checkpoints: every replica stops to write out a shard's decisions in memory, and those include ended ones
-until their `submit_by_ms`. Next we would give each node one ordering thread per group of shards, and encode a
-decision once, when it ends, so that a checkpoint writes only the open ones.
+Its first profile had the shard's state at 24% of the CPU, above signatures, in functions that do almost nothing: it was waiting for memory. Carrying
+the quorum in the decision and touching each batch ahead took applying from 10.5% of the profile to 3 (`f7b2535`). Votes as varints lost, to the small
+`memmove` of each push. Huge pages gave nothing in eight pairs of runs, and double an idle node's memory.

@@ -3,31 +3,60 @@
 A node must carry 135,000 requests a second, and also fit 3,000 times on one machine, in 8 threads
 and 30 MiB. Both come down to counting wake-ups, packets and handshakes.
 
-All figures are from release builds on one 32-core machine that others were loading at the same time
-(load average 50 to 200 unless said). Counts and memory can be trusted. Waits cannot, and CPU only roughly.
+## One loop, until it is busy
 
-## The shape
+The first design had a core thread and four tokio workers. Its largest cost was handing work between them: a fifth of the CPU went to
+wake-ups and the scheduler, and a tenth to an allocator that freed on one thread what another had allocated.
 
-One core thread owns the replica. Three threads wait for the disk, and up to four tokio workers do
-sockets, TLS and signatures. A step's frames go to one task, which encodes them and wakes each peer's
-writer once. At half of `peak.toml` the workers took 48% of the nodes' CPU, the core thread 45% and
-the disk threads 7%. No function of the transport or the inbox was among the top 60 of that profile;
-AES-GCM, for peers, was 0.9%.
+Now one thread runs the core, all sockets and the signature checks. Work leaves it in three steps, to threads that exist only while they have work.
 
-## Sleep through a rest, or wake for each input
+| When | What leaves |
+|---|---|
+| Over 1.5 ms of signatures wait | Their checks, all of them |
+| The loop uses 85% of a core, or 40% where peers are far and cores are spare | Clients' connections |
+| It still uses 85% | Peers' connections: TLS, encoding and decoding |
 
-Under load the replica steps every 3 ms. Between steps the core thread can wake for each input and
-handle it early (`51ef0c8`), or sleep and let inputs pile up. Five nodes, `peak.toml` at a fifth for
-16 s, three alternated pairs:
+Connections are tasks of a small executor (`server/src/crew.rs`, on `async-task`) whose queue is drained either by the loop or by tokio's blocking
+pool. So an open stream changes threads and back without noticing. The same queue lets the loop *hold* connections and read each once a beat, just
+early enough for its requests to be checked by the seal.
 
-| | Context switches of the five core threads | Decisions per core-second | p50 of a vote, ms |
-|---|---|---|---|
-| Sleep | 29,000; 44,000; 37,000 | 6,970; 3,530; 4,610 | 1,327; 49; 338 |
-| Wake | 100,000; 158,000; 166,000 | 4,240; 2,210; 2,340 | 227; 15; 18 |
+Not built: several loops with their own shards, and tokio's multi-threaded runtime with idle workers blocked. The latter has no safe place to block a worker.
 
-Sleeping won on the goal, CPU. But waking had the shorter waits in all three pairs, and a node that
-falls behind batches more, which flatters its CPU. I believe that a sleeping thread loses more to a
-crowded scheduler, and did not show it. This deserves a rerun on a quiet machine.
+## What was measured
+
+Each figure is one run of `peak.toml` for 18 s, in µs a decision over five nodes.
+
+| Five nodes on one 32-core machine without IFMA | CPU | Vote p50, ms | p99 |
+|---|---:|---:|---:|
+| `f81403a`, three runs | 295 to 315 | 23 to 26 | 53 to 161 |
+| The loop shares a backlog of signatures with helpers, and keeps the clients | 220 to 238 | 45 to 56 | 93 to 140 |
+| Clients off the loop | 252; 275 | 12.6; 13.6 | 25; 26 |
+| The same, read once a beat, with wide tables | 256 | 12.7 | 26 |
+
+The second row is cheapest because it is starved: a slice of 128 signatures takes 1.4 ms there, one ran between any two hops of a commit, and batches
+grew to 10 ms. So the loop now leaves a backlog wholly to helpers. Reading off-loop connections once a beat ("Read clients just in time for each seal, and let peers leave a
+busy loop too") saved nothing here or on five machines, and cost 0.3 ms, so only those on the loop are held.
+
+**The gain without IFMA is about 1.15 times, against a goal of 1.5.** Signatures are over half of what is left.
+
+On five 8-core machines with IFMA, three times the peak held 150,000 a second, with a median of 15 to 20 ms and a p99 of 110 to 480. Four times did not hold: 175,000, with
+loops 80% busy and over two fifths of that in the shards. With clients off the loop, wake-ups are again a fifth of the CPU. **One loop for the shards is the ceiling,** and
+several loops are the next step.
+
+## Smaller things
+
+| Change | Evidence |
+|---|---|
+| Votes stay in the batch that they came in, with no box each | Allocating and dropping the boxes was 2.7 µs of 96 in a profile |
+| The shard of a busy name is remembered | SHA-256 for each vote was 1.5 µs of that profile |
+| Frames are decoded from the read buffer, and links keep their buffers | One copy fewer. Entries are still copied out once, since sharing the buffer would pin it |
+| The hand-written reader of votes stays | 50 ns against prost's 192, best of 30 passes: 1.8 µs a decision |
+| Lost: huge pages for the verifier's tables, and prefetching them past the cache | 257 and 257 against 256, without IFMA |
+| Lost: purging memory after 10 s in place of 1 | Two fifths fewer page faults, no less CPU, and memory did not fall after the load |
+
+The loop's timer is a timerfd, because tokio's rounds up to a millisecond. That ties the node to Linux.
+
+The rest of this page was measured with the first design, on a 32-core machine that others were loading. Counts and memory can be trusted, and CPU only roughly.
 
 ## The first large start was a storm, and I blamed the wrong thing
 

@@ -137,6 +137,16 @@ to 942. We did not find the rest.
 
 Not built: four 64-bit limbs with `mulx` and `adx`, `fiat-crypto`, and NEON.
 
+## Wide tables, and what surrounds the curve
+
+Once the rest of a node had shrunk, three things here showed in its profile.
+
+- **Reducing the challenge** modulo L with dalek was 2.3 µs of a decision's 96, for constant time that a verifier does not need. Three folds at bit 252 take under 0.2.
+- **Each key was looked up twice,** in a map of 48-byte entries: 1.6 µs. Now it is once, in an index of slot numbers, with the key fetched while the hash runs: about 0.5.
+- **Without IFMA the curve is over half of a node.** A key that has signed 32 times now gets a *wide* table of 24 KiB, which takes a signature from 85 point
+  operations to 64. On `peak.toml` for 18 s that gave 256 µs a decision against 266, for 230 MiB more. That is one run each, the second on a disturbed host, and much
+  of so short a run goes to building the tables. By count a long run should save a fifth of the curve's time; that is not measured. With IFMA one run showed no clear gain, so it has none.
+
 ## Why we believe it
 
 - Limb bounds are in the types (`Tight`, `Loose`), and the field is tested against big integers with limbs at those bounds.
@@ -164,7 +174,6 @@ sits behind a cargo feature. The verifier caches nothing by R, so these signatur
 ## What is left
 
 - A call costs about 16 µs on IFMA and 44 on AVX2 however few it holds, so callers must pool claims.
-- Looking keys up in the map is about 8% of the time with 60,000 keys.
 - On AVX2, 60,000 new keys cost a node about 3 core-seconds if they come four to a call, and 12 if each comes alone. `portable`
   takes half as long over a lone claim, but an engine never hands work to another.
 - Rows are prefetched only on x86-64.

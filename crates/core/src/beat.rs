@@ -19,10 +19,13 @@ use std::collections::BTreeMap;
 const MOST_CREDIT: u64 = 32;
 /// Slow syncs lengthen the period up to this.
 const LONGEST_PERIOD: u64 = 8_000;
-/// No frame from another machine's zone comes sooner than this.
+/// A peer is far if none of its frames comes sooner than this.
 const FAR: u64 = 300;
 /// How often the period is chosen.
 const REVIEW_EVERY: u64 = 500_000;
+
+/// With fewer between two reviews, no request queues for the CPU, which leaves time for a longer batch.
+const LIGHT_ARRIVALS: u64 = 8000;
 
 /// What every frame tells of its sender's beat.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -57,7 +60,8 @@ pub(crate) struct Beat {
     sees_far: bool,
     /// Since the last review.
     was_told_far: bool,
-    is_far: bool,
+    is_in_haste: bool,
+    arrivals_since_review: u64,
     review_at: u64,
 }
 
@@ -79,7 +83,8 @@ impl Beat {
             journeys: BTreeMap::new(),
             sees_far: false,
             was_told_far: false,
-            is_far: false,
+            is_in_haste: false,
+            arrivals_since_review: 0,
             review_at: 0,
         }
     }
@@ -110,7 +115,7 @@ impl Beat {
     }
 
     pub fn is_in_haste(&self) -> bool {
-        self.is_far && self.far_period < self.near_period
+        self.is_in_haste
     }
 
     pub fn hear(&mut self, now: u64, from: NodeId, pulse: Pulse, brings_entries: bool) {
@@ -134,6 +139,7 @@ impl Beat {
     /// Counts a request for a shard that is led here.
     pub fn count_arrival(&mut self) {
         self.arrivals = self.arrivals.saturating_add(1);
+        self.arrivals_since_review += 1;
     }
 
     /// A batch was synced or answered. It was crowded if it did not come alone, which is never so
@@ -200,10 +206,74 @@ impl Beat {
         let journeys = std::mem::take(&mut self.journeys);
         let far = journeys.values().filter(|least| **least >= FAR).count();
         self.sees_far = far > 0 && 2 * far >= journeys.len();
-        self.is_far = std::mem::take(&mut self.was_told_far) || self.sees_far;
-        self.period = if self.is_far { self.far_period } else { self.near_period };
+        let is_far = std::mem::take(&mut self.was_told_far) || self.sees_far;
+        let is_light = std::mem::take(&mut self.arrivals_since_review) < LIGHT_ARRIVALS;
+        self.period = match (is_far, is_light) {
+            (false, _) => self.near_period,
+            (true, true) => self.near_period.min(2 * self.far_period),
+            (true, false) => self.far_period,
+        };
+        self.is_in_haste = !is_light && self.period < self.near_period;
         while 2 * self.period < self.sync_time && (1..=LONGEST_PERIOD / 2).contains(&self.period) {
             self.period *= 2;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn beat(wall_ms: u64) -> Beat {
+        Beat::new(&Tuning::default(), Now { monotonic_ms: 0, wall_ms, micros: 0 })
+    }
+
+    /// Finishes a batch of `size` every 100 µs of `span`.
+    fn load(beat: &mut Beat, span: std::ops::Range<u64>, size: u32) {
+        for now in span.step_by(100) {
+            (0..size).for_each(|_| beat.count_arrival());
+            beat.finish_batch(now);
+            beat.strike(now);
+        }
+    }
+
+    #[test]
+    fn only_crowded_batches_start_the_beat_and_it_ends_with_them() {
+        let beat = &mut beat(0);
+        load(beat, 0..100_000, 1);
+        assert_eq!((beat.next_seal(), beat.next_deadline()), (None, u64::MAX));
+        load(beat, 100_000..110_000, 2);
+        assert_eq!(beat.next_seal(), Some(112_000));
+        assert!(!beat.strike(111_999) && beat.strike(112_000));
+        load(beat, 112_000..200_000, 0);
+        assert_eq!(beat.next_seal(), None);
+    }
+
+    #[test]
+    fn a_node_whose_clock_lags_seals_a_journey_after_its_peer_and_learns_that_it_is_far() {
+        let (ahead, behind) = (&mut beat(1_800_000_000_003), &mut beat(17));
+        for now in (0..2_000_000).step_by(10_000) {
+            load(ahead, now..now + 10_000, 2);
+            load(behind, now..now + 10_000, 2);
+            behind.hear(now + 10_000, 0, ahead.pulse(now + 9_600), true);
+            ahead.hear(now + 10_000, 1, behind.pulse(now + 9_600), true);
+        }
+        assert_eq!((ahead.period(), behind.period()), (Some(1000), Some(1000)));
+        assert_eq!(behind.next_seal().unwrap() % 1000, ahead.next_seal().unwrap() % 1000 + 400);
+    }
+
+    #[test]
+    fn a_sync_waits_for_the_leaders_that_are_due_but_not_twice_for_a_silent_one() {
+        let beat = &mut beat(0);
+        let hear = |beat: &mut Beat, now: u64, from| {
+            let next_seal = Some(now.next_multiple_of(4000));
+            beat.hear(now, from, Pulse { clock: now, next_seal, sees_far: false }, true);
+            beat.may_write(now)
+        };
+        assert!(hear(beat, 100, 1) && hear(beat, 200, 2));
+        assert!(!hear(beat, 4100, 1) && hear(beat, 4300, 2));
+        assert!(!hear(beat, 8100, 1));
+        assert_eq!(beat.next_deadline(), 10_100);
+        assert!(beat.may_write(10_100) && hear(beat, 12_100, 1));
     }
 }

@@ -8,54 +8,94 @@ use quorate_protocol::NodeId;
 use quorate_protocol::reply::NearLimit;
 use quorate_store::Health;
 
-/// Gauges. Each counts this node's replicas only.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Metrics {
-    /// It carries its whole share, so that the fleet can afford to lose another node.
-    pub ready: bool,
-    /// Why not, in one word.
-    pub unready: Option<&'static str>,
-    /// Its own copy of the roster shows that it was voted out.
-    pub removed: bool,
-    /// Its copy of every shard's ledger has caught up since it started.
-    pub witness_sure: bool,
-    pub shards: usize,
-    pub leading: usize,
-    /// Shards placed here that it does not hold as a sure replica.
-    pub unsure: usize,
-    /// About how many old log entries its replicas have yet to copy from others.
-    pub entries_to_copy: u64,
-    /// Shards whose older history no replica has any more.
-    pub lost_histories: usize,
-    pub leaderless: usize,
-    /// Shards led here that are short of a replica, and would stop without one more.
-    pub at_risk: usize,
-    /// Since it started. This one is a counter.
-    pub elections_won: u64,
-    /// Items that have ended in shards led here, since it started.
-    pub outcomes: quorate_shard::state::OutcomeCounts,
-    /// Decisions and proposals that are open.
-    pub open_items: usize,
-    /// Decisions and proposals in memory, open or not.
-    pub resident_items: usize,
-    pub resident_epochs: usize,
-    /// What the replicas' states hold, and may.
-    pub state_bytes: u64,
-    pub state_budget_bytes: u64,
-    pub near_limits: Vec<NearLimit>,
-    /// Answers that wait for the fleet to witness an epoch.
-    pub held_at_gate: usize,
-    /// Requests that wait for another node.
-    pub forwarded: usize,
-    pub unwritten_bytes: usize,
-    pub disk_low: bool,
-    /// Damage, repairs and the scrubber's progress.
-    pub health: Health,
-    pub roster_version: u64,
-    pub roster_nodes: usize,
-    pub network_shards: u32,
-    /// The lowest number that its roster has not given out.
-    pub next_node: NodeId,
+/// Each field is listed once, with its value. One that is exported as it is also has its name there,
+/// and its comment is its help.
+macro_rules! metrics {
+    (|$host:ident, $shards:ident, $forwarded:ident, $unready:ident|
+     { $($(#[$note:meta])* $other:ident: $other_type:ty = $other_value:expr;)* }
+     { $(#[doc = $help:literal] $field:ident: $type:ty = $value:expr, $name:literal;)* }) => {
+        /// Each counts this node's replicas only.
+        #[derive(Debug, Clone, Default, PartialEq, Eq)]
+        pub struct Metrics {
+            $($(#[$note])* pub $other: $other_type,)*
+            $(#[doc = $help] pub $field: $type,)*
+        }
+
+        impl Metrics {
+            pub(crate) fn of($host: &Host, $shards: &Shards, $forwarded: usize) -> Self {
+                let $unready = readiness::unready($host, $shards);
+                Self { $($other: $other_value,)* $($field: $value,)* }
+            }
+
+            /// The name, help and value of each plain figure.
+            pub fn samples(&self) -> impl Iterator<Item = (&'static str, &'static str, u64)> {
+                [$(($name, $help.trim(), self.$field as u64)),*].into_iter()
+            }
+        }
+    };
+}
+
+metrics! {
+    |host, shards, forwarded, unready|
+    {
+        /// It carries its whole share, so that the fleet can afford to lose another node.
+        ready: bool = unready.is_none();
+        /// Why not, in one word.
+        unready: Option<&'static str> = unready;
+        /// Its own copy of the roster shows that it was voted out.
+        removed: bool = readiness::is_removed(host);
+        /// Items that have ended in shards led here, since it started.
+        outcomes: quorate_shard::state::OutcomeCounts = host.outcomes;
+        near_limits: Vec<NearLimit> = near_limits(shards);
+        /// Damage, repairs and the scrubber's progress.
+        health: Health = host.health();
+        /// The lowest number that its roster has not given out.
+        next_node: NodeId = host.witness.roster().next_id();
+    }
+    {
+        /// 1 if the witness has caught up since it started.
+        witness_sure: bool = host.witness_is_sure(), "quorate_witness_sure";
+        /// Shards with a replica here.
+        shards: usize = shards.len(), "quorate_replicas";
+        /// Shards that this node leads.
+        leading: usize = sum(shards, |shard| shard.leads().into()), "quorate_replicas_leading";
+        /// Shards placed here that have not caught up since the start.
+        unsure: usize = readiness::unsure(host, shards).len(), "quorate_replicas_unsure";
+        /// Old log entries that refilled replicas have yet to copy.
+        entries_to_copy: u64 = shards.values().map(|it| host.disk.entries_to_copy(it.group())).sum(), "quorate_history_entries_to_copy";
+        /// Shards whose older history no replica has any more.
+        lost_histories: usize = host.disk.lost_histories.len(), "quorate_histories_lost";
+        /// Voting replicas that know of no leader.
+        leaderless: usize = readiness::voting(host, shards).filter(|it| it.leader().is_none()).count(), "quorate_replicas_leaderless";
+        /// Shards led here that would stop with one more replica down.
+        at_risk: usize = shards.values().filter(|it| readiness::is_at_risk(host, it)).count(), "quorate_shards_at_risk";
+        /// Elections that this node has won since it started.
+        elections_won: u64 = host.elections_won, "quorate_elections_won";
+        /// Decisions and proposals that are open.
+        open_items: usize = sum(shards, |shard| shard.state().open_items()), "quorate_open_items";
+        /// Decisions and proposals in memory, open or not.
+        resident_items: usize = sum(shards, |shard| shard.state().resident_items()), "quorate_resident_items";
+        /// Epochs that the replicas hold in memory.
+        resident_epochs: usize = sum(shards, |shard| shard.state().resident_epochs()), "quorate_resident_epochs";
+        /// Memory that the replicas' states hold.
+        state_bytes: u64 = host.state_bytes, "quorate_state_bytes";
+        /// Their part of the node's memory.
+        state_budget_bytes: u64 = host.settings.tuning.state_bytes, "quorate_state_budget_bytes";
+        /// Answers that wait for the fleet to witness an epoch.
+        held_at_gate: usize = sum(shards, |shard| shard.held()), "quorate_held_at_gate";
+        /// Requests that wait for another node.
+        forwarded: usize = forwarded, "quorate_forwarded_requests";
+        /// Bytes of the log that wait for the disk.
+        unwritten_bytes: usize = host.disk.store.unwritten_bytes(), "quorate_unwritten_bytes";
+        /// 1 if the disk is so full that decisions are refused.
+        disk_low: bool = host.disk.is_low, "quorate_disk_low";
+        /// The newest roster that this node knows.
+        roster_version: u64 = host.witness.roster().version(), "quorate_roster_version";
+        /// Nodes in that roster.
+        roster_nodes: usize = host.witness.roster().nodes().len(), "quorate_roster_nodes";
+        /// Shards in the network.
+        network_shards: u32 = host.settings.charter.shards, "quorate_shards";
+    }
 }
 
 /// In the shards led here, the nearest first.
@@ -66,40 +106,6 @@ pub(crate) fn near_limits(shards: &Shards) -> Vec<NearLimit> {
     near
 }
 
-impl Metrics {
-    pub(crate) fn of(host: &Host, shards: &Shards, forwarded: usize) -> Self {
-        let sum = |each: fn(&Shard) -> usize| shards.values().map(each).sum();
-        let unready = readiness::unready(host, shards);
-        let leaderless = readiness::voting(host, shards).filter(|it| it.leader().is_none()).count();
-        Self {
-            ready: unready.is_none(),
-            unready,
-            removed: readiness::is_removed(host),
-            witness_sure: host.witness_is_sure(),
-            shards: shards.len(),
-            leading: sum(|shard| shard.leads().into()),
-            unsure: readiness::unsure(host, shards).len(),
-            entries_to_copy: shards.values().map(|it| host.disk.entries_to_copy(it.group())).sum(),
-            lost_histories: host.disk.lost_histories.len(),
-            leaderless,
-            at_risk: shards.values().filter(|it| readiness::is_at_risk(host, it)).count(),
-            elections_won: host.elections_won,
-            outcomes: host.outcomes,
-            open_items: sum(|shard| shard.state().open_items()),
-            resident_items: sum(|shard| shard.state().resident_items()),
-            resident_epochs: sum(|shard| shard.state().resident_epochs()),
-            state_bytes: host.state_bytes,
-            state_budget_bytes: host.settings.tuning.state_bytes,
-            near_limits: near_limits(shards),
-            held_at_gate: sum(|shard| shard.held()),
-            forwarded,
-            unwritten_bytes: host.disk.store.unwritten_bytes(),
-            disk_low: host.disk.is_low,
-            health: host.health(),
-            roster_version: host.witness.roster().version(),
-            roster_nodes: host.witness.roster().nodes().len(),
-            network_shards: host.settings.charter.shards,
-            next_node: host.witness.roster().next_id(),
-        }
-    }
+fn sum(shards: &Shards, each: fn(&Shard) -> usize) -> usize {
+    shards.values().map(each).sum()
 }

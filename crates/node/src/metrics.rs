@@ -2,9 +2,9 @@
 
 use crate::backend::Report;
 use crate::transport::Counters;
-use quorate_core::Metrics;
 use quorate_crypto::BulkVerifier;
 use quorate_server::Metric;
+use quorate_store::Health;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// One line for each sample: its name, value and help.
@@ -23,8 +23,8 @@ pub fn collect(
     let mut samples = samples! {
         ready = u8::from(unready.is_none()), "1 while /readyz passes.";
         reload_failed = u8::from(report.reload_failed), "1 if the last SIGHUP found unusable files.";
-        core_steps_total = report.steps, "Turns of the core thread.";
-        core_busy_seconds_total = report.busy_seconds, "Time that the core thread spent working.";
+        core_steps_total = report.steps, "Steps of the core.";
+        core_busy_seconds_total = report.busy_seconds, "Time that those steps took.";
         batch_period_seconds = report.period.as_secs_f64(), "The time between batches, or 0 if requests are sealed as they come.";
         clients_off_loop = u8::from(report.clients_away), "1 while the loop is so busy that other threads serve the clients.";
         peers_off_loop = u8::from(report.peers_away), "1 while other threads serve the peers too.";
@@ -50,39 +50,21 @@ pub fn collect(
             .labelled("limit", format!("{} of {}", near.name, near.whose))
     }));
     samples.extend(of_traffic(traffic));
-    samples.extend(report.replica.iter().flat_map(|sample| of_replica(&sample.metrics)));
+    for core in report.replica.iter().map(|sample| &sample.metrics) {
+        samples.extend(core.samples().map(|(name, help, it)| Metric::new(name, help, it as f64)));
+        samples.extend(of_health(&core.health));
+    }
     samples
 }
 
 #[rustfmt::skip]
-fn of_replica(it: &Metrics) -> Vec<Metric> {
+fn of_health(it: &Health) -> Vec<Metric> {
     samples! {
-        witness_sure = u8::from(it.witness_sure), "1 if the witness has caught up since it started.";
-        disk_low = u8::from(it.disk_low), "1 if the disk is so full that decisions are refused.";
-        damaged_records = it.health.damaged, "Damaged records that await repair.";
-        repairs_total = it.health.repaired, "Damaged records that were repaired.";
-        scrub_bytes_total = it.health.scrubbed_bytes, "Bytes that the scrubber has checked.";
-        scrub_passes_total = it.health.scrub_passes, "Passes that the scrubber has finished.";
-        scrub_files_left = it.health.scrub_left_files, "Files that its present pass has yet to check.";
-        roster_version = it.roster_version, "The newest roster that this node knows.";
-        roster_nodes = it.roster_nodes, "Nodes in that roster.";
-        shards = it.network_shards, "Shards in the network.";
-        shards_at_risk = it.at_risk, "Shards led here that would stop with one more replica down.";
-        replicas = it.shards, "Shards with a replica here.";
-        replicas_leading = it.leading, "Shards that this node leads.";
-        history_entries_to_copy = it.entries_to_copy, "Old log entries that refilled replicas have yet to copy.";
-        histories_lost = it.lost_histories, "Shards whose older history no replica has any more.";
-        replicas_unsure = it.unsure, "Shards placed here that have not caught up since the start.";
-        replicas_leaderless = it.leaderless, "Voting replicas that know of no leader.";
-        elections_won = it.elections_won, "Elections that this node has won since it started.";
-        open_items = it.open_items, "Decisions and proposals that are open.";
-        resident_items = it.resident_items, "Decisions and proposals in memory, open or not.";
-        resident_epochs = it.resident_epochs, "Epochs that the replicas hold in memory.";
-        state_bytes = it.state_bytes, "Memory that the replicas' states hold.";
-        state_budget_bytes = it.state_budget_bytes, "Their part of the node's memory.";
-        held_at_gate = it.held_at_gate, "Answers that wait for the fleet to witness an epoch.";
-        forwarded_requests = it.forwarded, "Requests that wait for another node.";
-        unwritten_bytes = it.unwritten_bytes, "Bytes of the log that wait for the disk.";
+        damaged_records = it.damaged, "Damaged records that await repair.";
+        repairs_total = it.repaired, "Damaged records that were repaired.";
+        scrub_bytes_total = it.scrubbed_bytes, "Bytes that the scrubber has checked.";
+        scrub_passes_total = it.scrub_passes, "Passes that the scrubber has finished.";
+        scrub_files_left = it.scrub_left_files, "Files that its present pass has yet to check.";
     }
 }
 

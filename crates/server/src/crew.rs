@@ -22,11 +22,11 @@ use tokio::task::coop::has_budget_remaining;
 /// After this long, a turn lets the rest of the thread's work go first.
 const STRETCH: Duration = Duration::from_millis(1);
 /// The share of a core above which connections leave home, and below which they return.
-const BUSY: f32 = 0.8;
+const BUSY: f32 = 0.85;
 /// The same where waits matter more than CPU.
 const BUSY_IN_HASTE: f32 = 0.4;
 /// What work costs at home, for each second that it costs away.
-const HOME_COST: f32 = 0.75;
+const HOME_COST: f32 = 0.6;
 /// The weight of the latest review in the estimate of that share.
 const SMOOTHING: f32 = 0.3;
 /// Waiting tasks for each helper, above which another is called.
@@ -289,4 +289,27 @@ pub(crate) async fn let_others_run() {
 
 pub(crate) fn thread_cpu() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::thread;
+
+    #[tokio::test]
+    async fn held_tasks_wait_for_a_turn_unless_they_are_away() {
+        let crew = Crew::on_this_runtime();
+        crew.set_threads(NonZeroUsize::new(2).unwrap());
+        tokio::spawn(crew.clone().run_at_home());
+        crew.hold(true);
+        let at_home = crew.start(async { thread::current().id() });
+        tokio::task::yield_now().await;
+        assert!(!at_home.is_finished() && crew.give_turn());
+        assert_eq!(at_home.await, thread::current().id());
+
+        let waiting = crew.start(async { thread::current().id() });
+        crew.lock().load = 1.0;
+        crew.review(false);
+        assert_ne!(waiting.await, thread::current().id());
+    }
 }

@@ -4,7 +4,7 @@
 //! flood of keys that sign once mostly evicts itself.
 //!
 //! The tables are far larger than the CPU's cache, and each signature reads most of one. So they lie
-//! side by side on huge pages, and the index holds only slot numbers, to be small enough to stay warm.
+//! side by side, and the index holds only slot numbers, to be small enough to stay warm.
 
 use super::Bytes;
 use crate::engine::prefetch;
@@ -113,13 +113,7 @@ impl<Table: Pod> Cache<Table> {
     fn grow(&mut self) -> Option<usize> {
         let slot = Some(self.len()).filter(|slot| *slot < self.capacity)?;
         if slot / Self::PER_CHUNK == self.chunks.len() {
-            let chunk = MmapMut::map_anon(CHUNK_BYTES).ok()?;
-            // A node with few keys must stay small. It is only advice, which a kernel may refuse.
-            #[cfg(target_os = "linux")]
-            if slot > 0 {
-                let _ = chunk.advise(memmap2::Advice::HugePage);
-            }
-            self.chunks.push(chunk);
+            self.chunks.push(MmapMut::map_anon(CHUNK_BYTES).ok()?);
         }
         self.owners.push(Owner { key: Bytes::default(), uses: AtomicU8::new(0) });
         Some(slot)
