@@ -139,8 +139,7 @@ impl EventLoop {
     /// When clients get their turn for the next seal, unless they have had it: so long before the
     /// seal that their requests will just be ready for it.
     fn next_turn_us(&self, core: &Core) -> Option<u64> {
-        let seal_us =
-            core.next_seal_us().filter(|at| *at != self.read_for_us && !self.crew.is_away())?;
+        let seal_us = core.next_seal_us().filter(|at| *at != self.read_for_us)?;
         let lead_us = (self.crew.turn_time().as_micros() as u64).min(core.period_us()? * 3 / 4);
         Some(seal_us.saturating_sub(lead_us))
     }

@@ -118,9 +118,10 @@ impl Crew {
         true
     }
 
-    /// How long most turns take to bring what they read to the backend.
+    /// How long most turns take to bring what they read to the backend. Away, none is needed.
     pub fn turn_time(&self) -> Duration {
-        self.lock().turn_time
+        let state = self.lock();
+        if state.is_away { Duration::ZERO } else { state.turn_time }
     }
 
     /// Notes how late the backend was for a turn. Its own backlog shows in nothing else.
