@@ -66,7 +66,8 @@ On one shared 32-core machine with a load average of 40 to 75, so these show bot
 | An export of 80,000 | 8,000 a second one by one, and 29,000 from the feed. One shard's pages are read one after another |
 | A tenth of the peak with 10,000 streams | About 20 µs for each notice. Each has its own write, and the profile is flat across HTTP/2 and the kernel |
 | `--faults all`, growth and a full restart, with the executor killed 31 times | All 19,058 approvals, in the order of a fresh reading, and 408 repeats |
-| Python, verified | 13,900 decisions and 3,200 certificates of three votes a second |
+| Python, verified | 12,000 to 16,000 decisions a second. Certificates of three votes: 3,100, nearly all in libsodium, then 4,700 on four threads |
+| 0.4 of the peak, with and without 200 streams and an executor | 3.7 and 2.0 cores of nodes |
 
 ## Wrong guesses
 

@@ -8,6 +8,7 @@ from __future__ import annotations
 import queue
 import threading
 from collections.abc import Generator, Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Literal
@@ -31,6 +32,8 @@ if TYPE_CHECKING:
 MAX_KEYS = 200
 """They stand in the request's address, which a node limits."""
 EPOCHS_KEPT = 10_000
+VERIFYING_THREADS = 4
+CERTIFICATES_PER_THREAD = 32
 
 
 class Chains:
@@ -185,14 +188,26 @@ class Feed:
                 raise fetched
             self._in_hand = shard, fetched
         shard, page = self._in_hand
-        certificates = [self._verified(it, it.proof) for it in page.endings if it.proof]
+        certificates = [self._certificate(it, it.proof) for it in page.endings if it.proof]
+        self._verify(certificates)
         is_short = len(certificates) < len(page.endings) and page.gap != "loss"
         self._in_hand = None
         gap = "retention" if is_short else page.gap
         return FeedPage(shard, certificates, page.bookmark, gap, _is_caught_up(page))
 
-    def _verified(self, ending: _Ending, proof: _Proof) -> Certificate:
-        certificate = Certificate(
+    def _verify(self, certificates: list[Certificate]) -> None:
+        """Nearly all the time goes to libsodium, which lets other threads run."""
+
+        def verify(share: int) -> None:
+            for each in certificates[share::threads]:
+                self._chains.committee(each.epoch.committee).verify(each)
+
+        threads = min(VERIFYING_THREADS, 1 + len(certificates) // CERTIFICATES_PER_THREAD)
+        with ThreadPoolExecutor(threads) as pool:
+            list(pool.map(verify, range(threads)))
+
+    def _certificate(self, ending: _Ending, proof: _Proof) -> Certificate:
+        return Certificate(
             proof.open,
             self._chains.epoch(ending.committee, ending.tally.epoch),
             ending.opened_ms,
@@ -203,8 +218,6 @@ class Feed:
             proof.withdrawal,
             self._client.roster.history_for(proof.receipt),
         )
-        self._chains.committee(ending.committee).verify(certificate)
-        return certificate
 
     def _fetch(self, shard: int, after: str | None) -> None:
         wait = 0.0
