@@ -65,4 +65,4 @@ All runs were on a machine with two to three times more runnable threads than co
 
 - That the 100 ms of each read on a single node came from the turns. A lone replica confirms its own round, and nothing woke it to answer.
 - That a credential's load could be floored at half the node's, to bound the overshoot. That shed every open once another credential held over half.
-- That checkpoints and archive records, being checksummed, need no checks of sense. Fuzzing found six ways in which one that decodes made a replica panic.
+- That checkpoints and archive records, being checksummed, need no checks of sense. Fuzzing found that one which decodes could name a seat, a committee or a voter that does not exist, and make a replica panic.

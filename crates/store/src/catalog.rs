@@ -333,6 +333,8 @@ impl Catalog {
                 self.groups.remove(&id);
             }
             Change::ReplaceCheckpoint { number, with } => {
+                let is_within = with.is_none_or(|new| new.index <= group.last_index);
+                require(is_within, "a checkpoint is ahead of the log")?;
                 if let Some(base) = group.base.as_mut().filter(|base| base.number == number) {
                     *base = with.ok_or("the base would be lost")?;
                 } else {

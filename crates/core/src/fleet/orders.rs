@@ -83,7 +83,10 @@ impl Losses {
                 && !replicas.any(|it| it.shard == *shard && it.leads)
         };
         let named: BTreeSet<_> = reached.values().flat_map(|status| &status.stuck).collect();
-        let named = named.into_iter().map(|&shard| (shard, host.witness.placement(shard)));
+        let named = named
+            .into_iter()
+            .filter(|shard| **shard < host.settings.charter.shards)
+            .map(|&shard| (shard, host.witness.placement(shard)));
         Self { stuck: named.filter(is_confirmed).collect() }
     }
 

@@ -273,7 +273,8 @@ impl<'a, A: ArchiveReader> ReadAhead<'a, A> {
         if !held.contains(&number) {
             let doubled = (2 * self.run.len() as u64).clamp(1, Self::LONGEST_RUN);
             let length = if number == held.end { doubled } else { 1 };
-            self.run = self.archive.links(self.committee, number, number + length - 1)?;
+            self.run =
+                self.archive.links(self.committee, number, number.saturating_add(length - 1))?;
             self.first = number;
         }
         Ok(self.run.get((number - self.first) as usize).ok_or(Unknown::Busy)?.clone())

@@ -88,8 +88,9 @@ impl Retention {
         self.age_ms += lived_ms.min(by_the_clocks).max(1);
         let age_ms = self.age_ms;
         if let Some(mut horizon) = self.fresh.take() {
-            let has_room =
-                |last: &mut Cohort| age_ms < last.began_ms + retention_ms / PARTS_OF_RETENTION;
+            let has_room = |last: &mut Cohort| {
+                age_ms < last.began_ms.saturating_add(retention_ms / PARTS_OF_RETENTION)
+            };
             let last = self.cohorts.pop_back_if(has_room);
             last.iter().for_each(|last| horizon.include(last.horizon));
             let began_ms = last.map_or(age_ms, |last| last.began_ms);
@@ -97,11 +98,12 @@ impl Retention {
         }
         self.ids_linger_ms = if retention_ms <= SHORT_RETENTION_MS { retention_ms } else { 0 };
         // Only a time that was set back leaves a horizon further ahead than this.
-        let recent = now.saturating_sub(retention_ms) + 1..now + 2 * MAX_SUBMIT_WINDOW_MS;
+        let recent = now.saturating_sub(retention_ms).saturating_add(1)
+            ..now.saturating_add(2 * MAX_SUBMIT_WINDOW_MS);
         let is_past = |it: &mut Cohort| {
             let is_exact =
                 !recent.contains(&it.horizon.submit_by_ms) || ids_known_after_ms < recent.start;
-            it.since_ms + retention_ms <= age_ms && is_exact
+            it.since_ms.saturating_add(retention_ms) <= age_ms && is_exact
         };
         while let Some(old) = self.cohorts.pop_front_if(is_past) {
             self.forgotten_before = old.stamp + 1;
