@@ -30,4 +30,4 @@ The state and the machine were rewritten in one step, since every read of the di
 fixtures of version 1 and the simulator were the net. At the first run they caught three things, two of which are in
 [the state's entry](shard-state.md#wrong-guesses). The third was a test that relied on the order of requests within one entry.
 
-Within minutes a backup could replay a shard from a store alone, which is the use that the old shape had ruled out.
+A backup now replays a shard from a store alone, which the old shape had ruled out. Shards could run on several threads too, and do not yet.

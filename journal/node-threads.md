@@ -43,6 +43,15 @@ On five 8-core machines with IFMA, three times the peak held 150,000 a second, w
 loops 80% busy and over two fifths of that in the shards. With clients off the loop, wake-ups are again a fifth of the CPU. **One loop for the shards is the ceiling,** and
 several loops are the next step.
 
+Two changes to the build were measured on that machine too, three runs of each in turn, at `f8b023f`:
+
+| Decisions per core-second | Run 1 | Run 2 | Run 3 | Verdict |
+|---|---:|---:|---:|---|
+| `f81403a` | 3,053 | 3,512 | 3,444 | |
+| The default build | 3,644 | 4,219 | 4,123 | 1.20 times in each run |
+| With fat LTO and one codegen unit | 3,798 | 4,546 | 4,266 | 4 to 8% more. Not taken: it and the default build took nine minutes together, against one for `f81403a` |
+| With huge pages for the whole heap | 4,129 | 4,330 | 4,474 | 3 to 13% more, for 60 MiB. Not taken: it doubles an idle node. Turning them on only under load is untried |
+
 ## Smaller things
 
 | Change | Evidence |

@@ -79,6 +79,9 @@ the peak, on a machine that builds kept busy, so only the ratio counts:
 Plain loads overlap only as far as the processor can run ahead of the first. At four times the peak a batch had thousands of votes, and
 what was prefetched had left the cache before it was used, so batches are now readied in chunks of 48.
 
+The index of ids was a general hash table, which waits for memory twice in a search and shows neither address. It was 5.6% of a saturated
+loop, and is now one flat array whose slot is prefetched. That change was not measured apart.
+
 ## Wrong guesses
 
 - That archiving a decision early changed nothing but memory. Dropped ids are known only by their latest submit-by time, and that time
