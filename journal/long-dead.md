@@ -1,6 +1,10 @@
 # Not waiting for a replica that has long been dead
 
-**Decision:** a leader takes a silent voter out of every quorum by a membership change in its own log, and only then excuses it
+**Not shipped.** It is built, in the commit "Excuse a long-dead replica from unanimous elections", and taken out by the next. It has
+[a price](#the-price) that weakens "a minority that is down costs nothing". And one seed of 9,000 (6507, when applied to `39fd447`)
+left damage unrepaired, with no wrong answer; whether that needs this change is not known. With it, real processes served again within 778 ms.
+
+**The design:** a leader takes a silent voter out of every quorum by a membership change in its own log, and only then excuses it
 from unanimous elections. Where two replicas that never restarted vouch for the log, that election needs no sweep.
 
 ## The problem

@@ -1,7 +1,6 @@
 //! Schedules that random search seldom finds, run on the shipped replica.
 
 mod clocks;
-mod excuses;
 mod fleet;
 mod floods;
 mod items;
