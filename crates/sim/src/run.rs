@@ -53,7 +53,7 @@ pub fn simulate(seed: u64) -> Summary {
     }
     run.prove_memory();
     run.prove_feed();
-    run.await_fleet("repair its damage", |fleet| fleet.reports.iter().all(|it| it.damaged == 0));
+    run.await_repairs();
     run.summarize()
 }
 
@@ -282,6 +282,16 @@ impl Run {
             self.send(Request::History { committee, after: None, limit: 1000 });
         }
         self.drain("give back what it acknowledged");
+    }
+
+    /// A flipped bit counts as a lost disk. If most of a shard's were lost, it may be in the last copy.
+    fn await_repairs(&mut self) {
+        let is_lost = |shard| self.load.client.upsets.has_befallen(shard, Upset::Loss);
+        let any_is_lost = (0..self.world.scenario.shards).any(is_lost);
+        let excused = if any_is_lost { self.faults.flipped.clone() } else { Default::default() };
+        self.await_fleet("repair its damage", |fleet| {
+            fleet.reports.iter().all(|it| it.damaged == 0 || excused.contains(&it.node))
+        });
     }
 
     /// The executors catch up, and then new ones read the whole feed.

@@ -96,7 +96,7 @@ pub(crate) struct Faults {
     backups: Vec<BTreeMap<NodeId, Image>>,
     rot: Rot,
     /// Nodes whose damage may show at any later time.
-    flipped: BTreeSet<NodeId>,
+    pub flipped: BTreeSet<NodeId>,
     /// Nodes whose disk was told to fail, so that stopping is right.
     doomed: BTreeSet<NodeId>,
     /// Nodes that run on from a snapshot, and have yet to find out.
