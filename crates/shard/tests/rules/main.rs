@@ -8,4 +8,5 @@ mod public_bugs;
 mod roster;
 mod shard;
 mod shares;
+mod tails;
 mod time_locks;

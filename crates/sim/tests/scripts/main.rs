@@ -11,4 +11,5 @@ mod rollbacks;
 mod salvage;
 mod script;
 mod shard;
+mod terms;
 mod waits;
