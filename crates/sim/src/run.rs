@@ -257,6 +257,9 @@ impl Run {
             }
             self.tick();
             let now = self.world.now();
+            let first_slow_sync =
+                self.world.ids().find_map(|id| self.world.machine(id).first_slow_sync_at);
+            let allowance = allowance.with_first_slow_sync(first_slow_sync);
             let is_late = |it: &&Call| it.began_at.is_some_and(|at| now > allowance.due(at));
             if let Some(call) = self.load.client.unsettled().find(is_late) {
                 panic!("slow {when}, at {now} ms: {allowance:?}, {call:?}");

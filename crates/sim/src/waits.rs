@@ -1,6 +1,7 @@
 //! How long a call may take while at most one node is unwell.
 
 use crate::World;
+use crate::faults::Ailment;
 
 /// A node rests this long between two tries at a shard whose leader it does not know.
 const HANDOVER_MS: u64 = 50;
@@ -26,6 +27,13 @@ impl Allowance {
         let usual_ms = 14 * hop_ms + 5 * scenario.sync_ms + HANDOVER_MS;
         let detour_ms = if has_outsiders { DETOUR_MS + 5 * hop_ms } else { 0 };
         Self { usual_ms: usual_ms + detour_ms, troubled_until: now + failover_ms + 3 * usual_ms }
+    }
+
+    /// A disk that is not written is not known to be slow. From its first slow sync, it has as long as a
+    /// paused node has from its pause.
+    pub fn with_first_slow_sync(self, at: Option<u64>) -> Self {
+        let noticed_by = at.map_or(0, |at| at + Ailment::Pause.failover_ms() + 3 * self.usual_ms);
+        Self { troubled_until: self.troubled_until.max(noticed_by), ..self }
     }
 
     /// When a call that was first sent at `began_at` must have its answer.

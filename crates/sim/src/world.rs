@@ -4,7 +4,7 @@ use crate::keys::{VERIFIER, node_key};
 use crate::process::{Input, Process, Snapshot};
 use crate::scenario::Scenario;
 use bytes::Bytes;
-use quorate_core::{Frame, Metrics, Now, Settings, Stop, Ticket};
+use quorate_core::{Frame, Lane, Metrics, Now, Settings, Stop, Ticket};
 use quorate_protocol::fleet::{Charter, Roster};
 use quorate_protocol::{Answer, Millis, NodeId, Request, Unknown, admit};
 use quorate_store::SimDisk;
@@ -43,6 +43,8 @@ pub struct Machine {
     pub monotonic_error_ms: i64,
     /// Added to every disk job.
     pub slow_disk_ms: u64,
+    /// When it first wrote its log to a slow disk. Until then it cannot know of that.
+    pub first_slow_sync_at: Option<u64>,
     /// Added to every frame from it or to it.
     pub slow_link_ms: u64,
     /// Why it last stopped by itself.
@@ -125,6 +127,7 @@ impl World {
             clock_error_ms: 0,
             monotonic_error_ms: 0,
             slow_disk_ms: 0,
+            first_slow_sync_at: None,
             slow_link_ms: 0,
             stopped: None,
             contacts,
@@ -365,6 +368,12 @@ impl World {
         }
         output.frames.retain(|(to, _)| process.peers.contains(to));
         let jobs = first_job..process.jobs_handed_out;
+        let syncs = process.jobs.range(jobs.clone()).any(|(_, job)| job.lane() == Lane::Log);
+        if machine.slow_disk_ms == 0 {
+            machine.first_slow_sync_at = None;
+        } else if syncs {
+            machine.first_slow_sync_at.get_or_insert(self.now);
+        }
         output.frames.into_iter().for_each(|(to, frame)| self.transmit(id, to, &frame));
         jobs.for_each(|number| self.run_job(id, number));
     }
