@@ -16,6 +16,10 @@ The options were compared on a fluid model, which is now a test in `server/src/p
 Closing the door sooner was the wrong guess for the second time. The queue integrates an error that shows seconds late, so any sharp
 response swings. The rate has to move slowly, and sit just under capacity.
 
+The slow rate has a price. If a node's capacity returns while demand stays high, it holds opens back for 11.4 s in the unit test, where the first
+pacing took 6. Doubling the rate in 5 s in place of 10 brings that to 5.8 s, but raises the mean backlog in the model's four cases from
+2, 12, 12 and 17 ms to 4, 22, 21 and 26. Every vote waits in that backlog, so the 10 s stayed. Once demand falls, the pacing ends in 3 s.
+
 The backlog is the longer of the wait for a signature check and the loop's lateness. A node that is full with no backlog is probably waiting
 out an outage, so that starts the pacing only after five seconds.
 

@@ -144,6 +144,19 @@ mod tests {
     }
 
     #[test]
+    fn pacing_ends_three_seconds_after_demand_has_fallen() {
+        let (pace, now) = (&mut Pace::default(), &mut Instant::now());
+        assert_eq!(offer(pace, now, 20, false), 0);
+        assert!(offer(pace, now, 1, true) < 100);
+        for _ in 0..31 {
+            *now += PERIOD.mul_f32(1.01);
+            pace.advance(*now, Duration::ZERO);
+            assert!((0..10).all(|_| pace.admit(true)));
+        }
+        assert_eq!(offer(pace, now, 1, true), 1000);
+    }
+
+    #[test]
     fn neither_an_outage_nor_a_crowded_machine_is_paced() {
         let (pace, now) = (&mut Pace::default(), &mut Instant::now());
         assert_eq!(offer_with(pace, now, 100, true, 2 * SHORT_BACKLOG), 1000);

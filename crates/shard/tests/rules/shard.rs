@@ -71,7 +71,8 @@ impl ArchiveReader for Disk {
     }
 
     fn runs_after(&self, _: LogIndex, _: &mut VisitRun<'_>) -> Result<(), Failure> {
-        unimplemented!("the feed is tested on a real store")
+        // The feed is tested on a real store.
+        Err(Unknown::Busy.into())
     }
 
     fn links(
