@@ -64,3 +64,31 @@ fn a_recovery_drops_a_decision_whose_epoch_nobody_has_heard_of() {
     assert_eq!(shard.submit_open(&open), Err(Refusal::Interrupted));
     assert_eq!(shard.outcome(&heard), Outcome::Open);
 }
+
+/// Or the witnesses' head would vouch for a log whose tail the later term had overwritten.
+#[test]
+fn two_terms_that_activate_the_same_link_have_different_ledgers() {
+    let heads = [2, 3].map(|term| {
+        let mut shard = Shard::new("abc", 2);
+        let rotation = shard.propose('b', config("bc", 2)).unwrap();
+        shard.approve(&rotation, "b");
+        let entry = shard.draft([&rotation.vote('c', Approve)].into_iter()).encode();
+        shard.state.apply(EntryId { term, index: 100 }, &entry, None).unwrap();
+        assert_eq!(shard.state.live_epoch(shard.name).unwrap().number(), 2);
+        shard.state.ledger().head()
+    });
+    assert_ne!(heads[0], heads[1]);
+}
+
+#[test]
+fn a_restore_interrupts_what_was_open_and_keeps_what_had_ended() {
+    let mut shard = Shard::new("abc", 2);
+    let [approved, open] = [(); 2].map(|()| shard.open('a').unwrap());
+    shard.approve(&approved, "ab");
+    let rotation = shard.propose('b', config("bc", 2)).unwrap();
+    shard.command(Command::Restored { until_ms: shard.now });
+    assert_eq!(
+        [approved, open, rotation].map(|item| shard.outcome(&item)),
+        [Outcome::Approved, Outcome::Interrupted, Outcome::Interrupted]
+    );
+}
