@@ -100,3 +100,7 @@ of a leader's monotonic clock replaces them too.
 
 One vote in several thousand runs waited 700 ms with no fault near. Our first guess was a gate that waited for a slow witness. The simulated
 network had let two round trips overtake its frame, which a node then drops as a restored machine's. Frames now keep their order while waits are judged.
+
+Two seeds in 100,000 failed on the checker. It forgot that a vote which is told of an expiry may also lie in a cut-off leader's log, which a rollback of
+the fleet brings back (76819). And it took every `interrupted` for a new generation, though a shard that has lost its history cannot tell whether a late id
+of the present one ran (68857).

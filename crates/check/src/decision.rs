@@ -171,6 +171,10 @@ impl Decision {
         match (refusal, &self.captured) {
             (Refusal::DecisionEnded(tally), _) => {
                 require!(tally.outcome != Outcome::Open, Protocol, "it has not ended");
+                // The refused vote may be a stray too: a node forwards it again to a new leader.
+                if tally.outcome == Outcome::Expired && self.item.outcome.is_none() {
+                    self.expired_with_stray_votes = self.may_be_decided().contains(&true);
+                }
                 self.item.ballots.bar(vote.cast)?;
                 self.show(tally, moment, None)
             }
@@ -275,7 +279,7 @@ impl Decision {
                 require!(!is_new, F, "it was interrupted, and has been judged since");
             }
             Outcome::Expired if is_first => {
-                self.expired_with_stray_votes = self.may_be_decided().contains(&true);
+                self.expired_with_stray_votes |= self.may_be_decided().contains(&true);
             }
             Outcome::Interrupted if is_news => {
                 self.item.check_interruption(false, moment)?;

@@ -1,7 +1,7 @@
 //! What answers have said of a shard's generation. Two that disagree need an upset between them.
 
 use crate::moment::Moment;
-use crate::record::{Generation, Micros};
+use crate::record::{Generation, Micros, Upset};
 use crate::violation::{Checked, require};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -27,6 +27,12 @@ impl Claim {
 }
 
 impl Generations {
+    /// Whether most of the shard's disks may have been lost while `generation` ran.
+    pub fn may_have_met_a_loss(&self, generation: Generation, moment: &Moment) -> bool {
+        let denials = self.0.iter().filter(|(claim, _)| claim.contradicts(Claim::Is(generation)));
+        moment.upset_since(Upset::Loss, denials.map(|&(_, then)| then).max().unwrap_or(0))
+    }
+
     /// `claim` held at some time from `since` until now.
     pub fn show(&mut self, claim: Claim, since: Micros, moment: &Moment) -> Checked {
         for &(other, then) in self.0.iter().filter(|(other, _)| claim.contradicts(*other)) {

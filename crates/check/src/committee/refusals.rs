@@ -48,6 +48,13 @@ impl Committee {
     ) -> Checked {
         let terms = self.item(item).expect("the item was judged first").terms;
         match (ask, refusal) {
+            // Once an id is too late, only the history says whether it ran, and a loss may have taken that.
+            (_, Refusal::Interrupted)
+                if moment.may_have_reached(terms.submit_by, moment.sent)
+                    && self.generations.may_have_met_a_loss(terms.generation, moment) =>
+            {
+                Ok(())
+            }
             (_, Refusal::Interrupted) => {
                 self.generations.show(Claim::IsNot(terms.generation), moment.sent, moment)
             }

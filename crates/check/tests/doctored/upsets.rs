@@ -61,6 +61,35 @@ fn a_request_needs_signing_anew_only_if_the_generation_has_changed() {
 }
 
 #[test]
+fn only_a_late_id_of_a_generation_that_met_a_loss_is_interrupted_within_it() {
+    let open = |story: &mut Story, seconds| {
+        story.ask("", Ask::Committee, at_generation(0)).wait(seconds);
+        story.open("", 11, terms(1), GONE).clone()
+    };
+    open(pending().upset(Loss), 999).passes();
+    open(pending().upset(Loss), 0).breaks_as(Durability, "ran throughout");
+    open(pending().upset(Restart), 999).breaks_as(Durability, "ran throughout");
+    open(pending().upset(Loss).ask("", Ask::Committee, at_generation(9)).upset(Restart), 999)
+        .breaks_as(Durability, "ran throughout");
+    let mut held = pending().upset(Loss).read(ITEM, shown(Open, &[1])).clone();
+    held.wait(999).read(ITEM, GONE).breaks_as(Durability, "gone");
+}
+
+#[test]
+fn only_a_loss_of_the_fleet_brings_back_a_deciding_vote_that_was_told_of_the_expiry() {
+    let restored = |voter, kind| {
+        let ended = Refused(Refusal::DecisionEnded(tally(&one(), Expired, 1)));
+        let mut story = pending();
+        story.add(Fact::Voting { item: ITEM, vote: approve(voter) }).wait(999);
+        story.ask("", Ask::Vote(ITEM, approve(voter)), ended).upset(kind);
+        story.vote("", ITEM, approve(2), voted(&one(), Approved, 2)).clone()
+    };
+    restored(2, FleetLoss).passes();
+    restored(2, Loss).breaks_as(F, "Expired");
+    restored(9, FleetLoss).breaks_as(F, "Expired");
+}
+
+#[test]
 fn a_restart_loses_nothing() {
     pending().upset(Restart).vote("", ITEM, approve(2), voted(&one(), Approved, 2)).passes();
     pending().upset(Restart).read(ITEM, GONE).breaks_as(Durability, "gone");
