@@ -18,6 +18,9 @@ pub(crate) struct Item {
     /// When it was refused for good or first shown, another send of it had no answer. That one may
     /// be in the log of a cut-off leader, which a rollback of the fleet can bring back.
     had_stray_send: bool,
+    /// A node forwards a send again when the leader changes, so the very send that was refused as
+    /// too late may have left a stray copy with the old leader.
+    was_too_late: bool,
     /// When an answer first showed that it exists.
     pub accepted_at: Option<Micros>,
     /// The one way in which it ended. An interruption only says that this is not known.
@@ -50,6 +53,7 @@ impl Item {
             sends: Sends::default(),
             barred: false,
             had_stray_send: false,
+            was_too_late: false,
             accepted_at: None,
             outcome: None,
             may_have_lost_a_withdrawal: false,
@@ -109,6 +113,12 @@ impl Item {
     pub fn note_fleet_loss(&mut self) {
         let is_decided = matches!(self.outcome, Some(Outcome::Approved | Outcome::Rejected));
         self.may_have_lost_a_withdrawal |= !is_decided && self.may_be_withdrawn();
+        self.note_stray_copy();
+    }
+
+    /// The disks that the fleet now has may be older than a refusal as too late.
+    pub fn note_stray_copy(&mut self) {
+        self.had_stray_send |= self.was_too_late;
     }
 
     /// An answer says where it stood at some time after `moment.sent`.
@@ -231,6 +241,7 @@ impl Item {
                 let is_late = moment.may_have_reached(self.terms.submit_by, moment.sent);
                 self.refuse(true, moment.sent)?;
                 require!(is_late, Justification, "it is not too late");
+                self.was_too_late = true;
                 Ok(())
             }
             (

@@ -48,6 +48,7 @@ impl Committee {
     pub fn shake(&mut self, moment: &Moment) {
         if moment.upset_since(Upset::FleetLoss, moment.sent) {
             self.decisions.values_mut().for_each(|decision| decision.item.note_fleet_loss());
+            self.proposals.values_mut().for_each(|proposal| proposal.item.note_stray_copy());
         }
         self.decisions.values_mut().for_each(|decision| decision.shake(moment));
         self.proposals.values_mut().for_each(|proposal| proposal.shake(moment));

@@ -1,7 +1,7 @@
 //! Promise F: what a restart or a loss of most of a shard excuses, and what it does not.
 
 use crate::story::*;
-use quorate_check::Promise::{Durability, F, Finality, Justification, P1, P4};
+use quorate_check::Promise::{Durability, F, Finality, Justification, P1, P4, R};
 use quorate_check::record::{Answer::Refused, Outcome::*, Upset::*, *};
 
 const ITEM: ItemId = 10;
@@ -252,6 +252,24 @@ fn a_loss_of_the_fleet_may_cut_chains_and_undo_a_withdrawal_but_no_other_end() {
     cut_short().upset(Loss).vote("", ITEM, approve(2), voted(&one(), Approved, 2)).breaks(F);
     approved().upset(FleetLoss).wait(999).read(ITEM, shown(Expired, &[1])).breaks(F);
     approved().upset(FleetLoss).read(ITEM, Refused(Refusal::NoSuchItem)).breaks(Durability);
+}
+
+#[test]
+fn only_a_later_loss_of_the_fleet_brings_back_an_open_that_was_too_late() {
+    let refuse = |story: &mut Story| {
+        story.wait(999).open("", ITEM, terms(1), Refused(Refusal::TooLate)).clone()
+    };
+    let restored = |kind| {
+        let mut story = refuse(&mut Story::founded(&one()));
+        story.upset(kind).read(ITEM, shown(Interrupted, &[])).clone()
+    };
+    restored(FleetLoss).passes();
+    restored(Loss).breaks(R);
+    restored(Restart).breaks(R);
+
+    let mut since = Story::founded(&one());
+    since.upset(FleetLoss).steps.retain(|(name, _)| *name != "over");
+    refuse(&mut since).read(ITEM, shown(Interrupted, &[])).breaks(R);
 }
 
 #[test]
