@@ -98,6 +98,9 @@ The run's last step asked a shard of three to open a time lock with one node dea
 that clock is now corrected first. The checker also took a shard to stay on its first nodes unless replicas were replaced quickly, but a leap
 of a leader's monotonic clock replaces them too.
 
+Two seeds in 100,000 saw a restored fleet bring back an open that had been refused as `too_late`. The promises except that, but the checker asked
+for a second send by the client. One is enough, since a node forwards it again when the leader changes.
+
 One vote in several thousand runs waited 700 ms with no fault near. Our first guess was a gate that waited for a slow witness. The simulated
 network had let two round trips overtake its frame, which a node then drops as a restored machine's. Frames now keep their order while waits are judged.
 
