@@ -61,6 +61,7 @@ Each has a script that fails without its fix, but for the one marked *.
 | 1 in 5,000 | A shard never served again | Its leader's last entry was damaged and on no other node. Only a start gave such an entry up |
 | 1 in 12,000 | The same * | A leader waited for history, from followers that waited for it to overwrite their tails |
 | 1 in 12,000 | A node was never ready again | It voted by a move that the shard had lost, and nobody would ever tell it |
+| 1 in 100,000 | A deadline too far ahead was accepted | Both of a leader's clocks leapt, so both followers seemed silent. Once it heard one, its own clock was the later of two. A node's own pause or leap no longer counts as a peer's silence |
 
 One more is left to the operator. A shard goes joint, loses most of its new voters before that is witnessed, and its old voters are
 removed from the roster. No survey hears from those, so nobody can know that they will not elect a leader, and a rebuild beside a living
@@ -107,3 +108,5 @@ network had let two round trips overtake its frame, which a node then drops as a
 Two seeds in 100,000 failed on the checker. It forgot that a vote which is told of an expiry may also lie in a cut-off leader's log, which a rollback of
 the fleet brings back (76819). And it took every `interrupted` for a new generation, though a shard that has lost its history cannot tell whether a late id
 of the present one ran (68857).
+A delayed copy of a refused vote counted after the whole fleet had been wiped and founded again. The simulated client had carried the old
+history's refusal into the new one, which is a first start. Such a copy now stands as a send of its own there.

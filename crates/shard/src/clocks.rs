@@ -19,6 +19,13 @@ fn recent_clock_of(cx: &Context<'_>, node: NodeId) -> Option<Millis> {
     clock_of(cx, node).filter(|_| is_running)
 }
 
+/// A pause or a leap makes every peer seem silent. To leave out those that are not yet heard again
+/// would let this node's own clock, which may have leapt too, outweigh the first that is.
+fn running_clock_of(cx: &Context<'_>, node: NodeId) -> Option<Millis> {
+    let is_silent = cx.peers.silence_ms(cx.clock(), node).is_none_or(|span| span > RECENT_MS);
+    clock_of(cx, node).filter(|_| node == cx.id() || !is_silent)
+}
+
 impl Replicated {
     /// The time that a quorum's clocks have reached.
     pub(crate) fn time_reached(&self, cx: &Context<'_>) -> Millis {
@@ -35,7 +42,7 @@ impl Replicated {
             return Clocks::at(reached_ms);
         }
         let voters = membership.voters.union(&membership.outgoing);
-        let mut running = Vec::from_iter(voters.filter_map(|node| recent_clock_of(cx, *node)));
+        let mut running = Vec::from_iter(voters.filter_map(|node| running_clock_of(cx, *node)));
         running.sort_unstable();
         Clocks { reached_ms, likely_ms: running.get(running.len() / 2).copied().unwrap_or(0) }
     }

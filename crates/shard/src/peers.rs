@@ -57,14 +57,16 @@ pub struct Peers {
 struct Heard {
     liveness: Liveness,
     vitals: Vitals,
+    /// How much of the time since its last frame this node was paused, or its clock leapt over.
+    missed_ms: u64,
 }
 
 impl Peers {
     /// Notes a frame from `node`.
     pub fn hear(&mut self, now: u64, node: NodeId, vitals: Vitals, postmark: Postmark) {
-        let heard =
-            self.heard.entry(node).or_insert(Heard { liveness: Liveness::default(), vitals });
-        heard.vitals = vitals;
+        let first = Heard { liveness: Liveness::default(), vitals, missed_ms: 0 };
+        let heard = self.heard.entry(node).or_insert(first);
+        (heard.vitals, heard.missed_ms) = (vitals, 0);
         heard.liveness.hear(now, postmark);
         self.watch_at =
             self.watch_at.min(heard.liveness.due(now, self.own_stall).unwrap_or(u64::MAX));
@@ -82,7 +84,8 @@ impl Peers {
         self.own_stall.note(now, late_ms);
         self.watch_at = (now + 1).next_multiple_of(WATCH_EVERY_MS);
         let mut alarms = Vec::new();
-        for (&node, Heard { liveness, .. }) in &mut self.heard {
+        for (&node, Heard { liveness, missed_ms, .. }) in &mut self.heard {
+            *missed_ms += late_ms.min(now - liveness.heard_at);
             alarms.extend(liveness.check(now, late_ms, self.own_stall).map(|it| (node, it)));
             self.watch_at =
                 self.watch_at.min(liveness.due(now, self.own_stall).unwrap_or(u64::MAX));
@@ -121,7 +124,7 @@ impl Peers {
 
     /// Whether it says that it is slow, or is so far away that it may not know yet.
     pub(crate) fn is_slow(&self, now: u64, node: NodeId) -> bool {
-        self.heard.get(&node).is_some_and(|Heard { liveness, vitals }| {
+        self.heard.get(&node).is_some_and(|Heard { liveness, vitals, .. }| {
             let usual = self.usual_round_trip(now).max(self.usual_delay(now));
             let trips = liveness.round_trip().zip(usual);
             vitals.slow || trips.is_some_and(|(own, usual)| Self::is_far_above(own, usual))
@@ -155,6 +158,12 @@ impl Peers {
         self.heard_at(node).is_some_and(|at| now <= at + span_ms)
     }
 
+    /// For how long this node has listened without hearing it. Its own pauses do not count.
+    pub(crate) fn silence_ms(&self, now: u64, node: NodeId) -> Option<u64> {
+        let Heard { liveness, missed_ms, .. } = self.heard.get(&node)?;
+        Some(now.min(self.watch_at).saturating_sub(liveness.heard_at + missed_ms))
+    }
+
     /// Whether it said that its disk is nearly full.
     pub fn disk_is_low(&self, node: NodeId) -> bool {
         self.heard.get(&node).is_some_and(|heard| heard.vitals.disk_low)
@@ -185,7 +194,7 @@ impl Peers {
     /// Only a fresh reading is carried forward. Otherwise a jump of this node's monotonic clock
     /// would move every peer's clock with it.
     pub fn clock_of(&self, now: Now, node: NodeId) -> Option<Millis> {
-        let Heard { liveness, vitals } = self.heard.get(&node)?;
+        let Heard { liveness, vitals, .. } = self.heard.get(&node)?;
         let since = Some(now.monotonic_ms - liveness.heard_at).filter(|since| *since <= FRESH_MS);
         Some(vitals.wall_ms.saturating_add(since.unwrap_or(0)))
     }

@@ -100,6 +100,17 @@ impl Client {
         for flight in self.in_flight.values_mut() {
             flight.sent = self.referee.sending(world.time_of_day(), &flight.call.request);
         }
+        // A refusal in the old history does not bind the new one, which a delayed copy may reach.
+        let awaited = self.in_flight.values().filter(|it| !it.is_abandoned).map(|it| &it.call);
+        let going_on = Vec::from_iter(self.due.values().chain(awaited));
+        for Flight { call, .. } in self.in_flight.values() {
+            let is_same = |it: &&Call| it.began_at == call.began_at && it.request == call.request;
+            if let Some(signature) = signature(&call.request)
+                && !going_on.iter().any(is_same)
+            {
+                *self.unrefused.entry(signature.0).or_default() += 1;
+            }
+        }
     }
 
     pub fn trust_every_machine(&mut self, world: &World) {

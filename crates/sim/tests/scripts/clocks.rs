@@ -91,6 +91,17 @@ fn a_leader_that_wakes_with_a_fast_clock_admits_no_deadline_past_the_longest_lif
 }
 
 #[test]
+fn a_leap_does_not_let_a_leaders_clock_outweigh_the_first_follower_that_it_hears() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let shard = script.replicas(0);
+    let item = script.sign_open(shard[0], 100 * DAY_MS);
+    script.world.machine(shard[2]).slow_link_ms = 150;
+    let machine = script.world.machine(shard[0]);
+    (machine.clock_error_ms, machine.monotonic_error_ms) = (YEAR_MS, 1200);
+    assert!(matches!(script.send(shard[1], item.request), Err(Refusal::TooFarAhead { .. })));
+}
+
+#[test]
 fn time_is_not_set_back_to_a_clock_that_is_still_fast() {
     let mut script = Script::new(Scenario::calm(3, 3, 1));
     let shard = script.replicas(0);
