@@ -62,6 +62,7 @@ Each has a script that fails without its fix, but for the one marked *.
 | 1 in 12,000 | The same * | A leader waited for history, from followers that waited for it to overwrite their tails |
 | 1 in 12,000 | A node was never ready again | It voted by a move that the shard had lost, and nobody would ever tell it |
 | 1 in 100,000 | A deadline too far ahead was accepted | Both of a leader's clocks leapt, so both followers seemed silent. Once it heard one, its own clock was the later of two. A node's own pause or leap no longer counts as a peer's silence |
+| 1 in 50,000 | A certificate stayed `busy`, or damage was never repaired | Every peer had trimmed the damaged entry. Its replica had learnt of the retention late, and so had kept no checkpoint to trim to. It now drops its history up to the next one that it has, and copies theirs |
 
 One more is left to the operator. A shard goes joint, loses most of its new voters before that is witnessed, and its old voters are
 removed from the roster. No survey hears from those, so nobody can know that they will not elect a leader, and a rebuild beside a living

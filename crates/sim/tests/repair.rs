@@ -494,3 +494,38 @@ fn a_leader_gives_up_a_damaged_entry_that_it_alone_has_logged() {
     assert_eq!((aged.damaged(), aged.copies_aside()), ([0; 5], vec![leader]));
     aged.assert_all_reads();
 }
+
+/// The leader stands for a replica that kept no checkpoint to trim to before the retention was lifted.
+#[test]
+fn a_damaged_entry_that_the_others_have_trimmed_is_given_up() {
+    let mut aged = Aged::new(1);
+    let (open, vote) = aged.script.decision(0);
+    let (Request::Open(signed), Request::Vote(cast)) = (&open, &vote) else { panic!() };
+    let (old, signature) = (signed.body.id(), cast.signature);
+    [open, vote].into_iter().for_each(|request| drop(aged.script.insist(0, request).unwrap()));
+    aged.script.world.sleep(200_000);
+    let leader = aged.script.replicas(0)[0];
+    for node in aged.script.others(&[leader]) {
+        aged.script.cut_power(&[node]);
+        let mut store =
+            Store::open(Arc::new(aged.disk(node)), "log", Options::default()).unwrap().0;
+        store.trim(0, u64::MAX).unwrap();
+        store.flush().unwrap();
+        aged.script.start(&[node]);
+        aged.script.world.sleep(3000);
+    }
+    aged.approved.clear();
+    (0..60).for_each(|_| aged.decide());
+    aged.script.world.sleep(200_000);
+    aged.spoil(leader, "log", &signature.0);
+    aged.wait_for_the_scrubber();
+
+    assert_eq!((aged.damaged(), aged.copies_aside()), ([0; 5], vec![leader]));
+    assert!(aged.script.world.metrics(leader).unwrap().ready);
+    assert_eq!(aged.script.replicas(0)[0], leader);
+    assert!(aged.script.insist(leader, aged.certificate(old)).is_err());
+    aged.assert_all_reads();
+    aged.assert_disks_are_sound();
+    aged.restart_all();
+    aged.assert_all_reads();
+}

@@ -20,6 +20,7 @@ struct Round {
     to_ask: Vec<NodeId>,
     unheard: BTreeSet<NodeId>,
     is_denied: bool,
+    is_trimmed: bool,
 }
 
 /// What a round that brought nothing has shown.
@@ -29,6 +30,8 @@ pub(super) enum Verdict {
     Unsettled,
     /// Every holder lacks it, or one whose copy is current says that there is no such thing.
     Gone,
+    /// It is gone, and a holder has dropped it as past the retention.
+    Trimmed,
 }
 
 impl Errand {
@@ -51,7 +54,7 @@ impl Errand {
     /// The holders are asked from the last to the first.
     pub fn start_round(&mut self, holders: Vec<NodeId>) {
         let unheard = holders.iter().copied().collect();
-        self.round = Some(Round { to_ask: holders, unheard, is_denied: false });
+        self.round = Some(Round { to_ask: holders, unheard, is_denied: false, is_trimmed: false });
     }
 
     pub fn next_holder(&mut self, now: u64) -> Option<NodeId> {
@@ -60,9 +63,10 @@ impl Errand {
         self.asked
     }
 
-    pub fn note_lack(&mut self, from: NodeId, denies: bool) {
+    pub fn note_lack(&mut self, from: NodeId, denies: bool, has_trimmed: bool) {
         if let Some(round) = &mut self.round {
             round.is_denied |= round.unheard.remove(&from) && denies;
+            round.is_trimmed |= has_trimmed;
         }
         if self.asked.take_if(|asked| *asked == from).is_some() {
             self.due = 0;
@@ -74,10 +78,10 @@ impl Errand {
         let (round, age) = (self.round.take()?, now - self.since);
         self.due = now + (age / 4).clamp(1, LONGEST_REST_MS);
         let is_gone = round.is_denied || round.unheard.is_empty();
-        (age >= GIVE_UP_AFTER_MS).then_some(if is_gone {
-            Verdict::Gone
-        } else {
-            Verdict::Unsettled
+        (age >= GIVE_UP_AFTER_MS).then_some(match (is_gone, round.is_trimmed) {
+            (false, _) => Verdict::Unsettled,
+            (true, false) => Verdict::Gone,
+            (true, true) => Verdict::Trimmed,
         })
     }
 }

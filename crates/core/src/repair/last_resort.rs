@@ -1,8 +1,8 @@
 //! What a node does when no peer supplies what it wants.
 //!
 //! A checkpoint or an archived record is computed again from the log. An entry is simply asked for
-//! again and again, unless a replica cannot start or lead without it. Only then is anything given up, only
-//! on the other holders' word, and only after the store has been set aside.
+//! again and again, unless a replica cannot start or lead without it, or a peer has trimmed it. Only then is
+//! anything given up, only on the other holders' word, and only after the store has been set aside.
 
 use super::errand::Verdict;
 use super::{Place, Repairs};
@@ -23,7 +23,7 @@ impl Repairs {
         verdict: Verdict,
     ) -> Result<(), Stop> {
         tracing::debug!(?place, ?want, "no node has supplied this");
-        let is_gone = verdict == Verdict::Gone;
+        let is_gone = verdict != Verdict::Unsettled;
         let group = match place {
             Place::Log(group) => group,
             Place::Ledger(shard) if is_gone => {
@@ -31,6 +31,17 @@ impl Repairs {
             }
             Place::Ledger(_) => return Ok(()),
         };
+        // Replicas keep different checkpoints, so this one may never be able to trim as far as that peer.
+        if verdict == Verdict::Trimmed
+            && shards.get(&group.shard).is_some_and(|it| it.group() == group && it.raft().is_sure())
+            && host.disk.store.recopy_history(group.id(), want.entries().start)?
+        {
+            tracing::warn!(
+                shard = group.shard,
+                "peers have trimmed a damaged entry; copying the history that they keep"
+            );
+            return Ok(());
+        }
         let base = host.disk.store.base(group.id()).map(|base| base.index);
         let is_base = matches!(want, Want::Checkpoint { index, .. } if Some(index) == base);
         let start = match &want {

@@ -20,6 +20,8 @@ pub(crate) struct Reply {
     pub want: Want,
     /// Whether the lender holds all that counts: it leads the shard, or is a sure witness of it.
     pub is_current: bool,
+    /// Whether the lender is a sure replica whose history is sound and whole, and begins after the want.
+    pub has_trimmed: bool,
 }
 
 impl Repairs {
@@ -63,7 +65,11 @@ impl Repairs {
             let following = local.map(|it| it.raft()).filter(|raft| raft.leader() == Some(to));
             let reach = following.map_or(store.last_index(id), |raft| raft.commit_index());
             let may_have_it = is_history && want.needs_same_log_through() <= Some(reach);
-            let reply = Reply { place, want, is_current };
+            let has_trimmed = local.is_some_and(|it| it.raft().is_sure())
+                && (1..store.first_index(id)).contains(&want.entries().start)
+                && store.is_whole(id)
+                && store.health().damaged == 0;
+            let reply = Reply { place, want, is_current, has_trimmed };
             match loan {
                 Some(loan) if is_history => self.long_loans.push_back((to, reply, loan)),
                 None if may_have_it => send(host, to, reply, Supply::Later),

@@ -95,7 +95,7 @@ impl Repairs {
                 Reply { place: Place::Log(group), want: want @ Want::History(_), .. },
                 supply,
             ) => self.backfills.handle_supply(host, from, group, want, supply),
-            RepairMessage::Lend(Reply { place, want, is_current }, supply) => {
+            RepairMessage::Lend(Reply { place, want, is_current, has_trimmed }, supply) => {
                 let key = (place, want);
                 let Some(errand) = self.errands.get_mut(&key) else { return };
                 let denies = is_current && matches!(supply, Supply::Absent);
@@ -107,7 +107,7 @@ impl Repairs {
                     self.errands.remove(&key);
                     self.lender = Some(from);
                 } else {
-                    errand.note_lack(from, denies);
+                    errand.note_lack(from, denies, has_trimmed);
                 }
             }
         }

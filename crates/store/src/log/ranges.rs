@@ -11,16 +11,18 @@ impl Log {
         if let Some(copied) = group.copied_into(segment) {
             return copied;
         }
+        // Its own segments may still hold entries that it has trimmed and then copied again.
+        let first = group.first_index().max(group.copied.last().map_or(0, |it| it.indexes.end));
         let mut end = group.last_index + 1;
         for (newer, extent) in self.unsealed_extents(id) {
             if newer == segment {
-                return extent.first_index.max(group.first_index())..end;
+                return extent.first_index.max(first)..end;
             }
             end = end.min(extent.first_index);
         }
         let Some(at) = group.span_with(segment) else { return 0..0 };
         let end = group.spans.get(at + 1).map_or(end, |next| end.min(next.first_index));
-        group.spans[at].first_index.max(group.first_index())..end
+        group.spans[at].first_index.max(first)..end
     }
 
     /// False if the entry is known to have been trimmed or replaced.

@@ -7,7 +7,7 @@
 use super::{Background, Store};
 use crate::archive::Volume;
 use crate::backfill::FIRST_COPIED_SEGMENT;
-use crate::catalog::{Change, CheckpointFile};
+use crate::catalog::{Change, CheckpointFile, Group};
 use crate::files::Name;
 use crate::job::Work;
 use crate::{Error, GroupId, Key, Run, unless_damaged};
@@ -121,8 +121,7 @@ impl Store {
     /// run that stays still has its entries. While one of the group's checkpoints is being written,
     /// this does nothing.
     pub fn trim(&mut self, id: GroupId, before_time_ms: u64) -> Result<(), Error> {
-        let busy = matches!(&self.background, Some(Background::Checkpointing(p)) if p.group == id);
-        let Some(group) = self.group(id).filter(|_| !busy) else { return Ok(()) };
+        let Some(group) = self.group_to_trim(id) else { return Ok(()) };
         let mut kept = group.base.iter().chain(&group.checkpoints);
         let Some(cut) = kept.rfind(|file| file.time_ms < before_time_ms) else { return Ok(()) };
         let unneeded = |index| index < cut.oldest_needed_index && index <= cut.index;
@@ -143,6 +142,27 @@ impl Store {
         }
         self.compactions.note_trim(id, &self.log.catalog.groups[&id], before_time_ms);
         Ok(())
+    }
+
+    /// Stages the removal of the history up to the first kept checkpoint that stands for the entry
+    /// `index`. The group is not [whole](Store::is_whole) until it has copied what a peer keeps of that.
+    ///
+    /// The store is [set aside](Store::set_aside) first. Returns false if it can do none of this now.
+    pub fn recopy_history(&mut self, id: GroupId, index: u64) -> Result<bool, Error> {
+        let group = self.group_to_trim(id).filter(|_| self.is_whole(id));
+        let base = group.and_then(|it| it.checkpoints.iter().find(|file| file.index >= index));
+        let Some(base) = base.map(|file| file.index) else { return Ok(false) };
+        self.set_aside(id)?;
+        // The next trim frees the segments.
+        self.stage(id, Change::Trim { runs_through: base, base: Some((base, 0)) });
+        self.stage(id, Change::AwaitHistory);
+        Ok(true)
+    }
+
+    /// A checkpoint that is being written has counted the ones before it.
+    fn group_to_trim(&self, id: GroupId) -> Option<&Group> {
+        let busy = matches!(&self.background, Some(Background::Checkpointing(p)) if p.group == id);
+        self.group(id).filter(|_| !busy)
     }
 
     /// Changes [`Options::retention_ms`](super::Options::retention_ms).
