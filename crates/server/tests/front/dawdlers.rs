@@ -126,8 +126,13 @@ async fn a_call_is_never_queued_behind_the_waits_on_its_connection() {
     for (waits, answer) in [(300, Ok(())), (4096, Err(Code::Unavailable))] {
         let before = node.mock.seen().iter().filter(|request| **request == wait()).count();
         let seen = node.mock.seen().len();
-        (before..waits).for_each(|_| drop(call(wait())));
-        node.mock.until_seen(seen + waits - before).await;
+        // One at a time: a burst is a backlog on a slow machine, and the node sheds part of that.
+        for nth in 1..=waits - before {
+            tokio::select! {
+                ended = call(wait()) => panic!("wait {} ended: {ended:?}", before + nth),
+                () = node.mock.until_seen(seen + nth) => {}
+            }
+        }
         assert_eq!(call(read()).await.unwrap(), answer);
     }
 }
