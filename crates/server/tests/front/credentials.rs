@@ -8,6 +8,7 @@ use quorate_protocol::*;
 use quorate_server::{Security, ServerLimits, SetupError};
 use serde_json::{Value, json};
 use std::iter::repeat_n;
+use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tonic::Code;
@@ -298,7 +299,8 @@ async fn a_reload_ends_the_streams_of_a_changed_credential_and_no_others() {
     node.credentials
         .replace(&security(json!({"greedy": {"read": ["x"]}, "modest": overlapping})))
         .unwrap();
-    assert!(greedy.responses.message().await.is_err());
+    let ending = tokio::time::timeout(Duration::from_secs(60), greedy.responses.message());
+    assert!(ending.await.expect("the stream goes on").is_err());
     modest.send(0, [encoded(&read())]);
     assert_eq!(modest.codes(1).await, [(0, "done")].into());
     assert_eq!(codes(&node, "greedy", &[read()]).await, ["forbidden"]);
