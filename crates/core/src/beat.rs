@@ -24,9 +24,6 @@ const FAR: u64 = 300;
 /// How often the period is chosen.
 const REVIEW_EVERY: u64 = 500_000;
 
-/// With fewer between two reviews, no request queues for the CPU, which leaves time for a longer batch.
-const LIGHT_ARRIVALS: u64 = 8000;
-
 /// What every frame tells of its sender's beat.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct Pulse {
@@ -60,8 +57,6 @@ pub(crate) struct Beat {
     sees_far: bool,
     /// Since the last review.
     was_told_far: bool,
-    is_in_haste: bool,
-    arrivals_since_review: u64,
     review_at: u64,
 }
 
@@ -83,8 +78,6 @@ impl Beat {
             journeys: BTreeMap::new(),
             sees_far: false,
             was_told_far: false,
-            is_in_haste: false,
-            arrivals_since_review: 0,
             review_at: 0,
         }
     }
@@ -114,10 +107,6 @@ impl Beat {
         }
     }
 
-    pub fn is_in_haste(&self) -> bool {
-        self.is_in_haste
-    }
-
     pub fn hear(&mut self, now: u64, from: NodeId, pulse: Pulse, brings_entries: bool) {
         self.shift = self.shift.max(pulse.clock.saturating_sub(now));
         if brings_entries {
@@ -139,7 +128,6 @@ impl Beat {
     /// Counts a request for a shard that is led here.
     pub fn count_arrival(&mut self) {
         self.arrivals = self.arrivals.saturating_add(1);
-        self.arrivals_since_review += 1;
     }
 
     /// A batch was synced or answered. It was crowded if it did not come alone, which is never so
@@ -207,13 +195,7 @@ impl Beat {
         let far = journeys.values().filter(|least| **least >= FAR).count();
         self.sees_far = far > 0 && 2 * far >= journeys.len();
         let is_far = std::mem::take(&mut self.was_told_far) || self.sees_far;
-        let is_light = std::mem::take(&mut self.arrivals_since_review) < LIGHT_ARRIVALS;
-        self.period = match (is_far, is_light) {
-            (false, _) => self.near_period,
-            (true, true) => self.near_period.min(2 * self.far_period),
-            (true, false) => self.far_period,
-        };
-        self.is_in_haste = !is_light && self.period < self.near_period;
+        self.period = if is_far { self.far_period } else { self.near_period };
         while 2 * self.period < self.sync_time && (1..=LONGEST_PERIOD / 2).contains(&self.period) {
             self.period *= 2;
         }
@@ -258,8 +240,8 @@ mod tests {
             behind.hear(now + 10_000, 0, ahead.pulse(now + 9_600), true);
             ahead.hear(now + 10_000, 1, behind.pulse(now + 9_600), true);
         }
-        assert_eq!((ahead.period(), behind.period()), (Some(1000), Some(1000)));
-        assert_eq!(behind.next_seal().unwrap() % 1000, ahead.next_seal().unwrap() % 1000 + 400);
+        assert_eq!((ahead.period(), behind.period()), (Some(2000), Some(2000)));
+        assert_eq!(behind.next_seal().unwrap() % 2000, ahead.next_seal().unwrap() % 2000 + 400);
     }
 
     #[test]

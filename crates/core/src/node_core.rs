@@ -549,11 +549,6 @@ impl Core {
         self.beat.next_seal()
     }
 
-    /// Whether it spends CPU to make up for the time that the network takes.
-    pub fn is_in_haste(&self) -> bool {
-        self.beat.is_in_haste()
-    }
-
     /// The time between batches, while it beats.
     pub fn period_us(&self) -> Option<u64> {
         self.beat.period()

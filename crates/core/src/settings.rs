@@ -46,7 +46,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             pace_ms: 4,
-            far_pace_ms: 1,
+            far_pace_ms: 2,
             checkpoint_bytes: 2 << 20,
             checkpoint_ms: 30_000,
             disk_reserve_bytes: 256 << 20,

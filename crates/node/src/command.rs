@@ -33,7 +33,7 @@ use tracing::{Level, error, info, warn};
 /// One loop cannot keep more threads than this busy.
 const MAX_DEFAULT_THREADS: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 /// A smaller machine cannot afford a short beat, however far its peers are.
-const THREADS_FOR_HASTE: usize = 6;
+const THREADS_FOR_FAR_PACE: usize = 6;
 /// How long a helper thread outlives its work.
 const HELPER_KEEP_ALIVE: Duration = Duration::from_secs(1);
 const MAX_PACE_MS: u64 = 50;
@@ -228,7 +228,7 @@ fn tuning(config: &Config, args: &Args, threads: NonZeroUsize) -> Result<Tuning>
     let reserve = config.disk_reserve_mib.map(|mib| u64::from(mib) << 20);
     Ok(Tuning {
         pace_ms,
-        far_pace_ms: if chosen_pace.is_none() && threads.get() >= THREADS_FOR_HASTE {
+        far_pace_ms: if chosen_pace.is_none() && threads.get() >= THREADS_FOR_FAR_PACE {
             default.far_pace_ms
         } else {
             pace_ms

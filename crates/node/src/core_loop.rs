@@ -174,10 +174,10 @@ impl EventLoop {
             if core.period_us().is_none() && next_report_ms.is_multiple_of(COLLECT_EVERY_MS) {
                 mimalloc::collect(false);
             }
-            self.crew.review(core.is_in_haste());
+            self.crew.review();
             // Each hop of a commit would change threads, so peers leave last.
             if self.crew.is_away() || self.peer_crew.is_away() {
-                self.peer_crew.review(false);
+                self.peer_crew.review();
             }
             (report.clients_away, report.peers_away) =
                 (self.crew.is_away(), self.peer_crew.is_away());

@@ -23,8 +23,6 @@ use tokio::task::coop::has_budget_remaining;
 const STRETCH: Duration = Duration::from_millis(1);
 /// The share of a core above which connections leave home, and below which they return.
 const BUSY: f32 = 0.85;
-/// The same where waits matter more than CPU.
-const BUSY_IN_HASTE: f32 = 0.4;
 /// What work costs at home, for each second that it costs away.
 const HOME_COST: f32 = 0.6;
 /// The weight of the latest review in the estimate of that share.
@@ -147,7 +145,7 @@ impl Crew {
     /// Sends the connections away, or calls them home. Call it on the home thread, ten times a second.
     ///
     /// It goes by CPU time, since more threads would not help one that waits for a crowded machine.
-    pub fn review(&self, is_in_haste: bool) {
+    pub fn review(&self) {
         let (now, cpu) = (Instant::now(), thread_cpu());
         let mut state = self.lock();
         let helped = std::mem::take(&mut state.helped);
@@ -157,8 +155,7 @@ impl Crew {
                 (cpu.saturating_sub(cpu_then) + helped.mul_f32(HOME_COST)).div_duration_f32(span);
             state.load += SMOOTHING * (share - state.load);
         }
-        let busy = if is_in_haste { BUSY_IN_HASTE } else { BUSY };
-        state.is_away = state.load > busy && state.most_helpers > 0;
+        state.is_away = state.load > BUSY && state.most_helpers > 0;
         self.call(state);
     }
 
@@ -310,7 +307,7 @@ mod tests {
 
         let waiting = crew.start(async { thread::current().id() });
         crew.lock().load = 1.0;
-        crew.review(false);
+        crew.review();
         assert_ne!(waiting.await, thread::current().id());
     }
 }
