@@ -64,4 +64,21 @@ way, since the state's own fingerprints prevent that.
 In the simulator, ten times the history left the time to vote within 200 ms. With five processes at 0.3 of the peak and 20 s of history, a
 wiped node was sure of all twenty shards 1.2 s after it started, and ready 6 s later. That machine was overloaded, so it shows nothing about waits.
 
-Left as it is: an entry with no good copy stops the copy there, so what is older stays on the surviving replicas alone.
+## How much is in doubt
+
+At first every id that was not found read `interrupted` once a history was lost, for ever. But all that is missing was archived by the
+checkpoint that the replica started from, which names its generation and the latest submit-by time that it had archived. Other ids get exact answers.
+Taking the bound from the state at the time of the verdict is simpler, and it would grow with each restart.
+
+## An entry that nobody has
+
+It stopped the copy, so everything older stayed on the surviving replicas alone, and no replica was ever ready again. It also held up an
+executor for good, at the outcome whose proof needed it.
+
+| Option | Verdict |
+|---|---|
+| Call the history lost | The new replica would lead, and deny certificates that its peers can give |
+| Store a tombstone | Every reader of the log must learn of it, and a good copy that turns up could not replace it |
+| **Copy the damage** | Chosen. The entry is stored with a wrong checksum, and repairs go on asking for it |
+
+A hole is taken only after three rounds in which every holder has answered. After the same word from all, a damaged entry no longer counts against readiness.

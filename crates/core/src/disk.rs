@@ -4,9 +4,10 @@ use crate::repair::{ReplayStep, Reply};
 use crate::shard::{Encoded, Encoding, Fetch, Group, Lookup, ReadOutcome};
 use crate::slack::Slack;
 use crate::{Output, Stop};
-use quorate_protocol::{Millis, NodeId};
+use quorate_protocol::NodeId;
+use quorate_shard::state::{LogIndex, LostHistory};
 use quorate_store::{Error, GroupId, Loan, Scrub, Store, Supply};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The store of the shards' logs, within the data directory.
 pub const LOG_DIR: &str = "log";
@@ -103,8 +104,10 @@ impl Job {
 pub(crate) struct LogDisk {
     pub store: Store,
     pub slack: Slack,
-    /// Groups whose older history no replica has, each with a time by which all of that had opened.
-    pub lost_histories: BTreeMap<GroupId, Millis>,
+    /// Groups whose older history no replica has.
+    pub lost_histories: BTreeMap<GroupId, LostHistory>,
+    /// Applied entries that are damaged here, and of which no replica has a good copy.
+    pub lost_entries: BTreeSet<(GroupId, LogIndex)>,
     pub spare_bytes_per_leader: usize,
     pub is_low: bool,
     /// It has less than twice its reserve.
@@ -122,6 +125,7 @@ impl LogDisk {
             store,
             slack: Slack::new(),
             lost_histories: BTreeMap::new(),
+            lost_entries: BTreeSet::new(),
             spare_bytes_per_leader: 0,
             is_low: false,
             is_tight: false,

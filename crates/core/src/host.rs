@@ -115,6 +115,11 @@ impl Host {
         self.disk.store.health().and(self.witness.store().health())
     }
 
+    /// The damaged records that are worth waiting for.
+    pub fn awaited_repairs(&self) -> u32 {
+        self.health().damaged.saturating_sub(self.disk.lost_entries.len() as u32)
+    }
+
     fn spare(&self) -> Spare {
         let free = self.settings.tuning.state_bytes.saturating_sub(self.state_bytes);
         Spare { memory_kib: (free >> 10) as u32, disk_is_tight: self.disk.is_tight }

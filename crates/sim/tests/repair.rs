@@ -287,9 +287,20 @@ fn an_entry_with_no_good_copy_costs_only_its_own_certificate() {
     aged.wait_for_the_scrubber();
 
     aged.assert_all_reads();
-    let answer = aged.script.world.call(0, aged.certificate(lost));
-    assert!(matches!(answer, Err(quorate_protocol::Failure::Unknown(_))), "{answer:?}");
+    assert_eq!(aged.script.insist(0, aged.certificate(lost)), Err(Refusal::Interrupted));
     assert_eq!((aged.damaged(), aged.copies_aside()), ([1; 5], vec![]));
+
+    // Each disk is replaced in turn, so what is older than the entry must be copied past it.
+    for node in ALL {
+        aged.script.world.kill(node);
+        aged.disk(node).wipe();
+        aged.script.start(&[node]);
+        aged.wait_for_the_scrubber();
+        assert!(ALL.iter().all(|id| aged.script.world.metrics(*id).unwrap().ready), "{node}");
+    }
+    aged.assert_all_reads();
+    assert_eq!(aged.script.insist(0, aged.certificate(lost)), Err(Refusal::Interrupted));
+    assert_eq!(aged.damaged(), [1; 5]);
 }
 
 /// The leader logs an open that nobody else hears of, and that entry then rots.

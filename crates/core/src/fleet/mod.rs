@@ -248,7 +248,7 @@ pub(crate) fn publish_status(host: &mut Host, shards: &Shards) -> Result<(), Sto
         disk_low: host.disk.is_low,
         witness_sure: host.witness_is_sure(),
         lacks: readiness::lacks(host, shards),
-        damaged: host.health().damaged,
+        damaged: host.awaited_repairs(),
         replicas,
         near_limits,
     };

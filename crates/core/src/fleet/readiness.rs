@@ -33,7 +33,7 @@ pub(crate) fn unready(host: &Host, shards: &Shards) -> Option<&'static str> {
         "not_in_roster"
     } else if is_disk_stalled(host) {
         "disk_stalled"
-    } else if host.health().damaged > 0 {
+    } else if host.awaited_repairs() > 0 {
         "damaged"
     } else if !host.witness_is_sure() {
         "witness_unsure"

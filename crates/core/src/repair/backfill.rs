@@ -6,14 +6,18 @@
 //! If every other holder says that it lacks the next piece too, the history is *lost*, which takes the
 //! loss of most disks. The replica then says so in its answers instead of keeping callers waiting. That
 //! verdict is not stored, and it never stops asking.
+//!
+//! If what they lack is one damaged entry, the copy goes on past it, and leaves it damaged here too.
 
 use super::{Place, Prefix, RepairMessage, holders};
 use crate::Stop;
 use crate::frame::Message;
 use crate::host::Host;
 use crate::router::Shards;
-use crate::shard::{Group, position_reaching};
+use crate::shard::{Group, Replay, position_reaching};
+use crate::stop::unless_damaged;
 use quorate_protocol::NodeId;
+use quorate_shard::state::LostHistory;
 use quorate_store::{Supply, Want};
 use std::collections::BTreeMap;
 
@@ -37,6 +41,8 @@ struct Backfill {
     /// The holders that supplied nothing in this round, and whether each said that it has nothing.
     tried: BTreeMap<NodeId, bool>,
     barren_rounds: u32,
+    /// A holder has offered a hole in this round.
+    may_skip: bool,
 }
 
 impl Backfills {
@@ -65,9 +71,12 @@ impl Backfills {
         if backfill.asked.take_if(|asked| *asked == want).is_none() {
             return;
         }
-        let (has_nothing, size) = (matches!(supply, Supply::Absent), supply.size());
+        let is_hole = matches!(&supply, Supply::History(piece) if piece.is_hole());
+        let (has_nothing, size) = (is_hole || matches!(supply, Supply::Absent), supply.size());
         backfill.due = 0;
-        if host.disk.store.supply(group.id(), &want, supply) {
+        backfill.may_skip |= is_hole;
+        let is_welcome = !is_hole || backfill.barren_rounds >= ROUNDS_TO_GIVE_UP;
+        if is_welcome && host.disk.store.supply(group.id(), &want, supply) {
             *backfill = Backfill { lender: Some(from), ..Backfill::default() };
             host.disk.lost_histories.remove(&group.id());
             host.disk.slack.count_copied(size);
@@ -128,9 +137,15 @@ impl Backfill {
         let Some(lender) = self.lender else {
             let is_barren = holders.iter().all(|node| self.tried[node]);
             self.barren_rounds = if is_barren { self.barren_rounds + 1 } else { 0 };
-            if self.barren_rounds == ROUNDS_TO_GIVE_UP {
+            if !std::mem::take(&mut self.may_skip)
+                && self.barren_rounds >= ROUNDS_TO_GIVE_UP
+                && !host.disk.lost_histories.contains_key(&group.id())
+            {
                 tracing::error!(shard = group.shard, "no replica has the shard's older history");
-                host.disk.lost_histories.entry(group.id()).or_insert(shard.state().time_ms());
+                let base = unless_damaged(Replay::new(host, group, 0))?;
+                let ids = base.map(|it| it.state().archived());
+                let lost = LostHistory { until_ms: shard.state().time_ms(), ids };
+                host.disk.lost_histories.insert(group.id(), lost);
             }
             self.tried.clear();
             self.due = now + REST_MS * u64::from(self.barren_rounds).clamp(1, 100);

@@ -3,6 +3,7 @@
 //! A checkpoint or an archived record is computed again from the log. An entry is simply asked for
 //! again and again, unless a replica cannot start or lead without it, or a peer has trimmed it. Only then is
 //! anything given up, only on the other holders' word, and only after the store has been set aside.
+//! An old entry that they all lack is still asked for, but neither readiness nor a certificate waits for it.
 
 use super::errand::Verdict;
 use super::{Place, Repairs};
@@ -63,6 +64,13 @@ impl Repairs {
                 self.replays.begin(group, want, replay);
             }
             return Ok(());
+        }
+        let (first, local) = (want.entries().start, shards.get(&group.shard));
+        if is_gone
+            && local.is_some_and(|it| it.group() == group && (1..=it.applied()).contains(&first))
+            && host.disk.lost_entries.insert((group.id(), first))
+        {
+            tracing::error!(shard = group.shard, index = first, "no replica has a damaged entry");
         }
         // A leader that can neither apply an entry nor send it would hold its shard up for ever.
         let is_stuck =

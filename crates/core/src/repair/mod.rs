@@ -175,6 +175,10 @@ impl Repairs {
             wanted.extend(shard.map(|shard| (Place::Ledger(shard), want)));
         }
         self.errands.retain(|key, _| wanted.contains(key));
+        host.disk.lost_entries.retain(|&(id, index)| {
+            let place = Place::Log(Group::from_id(id));
+            wanted.iter().any(|it| it.0 == place && it.1.entries().start == index)
+        });
         self.replays.retain(|group, want| wanted.contains(&(Place::Log(group), want.clone())));
         for key in wanted {
             self.errands.entry(key).or_insert_with(|| Errand::new(host.clock()));

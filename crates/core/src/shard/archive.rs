@@ -10,8 +10,8 @@ use quorate_consensus::{Entry, Payload};
 use quorate_crypto::{Hash, SecretKey};
 use quorate_protocol::proof::Receipt;
 use quorate_protocol::stored::Unreadable;
-use quorate_protocol::{EpochNumber, Failure, Id, Link, Millis, Name, Refusal, Unknown};
-use quorate_shard::state::{ArchiveReader, LogIndex, Slot, VisitRun};
+use quorate_protocol::{EpochNumber, Failure, Id, Link, Name, Refusal, Unknown};
+use quorate_shard::state::{ArchiveReader, LogIndex, LostHistory, Slot, VisitRun};
 use quorate_shard::{Checkpoint, Checkpointed, Read, ReadDone};
 use quorate_store::{Error, Key, Run, Snapshot, Store};
 use quorate_witness::Chain;
@@ -90,11 +90,12 @@ impl Lookup {
             None => Err(Unknown::Busy),
         };
         let log = host.disk.store.snapshot(group.id());
-        let lost_until =
-            host.disk.lost_histories.get(&group.id()).copied().filter(|_| !log.is_whole());
+        let lost = host.disk.lost_histories.get(&group.id()).copied().filter(|_| !log.is_whole());
+        let lost_entries = host.disk.lost_entries.iter().filter(|it| it.0 == group.id());
         let stored = Stored {
-            log: if lost_until.is_some() { log.taken_as_whole() } else { log },
-            lost_until,
+            log: if lost.is_some() { log.taken_as_whole() } else { log },
+            lost,
+            lost_entries: lost_entries.map(|it| it.1).collect(),
             chains,
             key: host.settings.key.clone(),
             fault: OnceCell::new(),
@@ -111,7 +112,8 @@ impl Lookup {
 
 struct Stored {
     log: Snapshot,
-    lost_until: Option<Millis>,
+    lost: Option<LostHistory>,
+    lost_entries: Vec<LogIndex>,
     chains: Result<HashMap<Name, Chain>, Unknown>,
     key: SecretKey,
     fault: OnceCell<Stop>,
@@ -165,9 +167,12 @@ impl ArchiveReader for Stored {
         let record = match self.log.entry(index) {
             Err(Error::NotKept { .. }) if index < self.log.first_index() => {
                 return Err(self
-                    .lost_until
+                    .lost
                     .map_or(Refusal::PastRetention, |_| Refusal::Interrupted)
                     .into());
+            }
+            Err(Error::Damaged { .. }) if self.lost_entries.contains(&index) => {
+                return Err(Refusal::Interrupted.into());
             }
             record => self.check(record)?,
         };
@@ -181,8 +186,8 @@ impl ArchiveReader for Stored {
         self.log.first_index() == 1
     }
 
-    fn lost_until(&self) -> Option<Millis> {
-        self.lost_until
+    fn lost(&self) -> Option<LostHistory> {
+        self.lost
     }
 
     fn unreadable(&self, why: Unreadable) -> Failure {

@@ -5,6 +5,7 @@ use crate::host::Host;
 use crate::{Stop, format};
 use bytes::Bytes;
 use quorate_consensus::Index;
+use quorate_shard::state::ShardState;
 use quorate_store::{Key, Snapshot};
 
 pub(crate) struct Replay {
@@ -17,6 +18,10 @@ impl Replay {
         let checkpoint = host.disk.store.checkpoint_up_to(group.id(), index)?;
         let bytes = checkpoint.as_ref().map(|checkpoint| &checkpoint.bytes[..]);
         Ok(Self { state: quorate_shard::Replay::new(&host.shard_settings, group, bytes)? })
+    }
+
+    pub fn state(&self) -> &ShardState {
+        self.state.reached().0
     }
 
     pub fn next_index(&self) -> Index {

@@ -195,9 +195,9 @@ impl HistoryPage {
         // A checkpoint may have archived some since. The page shows them as memory did, at its cursor.
         let by_id = ended.iter().chain(&self.resident).map(|item| (order(item.id()), item));
         let items = BTreeMap::from_iter(by_id).into_values().map(Listed::of);
-        let loss = archive.lost_until().map(|until_ms| Gap {
+        let loss = archive.lost().map(|lost| Gap {
             from_ms: 0,
-            until_ms,
+            until_ms: lost.until_ms,
             cause: GapCause::Loss,
         });
         let gaps = recall.retention_gap(archive.is_whole()).into_iter();

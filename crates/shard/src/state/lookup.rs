@@ -6,7 +6,7 @@
 use super::answer::{about_decision, about_proposal};
 use super::decision::Decision;
 use super::lists::HistoryPage;
-use super::retention::Recall;
+use super::retention::{Archived, Recall};
 use super::streams::Unfinished;
 use super::{Gated, LogIndex, ProposalState, Slot};
 use bytes::Bytes;
@@ -51,14 +51,23 @@ pub trait ArchiveReader {
     fn entry(&self, index: LogIndex) -> Result<Bytes, Failure>;
     /// Whether the log still has its first entry.
     fn is_whole(&self) -> bool;
-    /// If no replica has the older history any more: a time by which all of that had opened.
-    fn lost_until(&self) -> Option<Millis> {
+    /// What is missing, if no replica has the older history any more.
+    fn lost(&self) -> Option<LostHistory> {
         None
     }
     /// Reports a record that was read intact, and gives what to answer.
     fn unreadable(&self, why: Unreadable) -> Failure;
     /// Signs with the node's key.
     fn receipt(&self, message: &[u8]) -> Receipt;
+}
+
+/// The older part of a history, which no replica has.
+#[derive(Debug, Clone, Copy)]
+pub struct LostHistory {
+    /// All of it had opened by this time.
+    pub until_ms: Millis,
+    /// Its ids, unless the checkpoint that follows it cannot be read.
+    pub ids: Option<Archived>,
 }
 
 /// A decision or a proposal, as the archive records it.
@@ -191,7 +200,8 @@ impl Lookup {
                         | Refusal::Interrupted
                 )
             );
-        let loss = archive.lost_until().map(|_| Refusal::Interrupted);
+        let may_hold = |it: &LostHistory| it.ids.is_none_or(|it| self.recall.may_be_among(it, id));
+        let loss = archive.lost().filter(may_hold).map(|_| Refusal::Interrupted);
         let ignorance = loss.or(self.recall.ignorance(id, archive.is_whole())).filter(|_| !is_sure);
         ignorance.map_or_else(|| otherwise.clone(), Failure::from)
     }

@@ -60,9 +60,9 @@ pub use counts::OutcomeCounts;
 pub use ended::OutcomeNumber;
 pub use events::EventView;
 pub use ledger::Ledger;
-pub use lookup::{ArchiveReader, Lookup, VisitRun};
+pub use lookup::{ArchiveReader, Lookup, LostHistory, VisitRun};
 pub use recovery::MAX_TIME_AHEAD_MS;
-pub use retention::PARTS_OF_RETENTION;
+pub use retention::{Archived, PARTS_OF_RETENTION};
 pub use share::Room;
 pub use stored::{FORMAT, commands_in};
 

@@ -146,10 +146,29 @@ impl ShardState {
         lookup.recall.forgotten = self.saved.retention.forgotten;
     }
 
+    /// Bounds all that checkpoints have archived so far.
+    pub fn archived(&self) -> Archived {
+        let Retention { mut released, inherited, .. } = self.saved.retention;
+        if inherited.submit_by_ms > 0 {
+            released.include(Horizon {
+                submit_by_ms: inherited.submit_by_ms + MAX_SUBMIT_WINDOW_MS,
+                ..inherited
+            });
+        }
+        Archived { generation: self.saved.generation, submit_by_ms: released.submit_by_ms }
+    }
+
     pub(super) fn recall(&self) -> Recall {
         let Retention { forgotten, inherited, .. } = self.saved.retention;
         Recall { forgotten, inherited, generation: self.saved.generation }
     }
+}
+
+/// The ids that an archive may have held at one moment.
+#[derive(Debug, Clone, Copy)]
+pub struct Archived {
+    generation: Generation,
+    submit_by_ms: Millis,
 }
 
 /// How far the shard can speak for items that it does not find.
@@ -176,6 +195,12 @@ impl Recall {
         }
         let may_be_lost = self.generation != 0 && id.generation() != self.generation;
         may_be_lost.then_some(Refusal::Interrupted)
+    }
+
+    /// Whether an archive of the past may have held it. The present generation may have begun since.
+    pub fn may_be_among(&self, archived: Archived, id: &Id) -> bool {
+        let is_later = id.generation() == self.generation && self.generation != archived.generation;
+        !is_later && id.submit_by_ms() <= archived.submit_by_ms
     }
 
     /// When items may have opened that the retention has taken from a history.

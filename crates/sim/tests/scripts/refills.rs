@@ -112,7 +112,9 @@ fn a_leader_that_lacks_the_history_serves_but_denies_none_of_it() {
 #[test]
 fn history_that_no_replica_has_reads_interrupted_and_holds_nobody_back() {
     let (mut script, oldest) = with_history(3, 3, 600);
-    let never_sent = script.sign_open(0, 2000);
+    let (never_sent, later) = (script.sign_open(0, 2000), script.sign_open(0, 30_000));
+    let last = script.approved(0);
+    script.world.sleep(5000);
     script.leave_the_history_on_a_dead_node();
     script.replace_disk(0);
     (0..3).for_each(|node| _ = script.await_standing(node, None));
@@ -130,6 +132,27 @@ fn history_that_no_replica_has_reads_interrupted_and_holds_nobody_back() {
     script.world.sleep(5000);
     assert_eq!(script.certify(1, &fresh), Ok(Outcome::Approved));
     assert_eq!(script.outcome(1, &never_sent), Err(Refusal::Interrupted), "it cannot tell");
+    assert_eq!(script.outcome(1, &later), Err(Refusal::NoSuchItem), "it is past all that was lost");
+    assert_ne!(script.outcome(1, &last), Err(Refusal::NoSuchItem));
+}
+
+#[test]
+fn a_lost_history_casts_no_doubt_on_a_later_generation() {
+    let (mut script, _) = with_history(3, 3, 600);
+    let far_ahead = script.open(0, 60_000);
+    assert_eq!(script.send(0, far_ahead.vote(Choice::Approve)), Ok(Outcome::Approved));
+    script.world.sleep(3000);
+    script.leave_the_history_on_a_dead_node();
+    script.replace_disk(0);
+    for _ in 0..2 {
+        script.restart(&[0, 1, 2]);
+        (0..3).for_each(|node| _ = script.await_standing(node, None));
+        assert_eq!(script.world.metrics(1).unwrap().lost_histories, 1);
+        let late = script.sign_open(1, 1000);
+        script.world.sleep(3000);
+        assert_eq!(script.outcome(1, &late), Err(Refusal::NoSuchItem));
+        assert!(matches!(script.send(1, late.request), Err(Refusal::TooLate { .. })));
+    }
 }
 
 #[test]

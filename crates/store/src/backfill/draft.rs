@@ -33,7 +33,7 @@ impl Draft {
                 Original::Volume { .. } => (Name::Volume(number), Kind::Frames(source.clone())),
                 Original::Checkpoint(_) => (Name::Checkpoint(number), Kind::Frames(source.clone())),
             },
-            Content::Entries { from, .. } if *from < until => (
+            Content::Entries { from, .. } | Content::Hole(from) if *from < until => (
                 Name::Segment(FIRST_COPIED_SEGMENT + number),
                 Kind::Segment { indexes: *from..until, locations: Vec::new() },
             ),
@@ -60,7 +60,9 @@ impl Draft {
             Content::Frames { source, offset, .. } => {
                 self.cursor() == Cursor::File { source: source.clone(), offset: *offset }
             }
-            Content::Entries { from, .. } => self.cursor() == Cursor::Entries { next: *from },
+            Content::Entries { from, .. } | Content::Hole(from) => {
+                self.cursor() == Cursor::Entries { next: *from }
+            }
             Content::Step(_) => false,
         }
     }
@@ -76,7 +78,8 @@ impl Draft {
                 reframe(bytes, self.size, source, self.name)
                     .ok_or_else(|| dir.damaged(self.name, "a peer's frames are malformed"))?
             }
-            Content::Entries { entries, .. } => self.lay_out(entries),
+            Content::Entries { entries, .. } => self.lay_out(entries.iter().map(Some)),
+            Content::Hole(_) => self.lay_out([None].into_iter()),
             Content::Step(_) => unreachable!("a step needs no file"),
         };
         pieces(self.size, &bytes).try_for_each(|(offset, piece)| file.append(offset, piece))?;
@@ -98,15 +101,19 @@ impl Draft {
     }
 
     /// The entries as the segment stores them, with its head before the first and its seal after the last.
-    fn lay_out(&mut self, entries: &[Bytes]) -> Vec<u8> {
+    fn lay_out<'a>(&mut self, entries: impl Iterator<Item = Option<&'a Bytes>>) -> Vec<u8> {
         let Kind::Segment { indexes, locations } = &mut self.kind else {
             unreachable!("only a segment is continued by entries")
         };
         let number = self.name.number();
         let mut bytes = if self.size == 0 { encode_empty_head(number) } else { Vec::new() };
         for (index, entry) in indexes.clone().skip(locations.len()).zip(entries) {
-            locations.push(Location::of(self.group, index, entry, self.size + bytes.len() as u64));
-            bytes.extend_from_slice(entry);
+            let stored = entry.map_or(&[][..], |it| it);
+            let mut place = Location::of(self.group, index, stored, self.size + bytes.len() as u64);
+            // A hole fails its checksum.
+            place.checksum ^= u32::from(entry.is_none());
+            locations.push(place);
+            bytes.extend_from_slice(stored);
         }
         if indexes.start + locations.len() as u64 == indexes.end {
             let extent = Extent { first_index: indexes.start, locations: locations.clone().into() };

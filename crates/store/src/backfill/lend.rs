@@ -3,7 +3,7 @@
 use super::{Content, Cursor, Lack, Original, Piece, Source, Step};
 use crate::catalog::Group;
 use crate::files::{Name, PREAMBLE_BYTES};
-use crate::{Error, Snapshot, Supply, checkpoint};
+use crate::{Error, Snapshot, Supply, checkpoint, unless_damaged};
 use std::ops::Range;
 
 /// Entries lie scattered, so even this much keeps a reader for some milliseconds.
@@ -74,9 +74,9 @@ impl Loanable {
         let content = match self {
             Self::Step(step) => Content::Step(step),
             Self::Entries(wanted) => {
-                let (from, entries) =
-                    (wanted.start, snapshot.read_among(wanted, PIECE_BYTES as usize)?);
-                Content::Entries { from, entries }
+                let from = wanted.start;
+                let read = unless_damaged(snapshot.read_among(wanted, PIECE_BYTES as usize))?;
+                read.map_or(Content::Hole(from), |entries| Content::Entries { from, entries })
             }
             Self::Frames(source, offset) => {
                 let file = snapshot.dir.open(source.file.name())?;

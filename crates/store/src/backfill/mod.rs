@@ -80,6 +80,8 @@ pub(crate) enum Content {
         from: u64,
         entries: Vec<Bytes>,
     },
+    /// The lender's copy of this entry is damaged. The asker stores it as damaged, and repairs it if it can.
+    Hole(u64),
     /// A step that needs no file.
     Step(Step),
 }
@@ -114,7 +116,12 @@ impl Piece {
         match &self.content {
             Content::Frames { bytes, .. } => bytes.len(),
             Content::Entries { entries, .. } => entries.iter().map(Bytes::len).sum(),
-            Content::Step(_) => 0,
+            Content::Hole(_) | Content::Step(_) => 0,
         }
+    }
+
+    /// Whether it only gets the copy past an entry that the lender cannot read.
+    pub fn is_hole(&self) -> bool {
+        matches!(self.content, Content::Hole(_))
     }
 }

@@ -165,7 +165,7 @@ impl Page {
                 let kept_after = run.map_or(*last, |run| run.first() - 1);
                 if kept_after > *passed {
                     *passed = kept_after;
-                    if archive.lost_until().is_some() {
+                    if archive.lost().is_some() {
                         reply.gap = Some(GapCause::Loss);
                     } else if !self.is_first && reply.gap != Some(GapCause::Loss) {
                         reply.gap = Some(GapCause::Retention);
