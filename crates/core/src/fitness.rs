@@ -2,13 +2,17 @@
 //!
 //! A leader's answers wait for its own sync, and for a round trip to a majority. Each node tells its
 //! peers the *worst* that those two have lately taken, and is slow if its own *best* is far above
-//! that. So neither one stall nor a fleet that is slow all over moves any leader.
+//! that. So neither one stall nor a fleet that is slow all over moves any leader. And the less far
+//! above it is, the longer that must last, since a burst of work leaves the weakest machine behind too.
 
 use quorate_shard::Peers;
 use std::collections::VecDeque;
 
 /// A second, or longer for a disk that is seldom used.
 const WINDOW_TICKS: usize = 10;
+/// What the delay past the limit must add up to, tick after tick: half a second of a disk that takes
+/// 300 ms, or five seconds of one that takes 60.
+const TOLERATED_MS: u64 = 1500;
 /// How long it stays slow after the last sign of it. Each relapse doubles that, up to the longest.
 const LEAST_REST_MS: u64 = 5000;
 const LONGEST_REST_MS: u64 = 320_000;
@@ -20,6 +24,7 @@ pub(crate) struct Fitness {
     syncing_since: Option<u64>,
     last_sync_ms: u64,
     has_synced: bool,
+    excess_ms: u64,
     slow_until: u64,
     rest_ms: u64,
     /// The worst, once it has written anything.
@@ -68,9 +73,12 @@ impl Fitness {
         let worst = self.syncs.worst().zip(self.round_trips.worst());
         self.delay_ms = worst.map(|(sync, trip)| (sync + trip).try_into().unwrap_or(u32::MAX));
         let best = self.syncs.best() + self.round_trips.best();
-        let Some(usual) = peers.usual_delay(now).filter(|it| Peers::is_far_above(best, *it)) else {
+        let usual = peers.usual_delay(now);
+        let excess_ms = usual.map_or(0, |it| best.saturating_sub(Peers::sound_delay_ms(it)));
+        self.excess_ms = if excess_ms > 0 { self.excess_ms + excess_ms } else { 0 };
+        if excess_ms == 0 || self.excess_ms < TOLERATED_MS && !self.is_slow(now) {
             return;
-        };
+        }
         if !self.is_slow(now) {
             tracing::warn!(ms = best, usual, "the disk or link is slow; others will lead");
             let is_relapse = now < self.slow_until + LONGEST_REST_MS;

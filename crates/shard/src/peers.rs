@@ -117,9 +117,9 @@ impl Peers {
         all.get(all.len() / 2).copied().map(u64::from)
     }
 
-    /// Whether a delay is a fault, and not the spread between sound machines.
-    pub fn is_far_above(delay_ms: u64, usual_ms: u64) -> bool {
-        delay_ms > 3 * usual_ms + 20
+    /// The longest delay that is no fault, but the spread between sound machines.
+    pub fn sound_delay_ms(usual_ms: u64) -> u64 {
+        3 * usual_ms + 20
     }
 
     /// Whether it says that it is slow, or is so far away that it may not know yet.
@@ -127,7 +127,7 @@ impl Peers {
         self.heard.get(&node).is_some_and(|Heard { liveness, vitals, .. }| {
             let usual = self.usual_round_trip(now).max(self.usual_delay(now));
             let trips = liveness.round_trip().zip(usual);
-            vitals.slow || trips.is_some_and(|(own, usual)| Self::is_far_above(own, usual))
+            vitals.slow || trips.is_some_and(|(own, usual)| own > Self::sound_delay_ms(usual))
         })
     }
 

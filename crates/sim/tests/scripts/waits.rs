@@ -127,6 +127,20 @@ fn one_slow_link_costs_one_handover() {
 }
 
 #[test]
+fn a_node_that_is_a_little_slow_keeps_its_shard_unless_that_lasts() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let (shard, before) = (script.replicas(0), script.elections());
+    for (opens, elections) in [(30, 0), (30, 0), (100, 1)] {
+        let (early, late) = (script.opens(shard[1], 10), script.opens(shard[1], opens));
+        script.waits_for(shard[1], early, 100);
+        script.world.machine(shard[0]).slow_disk_ms = 60;
+        script.waits_for(shard[1], late, 100);
+        script.world.machine(shard[0]).slow_disk_ms = 0;
+        assert_eq!(script.elections() - before, elections);
+    }
+}
+
+#[test]
 fn a_waiting_read_follows_the_leader() {
     for refusals in [true, false] {
         let mut script = Script::new(Scenario { refusals, ..Scenario::calm(15, 5, 3) });
