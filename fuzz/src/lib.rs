@@ -150,7 +150,7 @@ impl Story {
                 after: Some(Cursor { generation: 0, sequence: 1 }),
                 committees: None,
                 joining: vec![key],
-                place: 0,
+                place: Default::default(),
                 wait_ms: 1,
             })),
             Request::Network,

@@ -100,9 +100,12 @@ pub struct Args {
     /// Shards will lose most of their disks, so allow acknowledged votes and decisions to be lost
     #[arg(long)]
     expect_rebuilds: bool,
-    /// Run a tenant beside the workload that abuses the fresh cluster in these ways [default: all at once]
-    #[arg(long, conflicts_with_all = ["cluster", "merge"], num_args = 0.., require_equals = true, value_delimiter = ',', value_name = "ABUSE,...", value_parser = ABUSES)]
+    /// Run a tenant beside the workload that abuses the cluster in these ways [default: all at once]
+    #[arg(long, conflicts_with = "merge", num_args = 0.., require_equals = true, value_delimiter = ',', value_name = "ABUSE,...", value_parser = ABUSES)]
     abuser: Option<Vec<String>>,
+    /// With --cluster: the token of a credential for `abuser-` alone. What the abuser founds stays for ever
+    #[arg(long, value_name = "FILE", requires = "abuser", conflicts_with = "nodes")]
+    abuser_token_file: Option<PathBuf>,
     /// Drop an open that a node turns away as busy, as a client in an overload would
     #[arg(long)]
     shed: bool,
@@ -187,8 +190,11 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
     }
 
     let mut target = args.target()?;
-    let abuser =
-        args.abuser.as_ref().map(|chosen| Abuser::admit(&mut target, chosen)).transpose()?;
+    let abuser = args.abuser.as_ref().map(|chosen| match &args.abuser_token_file {
+        Some(token_file) => Abuser::invited(&target, token_file, chosen),
+        None => Abuser::admit(&mut target, chosen),
+    });
+    let abuser = abuser.transpose()?;
     let (rotations, hints) = sync_channel(ROTATION_HINTS);
     let mut injector = Injector::new(
         &target,

@@ -60,6 +60,10 @@ impl Raw {
         self.usage.merge(other.usage);
         self.faults.steps.extend(other.faults.steps);
         self.faults.crashes.extend(other.faults.crashes);
+        for (abuse, answers) in other.abuses {
+            let tally = self.abuses.entry(abuse).or_default();
+            answers.into_iter().for_each(|(word, count)| *tally.entry(word).or_default() += count);
+        }
         Ok(self)
     }
 }

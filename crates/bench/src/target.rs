@@ -56,22 +56,11 @@ impl Target {
     }
 
     pub fn network(&self, patience: Duration) -> Result<NetworkView> {
-        self.ask(patience, async |client| client.network().await).context("no node answers")
+        ask(&self.file, patience, async |client| client.network().await).context("no node answers")
     }
 
     pub fn fleet(&self, patience: Duration) -> Result<FleetView> {
-        self.ask(patience, async |client| client.fleet().await)
-    }
-
-    fn ask<T>(
-        &self,
-        deadline: Duration,
-        question: impl AsyncFnOnce(Client) -> Result<T, quorate_protocol::Failure>,
-    ) -> Result<T> {
-        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            Ok(question(Client::new(&self.file, Options { deadline, ..Options::default() })?)
-                .await?)
-        })
+        ask(&self.file, patience, async |client| client.fleet().await)
     }
 
     fn close(&self, local: &LocalCluster) -> Result<()> {
@@ -85,6 +74,16 @@ impl Target {
         }
         Ok(())
     }
+}
+
+pub fn ask<T>(
+    file: &ClusterFile,
+    deadline: Duration,
+    question: impl AsyncFnOnce(Client) -> Result<T, quorate_protocol::Failure>,
+) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        Ok(question(Client::new(file, Options { deadline, ..Options::default() })?).await?)
+    })
 }
 
 pub fn describe_crash(cluster: &LocalCluster, node: NodeId) -> Result<String> {

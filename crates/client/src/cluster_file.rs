@@ -3,8 +3,8 @@
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::{Charter, Node};
 use quorate_protocol::{NodeId, proof::Trust};
-use rustls::RootCertStore;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
+use rustls::{ClientConfig, RootCertStore, crypto::ring};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -152,6 +152,19 @@ impl ClusterFile {
             (token, None) => token.clone(),
         };
         Ok(token.map(|token| token.trim().lines().next().unwrap_or_default().trim().into()))
+    }
+
+    /// `None` if the cluster has no TLS. A library's own settings offer P-384 first, whose handshake
+    /// takes milliseconds.
+    pub fn read_tls(&self) -> Result<Option<ClientConfig>, ConfigError> {
+        #[allow(deprecated, reason = "ring is the provider that builds with only a C compiler")]
+        let mut provider = ring::default_provider();
+        provider.kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+        let builder = ClientConfig::builder_with_provider(provider.into())
+            .with_safe_default_protocol_versions()
+            .expect("ring has the default versions");
+        let trusting = |roots| builder.with_root_certificates(roots).with_no_client_auth();
+        Ok(self.read_authorities()?.map(trusting))
     }
 
     /// `None` if the cluster has no TLS.

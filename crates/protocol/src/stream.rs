@@ -193,9 +193,22 @@ pub struct Subscription {
     pub committees: Option<Vec<Name>>,
     /// Keys that are new to the node, for which it wants to know how things stand.
     pub joining: Vec<PublicKey>,
-    /// Where that list goes on. It starts at 0.
-    pub place: u64,
+    pub place: Place,
     pub wait_ms: u32,
+}
+
+/// Where the list for joining keys goes on. The numbers mean something only to the shard.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Place {
+    Epochs { slot: u32 },
+    Decisions { slot: u32, after: Option<Id> },
+    Proposals { serial: u64 },
+}
+
+impl Default for Place {
+    fn default() -> Self {
+        Self::Epochs { slot: 0 }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -205,7 +218,7 @@ pub struct Notices {
     /// How things stand for the joining keys at `cursor`.
     pub standing: Vec<Addressed>,
     /// Where that list goes on, unless it is complete.
-    pub place: Option<u64>,
+    pub place: Option<Place>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

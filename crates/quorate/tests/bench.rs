@@ -251,3 +251,43 @@ fn bad_input_is_named_before_anything_starts() {
     }
     assert!(!holds_a_scratch_cluster(dir.path()));
 }
+
+#[test]
+fn an_abuser_of_a_running_cluster_needs_a_credential_of_its_own() {
+    struct Running<'a>(&'a Path);
+    impl Drop for Running<'_> {
+        fn drop(&mut self) {
+            quorate(self.0, "cluster down --dir net");
+        }
+    }
+    alone(|dir| {
+        let _running = Running(dir);
+        succeed(dir, "cluster up --dir net --nodes 1");
+        succeed(dir, "cluster down --dir net");
+        let prepend = |path: &str, text: &str| {
+            let rest = std::fs::read_to_string(dir.join(path)).unwrap_or_default();
+            std::fs::write(dir.join(path), format!("{text}\n{rest}")).unwrap();
+        };
+        for (name, scope) in [("all", "*"), ("abuser", "abuser-"), ("other", "other-")] {
+            let token = format!("{name}-0123456789abcdef");
+            let scopes =
+                ["read", "write", "found"].map(|it| format!("{it} = ['{scope}']\n")).concat();
+            prepend("net/nodes/0/who.toml", &format!("[{name}]\ntokens = ['{token}']\n{scopes}"));
+            prepend(name, &token);
+        }
+        prepend("net/nodes/0/node.toml", "credentials_file = 'who.toml'");
+        prepend("net/cluster.toml", "token_file = '../all'");
+        succeed(dir, "cluster start --dir net 0");
+
+        let line = "@smoke.toml --cluster net/cluster.toml --duration 3 --scale 0.2 --signers 2 \
+            --abuser=lasting_opens,inboxes,feeds,trespasses";
+        let refused = |more, complaint| complain(dir, &format!("bench {line} {more}"), complaint);
+        refused("", "needs --abuser-token-file");
+        refused("--abuser-token-file all", "a credential of its own");
+        refused("--abuser-token-file other", "may not read");
+        let report = clean(dir, &format!("{line} --abuser-token-file abuser"));
+        let trespasses = report["abuses"]["trespasses"].as_object().unwrap();
+        assert!(trespasses.contains_key("forbidden") && !trespasses.contains_key("done"));
+        assert_eq!((&report["opens_refused"], &report["missed"]), (&json!(0), &json!(0)));
+    });
+}

@@ -13,7 +13,7 @@ pub struct ServerLimits {
     /// Client connections, though never more than half the limit on open files. A further one takes
     /// the place of the longest idle, or else waits.
     pub connections: u32,
-    /// Open `Exchange` streams.
+    /// Open streams. An inbox counts once more for each 128 keys.
     pub streams: u32,
     /// Unanswered requests. A large one counts once for each 2 KiB.
     pub in_flight: u32,
@@ -212,6 +212,9 @@ pub(crate) fn effort(request: &Request) -> usize {
         Request::Open(open) => signature(&open.body.opener) + open.body.payload.0.len() / 4096,
         Request::Propose(proposal) => proposal.body.next.members().len() * SLOW,
         Request::Found(link) => link.epoch().members().len() * SLOW,
+        Request::Prove(chain) => {
+            chain.links.iter().map(|it| it.epoch().members().len() * SLOW).sum()
+        }
         Request::Order(order) => 1 + order.approvals.len() * SLOW,
         _ => 1,
     }

@@ -124,7 +124,9 @@ impl Server {
             streams: Room::new(Pool::Streams, Yields::LongestIdle, options.limits.streams),
             denied: AtomicU64::default(),
         });
-        let inboxes = Inboxes::new(intake.clone(), crew.clone(), gauges.streams.clone());
+        let unsent_bytes = options.limits.reply_bytes as usize / 4;
+        let inboxes =
+            Inboxes::new(intake.clone(), crew.clone(), gauges.streams.clone(), unsent_bytes);
         let front = Front {
             credentials,
             protocols: protocols(crew.clone()),

@@ -113,6 +113,7 @@ impl Context<'_> {
         let too_many = voters.len().saturating_sub(1) / 2;
         Room {
             free_bytes: u64::from(least_kib.unwrap_or(self.spare.memory_kib)) << 10,
+            witnessed_bytes: self.settings.state_bytes / u64::from(charter.shards),
             share_bytes: self.settings.state_bytes / u64::from(hosted),
             disk_tight: voters
                 .clone()

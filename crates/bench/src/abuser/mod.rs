@@ -1,30 +1,33 @@
 //! A tenant that tries every way of stopping the others at once, as fast as the nodes answer: promise I.
 //!
-//! It runs only against a cluster that the bench has made for itself. Its credential has its own
-//! prefix and no quota, so whatever protects the workload beside it is the nodes' defaults.
+//! Its credential has its own prefix and no quota, so whatever protects the workload beside it is the
+//! nodes' defaults. What it founds stays for ever. So it runs only against a cluster that the bench
+//! has made for itself, or one whose operator has made a credential for it alone.
 
 mod requests;
 mod sockets;
 
 use crate::lane::Cues;
 use crate::session::Clock;
-use crate::target::Target;
+use crate::target::{Target, ask};
 use crate::{Micros, SECOND};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use quorate_client::{Client, ClusterFile, Options};
-use quorate_protocol::{Answer, Failure, Refusal};
+use quorate_protocol::{Answer, Failure, Name, Refusal};
 use std::collections::BTreeMap;
-use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use std::{fs, path::Path};
+use tokio_rustls::TlsConnector;
 
 const PREFIX: &str = "abuser-";
 /// The budget of each node.
 const MEMORY_MIB: u32 = 2048;
+/// Beside local nodes. Otherwise it takes half the machine.
 const THREADS: usize = 2;
 
-pub const ABUSES: [&str; 14] = [
+pub const ABUSES: [&str; 16] = [
     "withdrawn_opens",
     "lasting_opens",
     "large_payloads",
@@ -35,6 +38,8 @@ pub const ABUSES: [&str; 14] = [
     "unread_replies",
     "lists",
     "waits",
+    "inboxes",
+    "feeds",
     "forgeries",
     "trespasses",
     "idle_connections",
@@ -46,6 +51,10 @@ pub type Tallies = BTreeMap<String, BTreeMap<String, u64>>;
 
 pub struct Abuser {
     file: ClusterFile,
+    tls: Option<TlsConnector>,
+    /// Keeps its names apart from those of other runs and parts.
+    prefix: String,
+    threads: usize,
     /// If empty, all.
     chosen: Vec<String>,
     tallies: Mutex<Tallies>,
@@ -55,7 +64,7 @@ impl Abuser {
     /// Gives the workload and the abuser a credential each. The nodes must not have started.
     pub fn admit(target: &mut Target, chosen: &[String]) -> Result<Arc<Self>> {
         let local = target.local.as_ref().filter(|_| target.is_scratch());
-        let local = local.context("--abuser needs a fresh cluster")?;
+        let local = local.context("with --cluster, --abuser needs --abuser-token-file")?;
         let [own, workload] = [(); 2].map(|()| format!("{:032x}", rand::random::<u128>()));
         let table = |name: &str, token: &str, scope: &str| {
             let scopes = ["read", "write", "found"].map(|it| format!("{it} = ['{scope}']\n"));
@@ -74,7 +83,40 @@ impl Abuser {
         file.token = Some(own);
         target.file.token = Some(workload);
         fs::write(local.cluster_file(), target.file.to_toml())?;
-        Ok(Arc::new(Self { file, chosen: chosen.to_vec(), tallies: Mutex::default() }))
+        Self::new(file, chosen, THREADS)
+    }
+
+    /// Takes the credential that a running cluster has for it.
+    pub fn invited(target: &Target, token_file: &Path, chosen: &[String]) -> Result<Arc<Self>> {
+        let mut file = target.file.clone();
+        (file.token, file.token_file) = (None, Some(std::path::absolute(token_file)?));
+        let verdict = |name: Name| {
+            let read = async |client: Client| Ok(client.committee(name).await.err());
+            ask(&file, Duration::from_secs(10), read)
+        };
+        let (inside, outside) = (verdict(format!("{PREFIX}0").parse()?)?, verdict(Name::fleet())?);
+        match (inside, outside) {
+            (
+                Some(Failure::Refused(Refusal::NoSuchCommittee { .. })),
+                Some(Failure::Refused(Refusal::Forbidden { .. })),
+            ) => {}
+            (Some(why), _) if !matches!(why, Failure::Refused(Refusal::NoSuchCommittee { .. })) => {
+                return Err(why).context("the abuser's credential does not work");
+            }
+            _ => bail!("the abuser needs a credential of its own, for `{PREFIX}` and nothing else"),
+        }
+        let threads = THREADS.max(std::thread::available_parallelism()?.get() / 2);
+        Self::new(file, chosen, if target.local.is_some() { THREADS } else { threads })
+    }
+
+    fn new(file: ClusterFile, chosen: &[String], threads: usize) -> Result<Arc<Self>> {
+        let (tls, prefix) = (file.read_tls()?, format!("{PREFIX}{:08x}-", rand::random::<u32>()));
+        let (tls, chosen) = (tls.map(|config| Arc::new(config).into()), chosen.to_vec());
+        Ok(Arc::new(Self { file, tls, prefix, threads, chosen, tallies: Mutex::default() }))
+    }
+
+    fn name(&self, rest: impl std::fmt::Display) -> Name {
+        format!("{}{rest}", self.prefix).parse().expect("a valid name")
     }
 
     /// Returns once the workload's `duration` is over, or `is_over` says so.
@@ -90,7 +132,8 @@ impl Abuser {
             clock.nap(clock.now() + SECOND / 10);
         }
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
-        let runtime = runtime.worker_threads(THREADS).thread_name("abuser").enable_all().build()?;
+        let runtime =
+            runtime.worker_threads(self.threads).thread_name("abuser").enable_all().build()?;
         runtime.block_on(async {
             requests::start(&self)?;
             sockets::start(&self);

@@ -1,12 +1,15 @@
 //! Abuses that are well-formed requests.
 
-use super::{ABUSES, Abuser, PREFIX, sockets, word_for};
+use super::{ABUSES, Abuser, sockets, word_for};
 use anyhow::Result;
 use quorate_client::{Client, Submission};
 use quorate_crypto::SecretKey;
 use quorate_protocol::reply::CommitteeView;
+use quorate_protocol::stream::{FeedQuery, MAX_INBOX_KEYS, Notice, Selection};
 use quorate_protocol::*;
 use std::sync::{Arc, LazyLock};
+use std::{collections::VecDeque, time::Duration};
+use tokio::time::{sleep, timeout};
 
 const DAY_MS: Millis = 86_400_000;
 
@@ -16,13 +19,9 @@ static KEYS: LazyLock<Vec<SecretKey>> =
 
 fn config(members: usize, threshold: usize) -> Config {
     let member = |(seat, key): (_, &SecretKey)| {
-        Member::voter(name(format_args!("m{seat}")), key.public_key())
+        Member::voter(format!("m{seat}").parse().expect("a valid name"), key.public_key())
     };
     Config::new(KEYS[..members].iter().enumerate().map(member).collect(), threshold as Weight)
-}
-
-fn name(rest: impl std::fmt::Display) -> Name {
-    format!("{PREFIX}{rest}").parse().expect("a valid name")
 }
 
 /// As long as the network allows.
@@ -55,10 +54,10 @@ struct Abuse {
 
 pub(super) fn start(abuser: &Arc<Abuser>) -> Result<()> {
     for name in ABUSES.into_iter().filter(|name| abuser.commits(name)) {
-        let copies = if ["withdrawn_opens", "lasting_opens", "large_proposals"].contains(&name) {
-            4
-        } else {
-            1
+        let copies = match name {
+            "withdrawn_opens" | "lasting_opens" | "large_proposals" => 4,
+            "inboxes" => 8,
+            _ => 1,
         };
         for copy in 0..copies {
             let abuse = Abuse { abuser: abuser.clone(), client: abuser.client()?, name };
@@ -72,6 +71,8 @@ pub(super) fn start(abuser: &Arc<Abuser>) -> Result<()> {
                 "large_rotations" => tokio::spawn(abuse.rotate_a_crowd()),
                 "lists" => tokio::spawn(abuse.list()),
                 "waits" => tokio::spawn(abuse.wait()),
+                "inboxes" => tokio::spawn(abuse.follow_inboxes()),
+                "feeds" => tokio::spawn(abuse.read_feeds()),
                 "forgeries" => tokio::spawn(abuse.forge()),
                 "trespasses" => tokio::spawn(abuse.trespass()),
                 _ => continue,
@@ -107,7 +108,7 @@ impl Abuse {
     }
 
     async fn found(&self, rest: impl std::fmt::Display, members: usize) -> CommitteeView {
-        let genesis = self.genesis(name(rest), members);
+        let genesis = self.genesis(self.abuser.name(rest), members);
         loop {
             if let Ok(view) = self.client.found(genesis.clone()).await {
                 return view;
@@ -153,8 +154,9 @@ impl Abuse {
 
     async fn found_many(self, members: usize, at_once: usize) {
         for round in 0.. {
-            let genesis =
-                |at| self.genesis(name(format_args!("of{members}-{round}-{at}")), members);
+            let genesis = |at| {
+                self.genesis(self.abuser.name(format_args!("of{members}-{round}-{at}")), members)
+            };
             self.flood((0..at_once).map(|at| Request::Found(genesis(at).into()))).await;
         }
     }
@@ -175,7 +177,7 @@ impl Abuse {
     }
 
     async fn list(self) {
-        let (key, committee) = (KEYS[0].public_key(), name("open1-0"));
+        let (key, committee) = (KEYS[0].public_key(), self.abuser.name("open1-0"));
         loop {
             let shards = self.client.network().await.map_or(1, |it| it.shards.len() as ShardId);
             let mut requests = Vec::new();
@@ -187,7 +189,12 @@ impl Abuse {
                     Request::Pending { topic, after, limit },
                     Request::Pending { topic: Topic::Committee(committee), after, limit },
                     Request::History { committee, after, limit },
-                    Request::Chain { committee: name("crowd"), from: 1, limit, times: false },
+                    Request::Chain {
+                        committee: self.abuser.name("crowd"),
+                        from: 1,
+                        limit,
+                        times: false,
+                    },
                 ]);
                 let present =
                     self.client.call(Request::Events { topic, after: None, wait_ms: 0 }).await;
@@ -216,6 +223,43 @@ impl Abuse {
         }
     }
 
+    /// Each stream follows as many keys as it may, is told of all that waits for them, and then is
+    /// left unread, until the node ends it.
+    async fn follow_inboxes(self) {
+        const KEPT: usize = 32;
+        let keys = KEYS.iter().map(SecretKey::public_key);
+        let strangers = (0..).map(|_| SecretKey::from_seed(rand::random()).public_key());
+        let keys = Vec::from_iter(keys.chain(strangers).take(MAX_INBOX_KEYS));
+        let mut unread = VecDeque::new();
+        loop {
+            let mut inbox = self.client.follow_inbox(&keys);
+            let catch_up = async {
+                while !inbox.next().await?.contains(&Notice::CaughtUp {}) {}
+                Ok(())
+            };
+            let word = match timeout(Duration::from_secs(2), catch_up).await {
+                Ok(ended) => ended.map_or_else(|why| quorate_api::code(&why), |()| "done"),
+                Err(_) => "behind",
+            };
+            self.abuser.count(self.name, [word]);
+            unread.truncate(KEPT);
+            unread.push_front(inbox);
+            tokio::task::yield_now().await;
+        }
+    }
+
+    /// From the oldest outcome on, which lies on the disk.
+    async fn read_feeds(self) {
+        loop {
+            let shards = self.client.network().await.map_or(1, |it| it.shards.len() as ShardId);
+            let first_page = |shard| {
+                let selection = Selection { proofs: true, ..Selection::default() };
+                Request::Outcomes(FeedQuery { shard, selection, ..FeedQuery::default() }.into())
+            };
+            self.flood((0..shards).cycle().take(500).map(first_page)).await;
+        }
+    }
+
     /// A forgery spoils its batch, and each key is new to the verifier.
     async fn forge(self) {
         let epoch = self.found("forged", 1).await.epoch;
@@ -234,7 +278,7 @@ impl Abuse {
                 format!("c{number}").parse().map(|committee| Request::Committee { committee })
             };
             self.flood((0..1000).flat_map(read)).await;
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            sleep(Duration::from_millis(100)).await;
         }
     }
 }

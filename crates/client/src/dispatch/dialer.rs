@@ -8,7 +8,7 @@ use quorate_api::pb::{
     InboxQuery, NoticeBatch, RequestBatch, ResponseBatch, quorate_client::QuorateClient,
 };
 use quorate_protocol::NodeId;
-use rustls::{ClientConfig, RootCertStore, crypto::ring, pki_types::ServerName};
+use rustls::{ClientConfig, pki_types::ServerName};
 use std::{convert::Infallible, error::Error, sync::Arc, time::Duration};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
@@ -83,7 +83,7 @@ impl Dialer {
 
     /// The token and the authorities are read for each stream, so that a running client follows a change of them.
     async fn connect(&self, address: &str) -> Result<QuorateClient<Channel>, BoxError> {
-        let channel = connect(address, self.file.read_authorities()?.map(connector)).await?;
+        let channel = connect(address, self.file.read_tls()?.map(connector)).await?;
         Ok(QuorateClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES))
     }
 
@@ -142,16 +142,7 @@ fn metadata(file: &ClusterFile) -> Result<MetadataMap, ConfigError> {
     Ok(metadata)
 }
 
-/// TLS is set up here because tonic's own offers P-384 first, whose handshake takes milliseconds.
-fn connector(authorities: RootCertStore) -> TlsConnector {
-    #[allow(deprecated, reason = "ring is the provider that builds with only a C compiler")]
-    let mut provider = ring::default_provider();
-    provider.kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
-    let mut config = ClientConfig::builder_with_provider(provider.into())
-        .with_safe_default_protocol_versions()
-        .expect("ring has the default versions")
-        .with_root_certificates(authorities)
-        .with_no_client_auth();
+fn connector(mut config: ClientConfig) -> TlsConnector {
     config.alpn_protocols = vec![b"h2".into()];
     Arc::new(config).into()
 }

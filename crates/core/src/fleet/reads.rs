@@ -121,7 +121,7 @@ fn list(
     let (mut page, mut seats) = (Committees { epochs: Vec::new(), next: None, unreachable }, 0);
     while let Some((name, view)) = names.next() {
         let Some(epoch) = view.epoch(&name)? else { continue };
-        // One that the key has left costs as much to read, so a page may end with none.
+        // One that does not hold the key costs as much to read, so a page may end with none.
         seats += epoch.members().len();
         page.epochs.extend(key.is_none_or(|key| epoch.holds(key)).then_some(epoch));
         if page.epochs.len() == limit as usize || seats >= MAX_PAGE_SEATS {

@@ -1,5 +1,6 @@
 //! What each inbox stream has yet to be sent.
 
+use crate::account::Account;
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use prost::Message;
@@ -7,17 +8,13 @@ use quorate_api::{Wire, pb};
 use quorate_crypto::PublicKey;
 use quorate_protocol::stream::Notice;
 use quorate_protocol::{Name, Prefixes, ShardId, Unknown};
-use std::collections::VecDeque;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
+use std::{collections::VecDeque, sync::Arc};
 use tokio::time::Instant;
 
 /// A stream that has been sent nothing for this long gets an empty batch.
 const BEAT: Duration = Duration::from_secs(1);
-/// Unsent notices on the whole node. Past this, the stream with most is ended.
-const MOST_BYTES: usize = 64 << 20;
-/// Keys followed on the whole node.
-const MOST_KEYS: usize = 500_000;
 /// A batch ends with the notice that takes it past this size.
 const BATCH_BYTES: usize = 256 << 10;
 
@@ -48,13 +45,15 @@ pub(super) struct Mailboxes {
     by_id: HashMap<StreamId, Mailbox>,
     by_key: HashMap<PublicKey, Vec<StreamId>>,
     last_id: StreamId,
-    keys: usize,
     bytes: usize,
+    /// Of unsent notices. Past this, the credential with most loses its fullest stream.
+    most_bytes: usize,
     wakers: Vec<Waker>,
 }
 
 /// What a stream may be told of.
 pub(super) struct Reach {
+    pub account: Arc<Account>,
     pub scope: Prefixes,
     /// Sorted, or empty for all.
     pub shards: Vec<ShardId>,
@@ -90,12 +89,18 @@ impl Mailbox {
 }
 
 impl Mailboxes {
+    pub fn new(most_bytes: usize) -> Self {
+        Self { most_bytes, ..Self::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.by_id.is_empty()
     }
 
-    pub fn on_shard(&self, shard: ShardId) -> impl Iterator<Item = StreamId> {
-        self.by_id.iter().filter(move |(_, mailbox)| mailbox.reach.has(shard)).map(|(id, _)| *id)
+    /// Each with its credential.
+    pub fn on_shard(&self, shard: ShardId) -> impl Iterator<Item = (StreamId, Name)> {
+        let all = self.by_id.iter().filter(move |(_, mailbox)| mailbox.reach.has(shard));
+        all.map(|(id, mailbox)| (*id, mailbox.reach.account.name))
     }
 
     pub fn open(
@@ -104,12 +109,8 @@ impl Mailboxes {
         reach: Reach,
         form: Form,
         shards: &[ShardId],
-    ) -> Result<StreamId, Unknown> {
-        if self.keys + keys.len() > MOST_KEYS {
-            return Err(Unknown::Busy);
-        }
+    ) -> StreamId {
         self.last_id += 1;
-        self.keys += keys.len();
         keys.iter().for_each(|key| self.by_key.entry(*key).or_default().push(self.last_id));
         let mailbox = Mailbox {
             unsent: VecDeque::new(),
@@ -123,12 +124,11 @@ impl Mailboxes {
             shards_behind: shards.iter().copied().collect(),
         };
         self.by_id.insert(self.last_id, mailbox);
-        Ok(self.last_id)
+        self.last_id
     }
 
     pub fn close(&mut self, id: StreamId) {
         let Some(Mailbox { keys, bytes, .. }) = self.by_id.remove(&id) else { return };
-        self.keys -= keys.len();
         self.bytes -= bytes;
         for key in keys {
             let streams = self.by_key.get_mut(&key).expect("it was listed when it opened");
@@ -175,9 +175,15 @@ impl Mailboxes {
             mailbox.unsent.push_back(bytes.clone());
             self.wakers.extend(mailbox.waker.take());
         }
-        while self.bytes > MOST_BYTES {
-            let fullest = self.by_id.values_mut().max_by_key(|mailbox| mailbox.bytes);
+        while self.bytes > self.most_bytes {
+            let mut held = HashMap::<Name, usize>::default();
+            for mailbox in self.by_id.values() {
+                *held.entry(mailbox.reach.account.name).or_default() += mailbox.bytes;
+            }
+            let fullest =
+                self.by_id.values_mut().max_by_key(|it| (held[&it.reach.account.name], it.bytes));
             let fullest = fullest.expect("what is unsent lies in a mailbox");
+            fullest.reach.account.waste(fullest.bytes);
             self.bytes -= fullest.end("this client reads its inbox too slowly", &mut self.wakers);
         }
         encoded != [None, None]
@@ -231,5 +237,25 @@ impl Mailboxes {
         mailbox.bytes -= bytes;
         self.bytes -= bytes;
         Poll::Ready(Some(Ok(batch)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_credential_with_most_unsent_loses_a_stream_though_each_of_its_streams_is_smaller() {
+        let size = Form::Events.encode(&Notice::CaughtUp {}).len();
+        let mut mailboxes = Mailboxes::new(10 * size);
+        let mut open = |name: &str| {
+            let account = Account::new(name.parse().unwrap(), Arc::default());
+            let reach = Reach { account, scope: Prefixes::ALL, shards: Vec::new() };
+            mailboxes.open(Vec::new(), reach, Form::Events, &[])
+        };
+        let (honest, many) = (open("honest"), [(); 20].map(|()| open("many")));
+        mailboxes.post(&Notice::CaughtUp {}, [honest; 3].into_iter().chain(many));
+        let ended = |id: &StreamId| mailboxes.by_id[id].ended.is_some();
+        assert_eq!((ended(&honest), many.into_iter().filter(ended).count()), (false, 13));
     }
 }

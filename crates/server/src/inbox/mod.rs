@@ -29,6 +29,8 @@ use tokio::time::{Instant, sleep, timeout};
 const LINGER: Duration = Duration::from_millis(2);
 /// How often quiet streams are looked over.
 const TICK: Duration = Duration::from_millis(50);
+/// A stream takes one more of the node's places for each so many keys.
+const KEYS_PER_PLACE: usize = 128;
 
 pub(crate) struct Inboxes {
     intake: Arc<Intake>,
@@ -40,7 +42,6 @@ pub(crate) struct Inboxes {
     has_mail: Notify,
 }
 
-#[derive(Default)]
 struct State {
     mailboxes: Mailboxes,
     /// By shard. Empty until the first stream.
@@ -58,7 +59,13 @@ impl Drop for Subscription {
 }
 
 impl Inboxes {
-    pub fn new(intake: Arc<Intake>, crew: Crew, places: Arc<Room>) -> Arc<Self> {
+    pub fn new(
+        intake: Arc<Intake>,
+        crew: Crew,
+        places: Arc<Room>,
+        unsent_bytes: usize,
+    ) -> Arc<Self> {
+        let mailboxes = Mailboxes::new(unsent_bytes);
         let account = Account::new("inboxes".parse().expect("a valid name"), Arc::default());
         let grant = Grant::new(Credential::full(Vec::new()), account);
         Arc::new(Self {
@@ -66,7 +73,7 @@ impl Inboxes {
             crew,
             places,
             grant,
-            state: Mutex::default(),
+            state: Mutex::new(State { mailboxes, subscribers: Vec::new(), has_courier: false }),
             has_mail: Notify::new(),
         })
     }
@@ -98,20 +105,20 @@ impl Inboxes {
         let followed = if shards.is_empty() { all.collect() } else { shards.clone() };
         let place = self.places.enter(Some(grant.account.clone()));
         let job = place.begin_job();
-        if !place.grow(1) {
+        if !place.grow(1 + keys.len() / KEYS_PER_PLACE) {
             return Err(Unknown::Busy.into());
         }
         let mut state = self.lock();
         let State { mailboxes, subscribers, has_courier } = &mut *state;
         let id = mailboxes.open(
             keys,
-            Reach { scope: grant.terms.read.clone(), shards },
+            Reach { account: grant.account.clone(), scope: grant.terms.read.clone(), shards },
             form,
             &followed,
-        )?;
+        );
         subscribers.resize_with(map.shards.len(), Subscriber::default);
         for shard in followed {
-            if subscribers[shard as usize].enlist(id) {
+            if subscribers[shard as usize].enlist(id, grant.account.name) {
                 self.crew.spawn(self.clone().subscribe(shard));
             }
         }

@@ -7,7 +7,7 @@ use super::mailboxes::{Mailboxes, StreamId};
 use super::{Inboxes, State};
 use foldhash::{HashMap, HashSet};
 use quorate_crypto::PublicKey;
-use quorate_protocol::stream::{Addressed, MAX_INBOX_KEYS, Notice, Notices, Subscription};
+use quorate_protocol::stream::{Addressed, MAX_INBOX_KEYS, Notice, Notices, Place, Subscription};
 use quorate_protocol::{
     Answer, Cursor, Epoch, EpochNumber, Failure, Name, Refusal, Reply, Request, ShardId,
 };
@@ -30,18 +30,47 @@ pub(super) struct Subscriber {
     cursor: Option<Cursor>,
     /// The committees whose live epochs seat any of the node's keys.
     committees: HashMap<Name, Audience>,
-    /// Streams that have yet to be told how things stand, and those that are being told.
-    newcomers: VecDeque<StreamId>,
-    joining: Joining,
+    /// One for each credential with new streams. They take turns, a page each, the first being asked for.
+    joinings: VecDeque<Joining>,
     has_newcomers: Arc<Notify>,
     failures: u32,
 }
 
-#[derive(Default)]
 struct Joining {
+    credential: Name,
+    /// Streams that have yet to be told how things stand, and those that are being told.
+    newcomers: VecDeque<StreamId>,
     streams: HashSet<StreamId>,
     keys: Vec<PublicKey>,
-    place: u64,
+    place: Place,
+}
+
+impl Joining {
+    fn new(credential: Name) -> Self {
+        let (newcomers, streams, keys, place) = Default::default();
+        Self { credential, newcomers, streams, keys, place }
+    }
+
+    /// Returns whether any stream is left to tell.
+    fn gather(&mut self, mailboxes: &Mailboxes) -> bool {
+        let is_open = |stream: &StreamId| !mailboxes.keys_of(*stream).is_empty();
+        if !self.streams.iter().any(is_open) {
+            self.finish();
+        }
+        self.newcomers.retain(is_open);
+        while let Some(stream) = (self.newcomers)
+            .pop_front_if(|_| self.place == Place::default() && self.keys.len() < MAX_INBOX_KEYS)
+        {
+            self.streams.insert(stream);
+            self.keys.extend(mailboxes.keys_of(stream));
+        }
+        !self.streams.is_empty()
+    }
+
+    fn finish(&mut self) -> HashSet<StreamId> {
+        (self.keys, self.place) = Default::default();
+        std::mem::take(&mut self.streams)
+    }
 }
 
 #[derive(Default)]
@@ -60,7 +89,7 @@ impl Inboxes {
         {
             let may_wait = asked.wait_ms > 0;
             let interruption = async {
-                while self.on(shard, |it, _| it.newcomers.is_empty()) {
+                while self.on(shard, |it, _| it.joinings.is_empty()) {
                     has_newcomers.notified().await;
                 }
                 sleep(GATHER).await;
@@ -86,8 +115,13 @@ impl Inboxes {
 
 impl Subscriber {
     /// Returns whether the caller must start it.
-    pub fn enlist(&mut self, stream: StreamId) -> bool {
-        self.newcomers.push_back(stream);
+    pub fn enlist(&mut self, stream: StreamId, credential: Name) -> bool {
+        let own = self.joinings.iter().position(|it| it.credential == credential);
+        let own = own.unwrap_or_else(|| {
+            self.joinings.push_back(Joining::new(credential));
+            self.joinings.len() - 1
+        });
+        self.joinings[own].newcomers.push_back(stream);
         self.has_newcomers.notify_one();
         !std::mem::replace(&mut self.is_running, true)
     }
@@ -106,21 +140,15 @@ impl Subscriber {
             return None;
         }
         self.shard = shard;
-        self.newcomers.retain(|stream| !mailboxes.keys_of(*stream).is_empty());
-        let Joining { streams, keys, place } = &mut self.joining;
-        while let Some(stream) =
-            self.newcomers.pop_front_if(|_| *place == 0 && keys.len() < MAX_INBOX_KEYS)
-        {
-            streams.insert(stream);
-            keys.extend(mailboxes.keys_of(stream));
-        }
+        while self.joinings.pop_front_if(|it| !it.gather(mailboxes)).is_some() {}
         let committees = (self.committees.len() <= MOST_NAMED).then(|| {
             let mut names = Vec::from_iter(self.committees.keys().copied());
             names.sort_unstable();
             names
         });
-        let wait_ms = if keys.is_empty() && self.cursor.is_some() { WAIT_MS } else { 0 };
-        let (after, joining, place) = (self.cursor, keys.clone(), *place);
+        let first = self.joinings.front().map(|it| (it.keys.clone(), it.place));
+        let (after, (joining, place)) = (self.cursor, first.unwrap_or_default());
+        let wait_ms = if joining.is_empty() && after.is_some() { WAIT_MS } else { 0 };
         Some((
             Subscription { shard, after, committees, joining, place, wait_ms },
             self.has_newcomers.clone(),
@@ -132,9 +160,11 @@ impl Subscriber {
             Ok(Reply::Notices(page)) => self.handle_page(*page, mailboxes),
             // The shard has restarted, or the node fell behind. Every stream joins again.
             Err(Failure::Refused(Refusal::CursorExpired)) => {
-                (self.cursor, self.joining) = Default::default();
+                (self.cursor, self.joinings) = Default::default();
                 self.committees.clear();
-                self.newcomers = mailboxes.on_shard(self.shard).collect();
+                for (stream, credential) in mailboxes.on_shard(self.shard) {
+                    self.enlist(stream, credential);
+                }
             }
             _ => self.failures += 1,
         }
@@ -146,6 +176,10 @@ impl Subscriber {
         mailboxes: &mut Mailboxes,
     ) {
         (self.cursor, self.failures) = (Some(cursor), 0);
+        // One that has no keys came while the request was out.
+        let mut joining = self.joinings.pop_front_if(|it| !it.keys.is_empty());
+        let is_joining =
+            |stream: &_| joining.as_ref().is_some_and(|it| it.streams.contains(stream));
         let news = news.into_iter().map(|it| (it, true));
         for (Addressed { notice, to }, is_news) in
             news.chain(standing.into_iter().map(|it| (it, false)))
@@ -162,10 +196,7 @@ impl Subscriber {
             };
             if !to.is_empty() {
                 let streams = mailboxes.following(&to, self.shard, &committee).into_iter();
-                mailboxes.post(
-                    &notice,
-                    streams.filter(|it| is_news || self.joining.streams.contains(it)),
-                );
+                mailboxes.post(&notice, streams.filter(|it| is_news || is_joining(it)));
             } else if let Some(Audience { voters, holders, .. }) = self.committees.get(&committee)
                 && !mailboxes.post(&notice, voters.iter().copied())
                 && holders.iter().all(|stream| mailboxes.keys_of(*stream).is_empty())
@@ -173,13 +204,14 @@ impl Subscriber {
                 self.committees.remove(&committee);
             }
         }
-        match place {
-            Some(place) => self.joining.place = place,
-            None => {
-                let joined = std::mem::take(&mut self.joining).streams;
-                joined.into_iter().for_each(|stream| mailboxes.note_joined(stream, self.shard));
+        match (&mut joining, place) {
+            (Some(joining), Some(place)) => joining.place = place,
+            (Some(joining), None) => {
+                joining.finish().into_iter().for_each(|it| mailboxes.note_joined(it, self.shard));
             }
+            (None, _) => {}
         }
+        self.joinings.extend(joining);
     }
 
     /// Takes `epoch` as live, and returns the streams to which that is news.

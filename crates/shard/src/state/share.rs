@@ -39,6 +39,8 @@ pub struct Room {
     pub free_bytes: u64,
     /// This shard's even part of that memory, used or not.
     pub share_bytes: u64,
+    /// The same if a node had every shard, as its witness has.
+    pub witnessed_bytes: u64,
     /// A node with less than twice its reserve of disk, if no quorum has more.
     pub disk_tight: Option<NodeId>,
     /// The same for the reserve itself.
@@ -47,7 +49,8 @@ pub struct Room {
 
 impl Default for Room {
     fn default() -> Self {
-        Self { free_bytes: 1 << 40, share_bytes: 1 << 40, disk_tight: None, disk_low: None }
+        let [free_bytes, share_bytes, witnessed_bytes] = [1 << 40; 3];
+        Self { free_bytes, share_bytes, witnessed_bytes, disk_tight: None, disk_low: None }
     }
 }
 
@@ -204,6 +207,7 @@ impl ShardState {
         self.check_rotation_rate(slot)?;
         let committee = self.committee(slot);
         let live = &committee.live().epoch;
+        self.check_growth(live, &proposal.next)?;
         let rivals = committee.rivals.iter().map(|serial| &self.saved.proposals[serial]);
         let own = rivals.filter(|it| it.proposal.body.proposer == proposal.proposer);
         let (count, bytes) = own.fold((0, 0), |(count, bytes), it| (count + 1, bytes + it.bytes()));
@@ -234,16 +238,35 @@ impl ShardState {
         Ok(self.check_claim(slot, live.seat_of(&proposal.proposer).unwrap_or(Seat::MAX), claim)?)
     }
 
-    /// Committees stay for ever, so they get half the shard's memory, and the last of that goes to small ones.
+    /// Committees stay for ever, so the last of their pool goes to small ones.
     fn check_share_of_founding(&self, genesis: &Epoch) -> Result<(), Failure> {
         if let Some(node) = self.room.disk_low {
             return Err(Unknown::DiskFull { node }.into());
         }
-        let pool = self.room.share_bytes / 2;
-        if 16 * epoch_bytes(genesis) > pool.saturating_sub(self.totals.all.committee_bytes) {
-            return Err(
-                Refusal::limit("committee_bytes", pool, "the committees of its shard").into()
-            );
+        Ok(self.check_room_for_committees(epoch_bytes(genesis), 0)?)
+    }
+
+    /// A few more members still fit once foundings have used up the pool. A removal needs no room.
+    fn check_growth(&self, live: &Epoch, next: &Epoch) -> Result<(), Refusal> {
+        let is_slight = next.members().len() <= live.members().len() + RESERVED_GROWTH;
+        match epoch_bytes(next).saturating_sub(epoch_bytes(live)) {
+            0 => Ok(()),
+            more if is_slight => self.check_room_for_committees(more, self.committee_pool() / 2),
+            more => self.check_room_for_committees(more, 0),
+        }
+    }
+
+    /// Half the shard's memory. In a large fleet it is less, since every node's witness indexes the
+    /// keys of all shards, at about half of what is charged here.
+    fn committee_pool(&self) -> u64 {
+        (self.room.share_bytes / 2).min(self.room.witnessed_bytes)
+    }
+
+    fn check_room_for_committees(&self, more: u64, overdraft: u64) -> Result<(), Refusal> {
+        let pool = self.committee_pool();
+        let needed = (16 * more).min(pool / 2).max(more);
+        if self.totals.all.committee_bytes + needed > pool + overdraft {
+            return Err(Refusal::limit("committee_bytes", pool, "the committees of its shard"));
         }
         Ok(())
     }

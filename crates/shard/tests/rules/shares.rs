@@ -2,6 +2,7 @@
 
 use crate::shard::*;
 use quorate_protocol::reply::Items;
+use quorate_protocol::stream::{Notice, Place, Subscription};
 use quorate_protocol::*;
 use quorate_shard::state::{Command, Room};
 
@@ -155,6 +156,35 @@ fn the_last_room_for_committees_goes_to_small_ones() {
 }
 
 #[test]
+fn committees_cannot_grow_past_their_pool_and_still_replace_members() {
+    let mut shard = Shard::new("ab", 2);
+    let witnessed_bytes = 32 << 10;
+    shard.state.set_room(Room { witnessed_bytes, ..Room::default() });
+    let name = |number: usize| format!("c{number}").parse().unwrap();
+    let mut numbers = 0..;
+    let (count, _) = until_refused(|| {
+        shard.name = name(numbers.next().unwrap());
+        shard.run(shard.founding(config("ab", 2)))
+    });
+    assert!((20..40).contains(&count), "{count} were founded");
+    shard.name = name(0);
+    let leap = shard.propose('a', config("abcdefghijklmnopqrstuvwxyz", 2)).map(drop);
+    assert_eq!(who(leap.unwrap_err()), "committee_bytes: the committees of its shard");
+
+    let mut numbers = 0..count;
+    let (grown, _) = until_refused(|| {
+        shard.name = name(numbers.next().expect("not all may grow"));
+        let live = shard.live();
+        let (request, _) = shard.proposing(&live, 'a', config("abcdefghij", 2));
+        shard.run(request)?;
+        shard.rotate(config("abcdefghij", 2));
+        Ok(())
+    });
+    assert!(grown > 5, "{grown} grew a little");
+    shard.rotate(config("ac", 2));
+}
+
+#[test]
 fn new_limits_hold_from_their_place_in_the_log() {
     let mut shard = Shard::new("ab", 2);
     let opens = [(); 3].map(|()| Request::Open(shard.opening('a').into()));
@@ -201,10 +231,32 @@ fn a_page_of_a_long_list_looks_at_a_bounded_part_of_it_and_misses_nothing() {
     shard.log(shard.draft(voted.iter()));
 
     let inbox = pages(&mut shard, Topic::Inbox { key: key('b').public_key(), shard: 0 }, 1000);
-    assert!(inbox.iter().flat_map(|page| &page.decisions).map(|it| it.id).eq(ids));
+    assert!(inbox.iter().flat_map(|page| &page.decisions).map(|it| &it.id).eq(&ids));
     assert!(inbox[0].decisions.is_empty(), "it passes over only so many");
     let pending = pages(&mut shard, Topic::Committee(epoch.committee()), 1000);
     assert_eq!(pending.iter().map(|page| page.decisions.len() as u64).sum::<u64>(), COUNT);
     let one = Request::History { committee: shard.name, after: None, limit: 1 };
     assert!(shard.state.cost(&one).0 < 16 * 17_000, "it scans at most twice 8,192");
+
+    let stream = standing(&mut shard, 'b');
+    assert_eq!(stream.concat(), ids);
+    assert!(stream[0].is_empty(), "a new stream's first page passes over only so many, too");
+    assert_eq!(standing(&mut shard, 'z'), [[]], "a stranger's passes over none");
+}
+
+/// The decisions that a new inbox stream is told of, by page.
+fn standing(shard: &mut Shard, who: char) -> Vec<Vec<Id>> {
+    let (mut pages, mut next) = (Vec::new(), Some(Place::default()));
+    while let Some(place) = next {
+        let joining = vec![key(who).public_key()];
+        let asked =
+            Subscription { shard: 0, after: None, committees: None, joining, place, wait_ms: 0 };
+        let Ok(Reply::Notices(page)) = shard.run(Request::Notices(asked.into())) else { panic!() };
+        pages.push(Vec::from_iter(page.standing.iter().filter_map(|it| match &it.notice {
+            Notice::Decision(decision) => Some(decision.id),
+            _ => None,
+        })));
+        next = page.place;
+    }
+    pages
 }

@@ -1,17 +1,19 @@
 //! The part of a ledger that is kept in memory: where things are, but no links.
+//!
+//! It grows with committees and their present keys, and not with their history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{self, Unbounded};
 use std::ops::RangeBounds;
 use std::sync::OnceLock;
 
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::ledger::{Placement, Record};
-use quorate_protocol::{EpochNumber, Name, ShardId};
+use quorate_protocol::{Epoch, EpochNumber, Name, ShardId};
 use quorate_store::Store;
 use serde::{Deserialize, Serialize};
 
-use super::format::{Earlier, Header, Stored, skip_from};
+use super::format::{Earlier, Entry, Header, Stored, skip_from};
 use crate::Error;
 
 /// Half of a key's hash, which is too long to collide and halves the index.
@@ -36,11 +38,16 @@ struct Chain {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Directory {
     chains: BTreeMap<Name, Chain>,
-    /// For a key and the genesis position of a committee: the first link that enrolled it there.
+    /// Each key of a newest link, with the position of its committee's genesis. The value is unused.
+    /// Version 1 kept keys that had left, which stay until their committee next rotates.
     enrolments: BTreeMap<(KeyTag, u64), u64>,
     /// The records other than links and marks, by position: one for each recovery or operator's act.
     landmarks: Vec<(u64, Record)>,
-    /// By the position of their genesis. It is derived when someone first lists by key.
+    /// The same as `enrolments`, by committee. It is derived when the first link is added.
+    #[serde(skip)]
+    seats: Option<BTreeMap<u64, Vec<KeyTag>>>,
+    /// By the positions of their genesis and their newest link. It is derived when someone first
+    /// lists by key.
     #[serde(skip)]
     names: OnceLock<BTreeMap<u64, Name>>,
 }
@@ -77,27 +84,51 @@ impl Directory {
         let newest = Place { number: epoch.number(), position };
         let chain = self.chains.entry(epoch.committee());
         let chain = chain.or_insert(Chain { founded_at: position, newest });
-        chain.newest = newest;
+        let (founded_at, before) = (chain.founded_at, std::mem::replace(&mut chain.newest, newest));
         if let Some(names) = self.names.get_mut() {
-            names.insert(chain.founded_at, epoch.committee());
+            names.remove(&before.position);
+            names.extend([founded_at, position].map(|at| (at, epoch.committee())));
         }
-        for key in epoch.keys() {
-            self.enrolments.entry((tag(key), chain.founded_at)).or_insert(position);
+        self.enrol(founded_at, epoch);
+    }
+
+    /// Replaces a committee's keys by those of `epoch`.
+    fn enrol(&mut self, founded_at: u64, epoch: &Epoch) {
+        let seats = self.seats.get_or_insert_with(|| {
+            let mut seats = BTreeMap::<_, Vec<_>>::new();
+            self.enrolments.keys().for_each(|(tag, at)| seats.entry(*at).or_default().push(*tag));
+            seats
+        });
+        let mut tags = Vec::from_iter(epoch.keys().map(tag));
+        tags.sort_unstable();
+        let before = seats.remove(&founded_at).unwrap_or_default();
+        for gone in before.iter().filter(|tag| tags.binary_search(tag).is_err()) {
+            self.enrolments.remove(&(*gone, founded_at));
         }
+        let new = tags.iter().filter(|tag| before.binary_search(tag).is_err());
+        self.enrolments.extend(new.map(|tag| ((*tag, founded_at), 0)));
+        seats.insert(founded_at, tags);
     }
 
     /// Forgets the records after the first `length`, which must still be in the store.
     /// If a read fails, nothing is forgotten.
     pub fn truncate(&mut self, store: &Store, shard: ShardId, length: u64) -> Result<(), Error> {
+        let mut revived = Vec::new();
         let shorten = |(name, chain): (&Name, &Chain)| {
             let newest = chain.newest.within(store, shard, length)?.unwrap_or(chain.newest);
+            if newest.position != chain.newest.position {
+                revived
+                    .push((chain.founded_at, Entry::read_link(store, shard, newest.position)?.0));
+            }
             Ok((*name, Chain { newest, ..*chain }))
         };
         let founded = self.chains.iter().filter(|(_, chain)| chain.founded_at <= length);
         self.chains = founded.map(shorten).collect::<Result<_, Error>>()?;
         self.names.take();
         self.landmarks.retain(|&(position, _)| position <= length);
-        self.enrolments.retain(|_, position| *position <= length);
+        self.enrolments.retain(|(_, founded_at), _| *founded_at <= length);
+        self.seats.iter_mut().for_each(|seats| drop(seats.split_off(&(length + 1))));
+        revived.iter().for_each(|(founded_at, link)| self.enrol(*founded_at, link.epoch()));
         Ok(())
     }
 
@@ -119,7 +150,7 @@ impl Directory {
     }
 
     /// In order, the committees of the first `length` records from `start` on, or those of them
-    /// that have ever held `key`.
+    /// that may have held `key` then: it is theirs now, or they have rotated since.
     pub fn names_from(
         &self,
         key: Option<&PublicKey>,
@@ -132,23 +163,27 @@ impl Directory {
             && enrolments.clone().nth(FEW_COMMITTEES).is_none()
         {
             let names = self.names.get_or_init(|| {
-                self.chains.iter().map(|(name, it)| (it.founded_at, *name)).collect()
+                let ends = |(name, it): (&Name, &Chain)| {
+                    [it.founded_at, it.newest.position].map(|at| (at, *name))
+                };
+                self.chains.iter().flat_map(ends).collect()
             });
-            let held = enrolments
-                .filter(|(_, at)| **at <= length)
-                .map(|((_, founded_at), _)| names[founded_at]);
-            let mut held = Vec::from_iter(held.filter(|name| wanted.contains(name)));
-            held.sort_unstable();
-            return Box::new(held.into_iter());
+            let holders = enrolments.map(|((_, founded_at), _)| names[founded_at]);
+            let rotated = names.range(length + 1..).map(|(_, name)| *name);
+            let is_wanted =
+                |name: &Name| wanted.contains(name) && self.chains[name].founded_at <= length;
+            return Box::new(
+                BTreeSet::from_iter(holders.chain(rotated).filter(is_wanted)).into_iter(),
+            );
         }
-        let since = move |chain: &Chain| match tag {
-            Some(tag) => self.enrolments.get(&(tag, chain.founded_at)).copied(),
-            None => Some(chain.founded_at),
+        let may_hold = move |chain: &Chain| {
+            chain.newest.position > length
+                || tag.is_none_or(|tag| self.enrolments.contains_key(&(tag, chain.founded_at)))
         };
         let held = self
             .chains
             .range(wanted)
-            .filter(move |(_, it)| since(it).is_some_and(|at| at <= length));
+            .filter(move |(_, it)| it.founded_at <= length && may_hold(it));
         Box::new(held.map(|(name, _)| *name))
     }
 

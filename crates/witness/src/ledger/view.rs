@@ -44,7 +44,7 @@ impl<'a> View<'a> {
         self.directory.committees(self.head.length)
     }
 
-    /// Those from `start` on that hold `key` or ever did, in order of name. This reads no disk.
+    /// Those from `start` on that may hold `key`, in order of name. This reads no disk.
     pub fn names_from(
         &self,
         key: Option<&PublicKey>,

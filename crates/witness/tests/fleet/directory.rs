@@ -26,6 +26,10 @@ fn grow(world: &mut World, records: usize) {
 fn check(world: &World, node: NodeId) {
     let (mut head, mut generation) = (Head::EMPTY, 0);
     let mut chains: BTreeMap<Name, Vec<std::sync::Arc<Link>>> = BTreeMap::new();
+    let newest = BTreeMap::from_iter(world.shards[0].records().filter_map(|record| match record {
+        Record::Link(link) => Some((link.epoch().committee(), link.epoch().number())),
+        _ => None,
+    }));
     for record in world.shards[0].records() {
         head = head.after(record);
         match record {
@@ -51,9 +55,11 @@ fn check(world: &World, node: NodeId) {
             }
         }
         for key in (0..KEYS).map(fixtures::key) {
-            let has_held =
-                |chain: &[std::sync::Arc<Link>]| chain.iter().any(|it| it.epoch().holds(&key));
-            let expected = chains.iter().filter(|(_, it)| has_held(it)).map(|(name, _)| *name);
+            let may_hold = |name: &Name, link: &Link| {
+                link.epoch().holds(&key) || newest[name] > link.epoch().number()
+            };
+            let expected = chains.iter().filter(|(name, it)| may_hold(name, it.last().unwrap()));
+            let expected = expected.map(|(name, _)| *name);
             assert!(view.names_from(Some(&key), Unbounded).eq(expected.clone()));
             let first = fixtures::name("a");
             assert!(

@@ -5,28 +5,30 @@
 
 use super::{Cache, PAGE_BYTES};
 use crate::state::decision::Decision;
+use crate::state::listing::order;
 use crate::state::votes::Mark;
-use crate::state::{Answering, ArchiveReader, Novelty, ProposalState, Serial, ShardState};
+use crate::state::{Answering, ArchiveReader, Novelty, ProposalState, Serial, ShardState, Slot};
 use foldhash::HashSet;
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Change, Outcome};
-use quorate_protocol::stream::{Addressed, Invitation, Notice, Notices, Subscription};
-use quorate_protocol::{Answer, Choice, Cursor, Epoch, Refusal, Reply, Subject};
+use quorate_protocol::stream::{Addressed, Invitation, Notice, Notices, Place, Subscription};
+use quorate_protocol::{Answer, Choice, Cursor, Epoch, Id, Refusal, Reply, Subject};
+use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 
 /// The most that a page weighs. A decision weighs 1, and an epoch 1 for each 8 members.
 const PAGE_WEIGHT: usize = 1024;
-/// In the list for joining keys, committees stand at their slots, and items at this plus their serials.
-const FIRST_ITEM: u64 = 1 << 32;
+/// Looking at this many decisions or seats weighs 1, whether or not any is told of.
+const LOOKS_PER_WEIGHT: usize = 32;
 
 pub(super) struct Page {
     /// Each with the cursor before it.
     news: Vec<(Cursor, Line)>,
     cursor: Cursor,
     /// Each with its place.
-    standing: Vec<(u64, Line)>,
+    standing: Vec<(Place, Line)>,
     /// Where that list starts, and where it goes on.
-    places: (Option<u64>, Option<u64>),
+    places: (Option<Place>, Option<Place>),
 }
 
 struct Line {
@@ -131,45 +133,94 @@ impl ShardState {
     }
 
     /// The live epochs of the joining keys, then the decisions that await them, then the proposals.
-    fn standing(&self, asked: &Subscription) -> (Vec<(u64, Line)>, Option<u64>) {
+    fn standing(&self, asked: &Subscription) -> (Vec<(Place, Line)>, Option<Place>) {
         let keys = HashSet::from_iter(&asked.joining);
-        let seats = |epoch: &Arc<Epoch>| epoch.members().iter().any(|it| keys.contains(&it.key));
-        let committees = &self.saved.committees;
-        let concerned = Vec::from_iter(committees.iter().map(|it| it.epochs().any(seats)));
-        let epochs = (0..).zip(committees).skip(asked.place.min(FIRST_ITEM) as usize);
-        let epochs = epochs
-            .filter(|(slot, it)| concerned[*slot as usize] && seats(&it.live().epoch))
-            .map(|(slot, it)| (slot, Line::epoch(&it.live().epoch)));
+        let mut slots = Vec::from_iter(keys.iter().flat_map(|key| self.seating.of(key)));
+        slots.sort_unstable();
+        slots.dedup();
+        let mut list = Standing { state: self, keys, slots, lines: Vec::new(), looks: 0 };
+        let next = list.fill(asked.place).break_value();
+        (list.lines, next)
+    }
+}
 
-        let first = Serial(asked.place.saturating_sub(FIRST_ITEM));
-        let is_candidate = |it: &Decision| {
-            concerned[it.slot.0 as usize] && it.serial >= first && it.outcome == Outcome::Open
-        };
-        let decisions =
-            self.decisions.serials_where(is_candidate).into_iter().filter_map(|serial| {
-                let decision = &self.decisions[self.decisions.find(serial)?];
-                let awaited =
-                    (0..).zip(self.captured_by(decision).members()).filter(|(seat, it)| {
-                        let mark = Mark { seat: *seat, choice: Choice::Approve };
-                        keys.contains(&it.key)
-                            && decision.check_mark(mark, it.weight) == Ok(Novelty::New)
-                    });
-                let to = Vec::from_iter(awaited.map(|(_, member)| member.key));
-                (!to.is_empty()).then(|| (FIRST_ITEM + serial.0, self.invitation(decision, to)))
-            });
-        let proposals = self.saved.proposals.range(first..).filter_map(|(serial, proposal)| {
-            Some((FIRST_ITEM + serial.0, Line::proposal(proposal, |key| keys.contains(key))?))
-        });
+/// A page of the list for joining keys. Its cost depends on their committees alone.
+struct Standing<'a> {
+    state: &'a ShardState,
+    keys: HashSet<&'a PublicKey>,
+    /// Of the committees that may seat any of them, in order.
+    slots: Vec<Slot>,
+    lines: Vec<(Place, Line)>,
+    looks: usize,
+}
 
-        let (mut standing, mut weight) = (Vec::new(), 0);
-        for (place, line) in epochs.chain(decisions).chain(proposals) {
-            if weight >= PAGE_WEIGHT {
-                return (standing, Some(place));
-            }
-            weight += line.weight();
-            standing.push((place, line));
+impl Standing<'_> {
+    /// Breaks off with the place at which the page was full.
+    fn fill(&mut self, mut from: Place) -> ControlFlow<Place> {
+        if let Place::Epochs { slot } = from {
+            self.slots_from(slot).into_iter().try_for_each(|slot| self.add_epoch(slot))?;
+            from = Place::Decisions { slot: 0, after: None };
         }
-        (standing, None)
+        if let Place::Decisions { slot: first, after } = from {
+            for slot in self.slots_from(first) {
+                self.add_decisions(slot, after.filter(|_| slot.0 == first))?;
+            }
+        }
+        let first = if let Place::Proposals { serial } = from { serial } else { 0 };
+        for (serial, proposal) in self.state.saved.proposals.range(Serial(first)..) {
+            let looks = proposal.parent.members().len() + proposal.next().members().len();
+            let line = Line::proposal(proposal, |key| self.keys.contains(key));
+            self.add(Place::Proposals { serial: serial.0 }, looks, line)?;
+        }
+        Continue(())
+    }
+
+    fn slots_from(&self, first: u32) -> Vec<Slot> {
+        self.slots[self.slots.partition_point(|slot| slot.0 < first)..].to_vec()
+    }
+
+    fn add(&mut self, place: Place, looks: usize, line: Option<Line>) -> ControlFlow<Place> {
+        if self.looks >= PAGE_WEIGHT * LOOKS_PER_WEIGHT {
+            return Break(place);
+        }
+        self.looks += looks + LOOKS_PER_WEIGHT * line.as_ref().map_or(0, Line::weight);
+        self.lines.extend(line.map(|line| (place, line)));
+        Continue(())
+    }
+
+    fn add_epoch(&mut self, slot: Slot) -> ControlFlow<Place> {
+        let live = &self.state.committee(slot).live().epoch;
+        let is_seated = live.members().iter().any(|it| self.keys.contains(&it.key));
+        let line = is_seated.then(|| Line::epoch(live));
+        self.add(Place::Epochs { slot: slot.0 }, live.members().len(), line)
+    }
+
+    fn add_decisions(&mut self, slot: Slot, mut after: Option<Id>) -> ControlFlow<Place> {
+        let (state, place) = (self.state, |after| Place::Decisions { slot: slot.0, after });
+        self.add(place(after), 1, None)?;
+        let (mut decisions, horizon) =
+            state.decisions.of_committee(slot, after.as_ref(), PAGE_WEIGHT);
+        let (looked_at, low, high) =
+            (decisions.len(), after.as_ref().map(order), horizon.as_ref().map(order));
+        decisions.retain(|it| {
+            Some(order(&it.id)) > low && high.is_none_or(|high| order(&it.id) <= high)
+        });
+        decisions.sort_unstable_by_key(|it| order(&it.id));
+        for decision in decisions {
+            let members = state.captured_by(decision).members();
+            let awaited = (0..).zip(members).filter(|(seat, it)| {
+                let mark = Mark { seat: *seat, choice: Choice::Approve };
+                decision.outcome == Outcome::Open
+                    && self.keys.contains(&it.key)
+                    && decision.check_mark(mark, it.weight) == Ok(Novelty::New)
+            });
+            let to = Vec::from_iter(awaited.map(|(_, member)| member.key));
+            let line = (!to.is_empty()).then(|| state.invitation(decision, to));
+            self.add(place(after), members.len(), line)?;
+            after = Some(decision.id);
+        }
+        self.looks += looked_at;
+        if horizon.is_some() { Break(place(horizon)) } else { Continue(()) }
     }
 }
 
