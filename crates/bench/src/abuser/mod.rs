@@ -97,10 +97,10 @@ impl Abuser {
         let (inside, outside) = (verdict(format!("{PREFIX}0").parse()?)?, verdict(Name::fleet())?);
         match (inside, outside) {
             (
-                Some(Failure::Refused(Refusal::NoSuchCommittee { .. })),
+                Some(Failure::Refused(Refusal::NoSuchCommittee)),
                 Some(Failure::Refused(Refusal::Forbidden { .. })),
             ) => {}
-            (Some(why), _) if !matches!(why, Failure::Refused(Refusal::NoSuchCommittee { .. })) => {
+            (Some(why), _) if !matches!(why, Failure::Refused(Refusal::NoSuchCommittee)) => {
                 return Err(why).context("the abuser's credential does not work");
             }
             _ => bail!("the abuser needs a credential of its own, for `{PREFIX}` and nothing else"),
