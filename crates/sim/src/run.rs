@@ -287,14 +287,16 @@ impl Run {
         self.drain("give back what it acknowledged");
     }
 
-    /// A flipped bit counts as a lost disk. If most of a shard's were lost, it may be in the last copy.
+    /// A node stops waiting for an entry that no replica has, and is then ready though damaged.
+    /// A flipped bit counts as a lost disk, so that takes the loss of most of a shard.
     fn await_repairs(&mut self) {
+        self.await_fleet("repair its damage", |fleet| fleet.reports.iter().all(|it| it.damaged == 0));
         let is_lost = |shard| self.load.client.upsets.has_befallen(shard, Upset::Loss);
-        let any_is_lost = (0..self.world.scenario.shards).any(is_lost);
-        let excused = if any_is_lost { self.faults.flipped.clone() } else { Default::default() };
-        self.await_fleet("repair its damage", |fleet| {
-            fleet.reports.iter().all(|it| it.damaged == 0 || excused.contains(&it.node))
-        });
+        let has_given_up =
+            |id: &_| self.world.metrics(*id).is_some_and(|it| it.ready && it.health.damaged > 0);
+        if !(0..self.world.scenario.shards).any(is_lost) {
+            assert_eq!(self.world.ids().find(has_given_up), None, "a node gave up on a repair");
+        }
     }
 
     /// The executors catch up, and then new ones read the whole feed.

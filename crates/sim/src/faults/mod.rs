@@ -96,7 +96,7 @@ pub(crate) struct Faults {
     backups: Vec<BTreeMap<NodeId, Image>>,
     rot: Rot,
     /// Nodes whose damage may show at any later time.
-    pub flipped: BTreeSet<NodeId>,
+    flipped: BTreeSet<NodeId>,
     /// Nodes whose disk was told to fail, so that stopping is right.
     doomed: BTreeSet<NodeId>,
     /// Nodes that run on from a snapshot, and have yet to find out.
