@@ -78,6 +78,15 @@ disk, and a founding with such a replica takes a generation from the clock.
 - A doubted proposal can still go stale or be rejected. Turning those into `interrupted` would shorten the list of what a rollback
   of the whole fleet can contradict, but P3 says that a rival is stale, and a power cut is far more common than that rollback.
 - A withdrawal now takes a round of the fleet, and waits while no majority can be reached.
+- After a rollback of the whole fleet, a cut-off leader's overwritten entries count. That breaks F and R, and it is a choice. With one round of syncs
+  the disks are those of an acknowledged entry, a power cut and two rolled-back disks, which D must keep. These ways out were weighed on paper:
+
+  | Way | Why not |
+  |---|---|
+  | Drop a tail that only a minority holds | It breaks D in that twin |
+  | Begin a generation at every failover | It charges F's price where no majority restarted |
+  | Hold back `too_late` while a copy is unanswered | That refusal is what settles such a copy, so it would never settle |
+  | Answer only once a majority has synced the commit, and drop what lies past the highest commit at a recovery | It would close the case, and add a round to every write |
 
 ## Wrong guesses
 

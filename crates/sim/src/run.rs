@@ -290,7 +290,9 @@ impl Run {
     /// A node stops waiting for an entry that no replica has, and is then ready though damaged.
     /// A flipped bit counts as a lost disk, so that takes the loss of most of a shard.
     fn await_repairs(&mut self) {
-        self.await_fleet("repair its damage", |fleet| fleet.reports.iter().all(|it| it.damaged == 0));
+        self.await_fleet("repair its damage", |fleet| {
+            fleet.reports.iter().all(|it| it.damaged == 0)
+        });
         let is_lost = |shard| self.load.client.upsets.has_befallen(shard, Upset::Loss);
         let has_given_up =
             |id: &_| self.world.metrics(*id).is_some_and(|it| it.ready && it.health.damaged > 0);
