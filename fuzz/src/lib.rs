@@ -144,6 +144,7 @@ impl Story {
                 after: None,
                 from_now: false,
                 wait_ms: 1,
+                may_lag: true,
             })),
             Request::Notices(Box::new(Subscription {
                 shard: 0,

@@ -9,6 +9,8 @@ use quorate_protocol::{Failure, Reply, Request, ShardId};
 use std::collections::BTreeMap;
 
 const WAIT_MS: u32 = 20_000;
+/// A reader with so many outcomes to go does not wait, and is served by a follower.
+const FAR_BEHIND: u64 = 16_384;
 
 /// A bookmark for each shard that has given one. Save it only once the pages before it are dealt with.
 pub type Bookmarks = BTreeMap<ShardId, Bookmark>;
@@ -36,6 +38,8 @@ impl FeedOptions {
 pub struct Feed {
     client: Client,
     shards: Vec<ShardId>,
+    /// The most that each shard has told of since its last gap. A later page may lag.
+    newest: BTreeMap<ShardId, u64>,
     asked: FuturesUnordered<BoxFuture<'static, (FeedQuery, Result<Outcomes, Failure>)>>,
 }
 
@@ -52,10 +56,10 @@ impl Client {
         let shards = Vec::from_iter(
             all.filter(|shard| shards.as_ref().is_none_or(|only| only.contains(shard))),
         );
-        let feed = Feed { client: self.clone(), shards, asked: FuturesUnordered::new() };
+        let feed = Feed { client: self.clone(), shards, newest: BTreeMap::new(), asked: FuturesUnordered::new() };
         for &shard in &feed.shards {
             let (selection, after) = (selection.clone(), after.get(&shard).copied());
-            feed.ask(FeedQuery { shard, selection, after, from_now, wait_ms: 0 });
+            feed.ask(FeedQuery { shard, selection, after, from_now, wait_ms: 0, may_lag: false });
         }
         Ok(feed)
     }
@@ -77,12 +81,16 @@ impl Feed {
     /// The next page of any shard. Look at its `gap`. After a failure the feed goes on where it was,
     /// and dropping the future loses nothing.
     pub async fn next(&mut self) -> Result<Outcomes, Failure> {
-        let Some((mut query, page)) = self.asked.next().await else {
+        let Some((mut query, mut page)) = self.asked.next().await else {
             return std::future::pending().await;
         };
-        if let Ok(page) = &page {
-            (query.after, query.wait_ms) =
-                (Some(page.bookmark), if page.is_caught_up() { WAIT_MS } else { 0 });
+        if let Ok(page) = &mut page {
+            let known = self.newest.get(&query.shard).filter(|_| page.gap.is_none());
+            page.newest = page.newest.max(known.copied().unwrap_or(0));
+            self.newest.insert(query.shard, page.newest);
+            let is_far = page.newest.saturating_sub(page.bookmark.number) >= FAR_BEHIND;
+            (query.after, query.may_lag) = (Some(page.bookmark), true);
+            query.wait_ms = if is_far { 0 } else { WAIT_MS };
         }
         self.ask(query);
         page

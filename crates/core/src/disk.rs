@@ -24,6 +24,8 @@ pub enum Lane {
     Reader,
     /// The same for callers, who must not wait behind a refill. Several may run at once.
     Lookup,
+    /// The same for callers who are far behind in a feed, and must not hold up the others.
+    Backlog,
 }
 
 pub struct Job {
@@ -66,8 +68,8 @@ impl Job {
         Self { lane: Lane::Background, work: Work::Encoding(encoding) }
     }
 
-    pub(crate) fn of_lookup(lookup: Lookup) -> Self {
-        Self { lane: Lane::Lookup, work: Work::Lookup(lookup.into()) }
+    pub(crate) fn of_lookup(lane: Lane, lookup: Lookup) -> Self {
+        Self { lane, work: Work::Lookup(lookup.into()) }
     }
 
     pub(crate) fn of_fetch(fetch: Fetch) -> Self {

@@ -16,9 +16,9 @@ const LANES: [(Lane, &str); 4] = [
     (Lane::Reader, "disk-reader"),
 ];
 
-const LOOKUP: &str = "disk-lookup";
-/// Enough for an executor that catches up, beside the live feed and the inboxes.
-const MOST_LOOKUP_THREADS: usize = 3;
+/// Lanes whose jobs run side by side, and on how many threads at most.
+const POOLS: [(Lane, &str, usize); 2] =
+    [(Lane::Lookup, "disk-lookup", 3), (Lane::Backlog, "disk-backlog", 2)];
 /// A node that nobody reads from keeps no thread for it.
 const LOOKUP_THREAD_LIFE: Duration = Duration::from_secs(1);
 
@@ -26,26 +26,29 @@ const LOOKUP_THREAD_LIFE: Duration = Duration::from_secs(1);
 pub struct Lanes {
     queues: Vec<(Lane, mpsc::Sender<Job>)>,
     threads: Vec<JoinHandle<()>>,
-    /// Only its pool of threads is used.
-    lookups: Option<Runtime>,
+    /// Only their pools of threads are used.
+    pools: Vec<(Lane, &'static str, Runtime)>,
     inbox: Arc<Inbox>,
     waits: Waits,
 }
 
 impl Lanes {
     pub fn start(inbox: &Arc<Inbox>, waits: &Waits) -> io::Result<Self> {
-        let lookups = runtime::Builder::new_current_thread()
-            .max_blocking_threads(MOST_LOOKUP_THREADS)
-            .thread_keep_alive(LOOKUP_THREAD_LIFE)
-            .thread_name(LOOKUP)
-            .build()?;
         let mut lanes = Self {
             queues: Vec::new(),
             threads: Vec::new(),
-            lookups: Some(lookups),
+            pools: Vec::new(),
             inbox: inbox.clone(),
             waits: waits.clone(),
         };
+        for (lane, name, threads) in POOLS {
+            let pool = runtime::Builder::new_current_thread()
+                .max_blocking_threads(threads)
+                .thread_keep_alive(LOOKUP_THREAD_LIFE)
+                .thread_name(name)
+                .build()?;
+            lanes.pools.push((lane, name, pool));
+        }
         for (lane, name) in LANES {
             let (queue, jobs) = mpsc::channel::<Job>();
             let (inbox, waits) = (inbox.clone(), waits.clone());
@@ -57,9 +60,9 @@ impl Lanes {
     }
 
     pub fn run(&self, job: Job) {
-        if let Some(lookups) = self.lookups.as_ref().filter(|_| job.lane() == Lane::Lookup) {
+        if let Some(&(_, name, ref pool)) = self.pools.iter().find(|(lane, ..)| *lane == job.lane()) {
             let (inbox, waits) = (self.inbox.clone(), self.waits.clone());
-            return drop(lookups.spawn_blocking(move || perform(job, LOOKUP, &inbox, &waits)));
+            return drop(pool.spawn_blocking(move || perform(job, name, &inbox, &waits)));
         }
         let queue = self.queues.iter().find(|(lane, _)| *lane == job.lane());
         queue.expect("every lane has a thread").1.send(job).expect("the lane is running");
@@ -74,7 +77,7 @@ fn perform(job: Job, name: &'static str, inbox: &Inbox, waits: &Waits) {
 
 impl Drop for Lanes {
     fn drop(&mut self) {
-        self.lookups.take().into_iter().for_each(Runtime::shutdown_background);
+        self.pools.drain(..).for_each(|(.., pool)| pool.shutdown_background());
         self.queues.clear();
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }

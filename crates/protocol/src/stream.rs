@@ -22,6 +22,9 @@ pub struct FeedQuery {
     pub after: Option<Bookmark>,
     pub from_now: bool,
     pub wait_ms: u32,
+    /// With a bookmark, a replica may answer from what it has, so `newest` may be behind. That saves
+    /// a round among the replicas, and lets a follower serve a reader who is far behind.
+    pub may_lag: bool,
 }
 
 /// Which outcomes are wanted, and how much of each.
@@ -215,6 +218,8 @@ impl Default for Place {
 pub struct Notices {
     pub news: Vec<Addressed>,
     pub cursor: Cursor,
+    /// The page was full before it reached the present.
+    pub has_more: bool,
     /// How things stand for the joining keys at `cursor`.
     pub standing: Vec<Addressed>,
     /// Where that list goes on, unless it is complete.

@@ -22,12 +22,13 @@
 //! # Left out
 //!
 //! Nothing here is slow. An answer that needs the disk leaves as a [`Read`], and a checkpoint as a
-//! [`Checkpoint`]; the host runs both on other threads. Followers answer no request, and there are no
-//! leases, so no answer rests on a clock.
+//! [`Checkpoint`]; the host runs both on other threads. Followers give only old pages of the feed, and
+//! there are no leases, so no answer rests on a clock.
 
 #![warn(missing_docs)]
 
 mod agreement;
+mod backlog;
 mod checkpoint;
 mod clocks;
 mod context;

@@ -17,6 +17,8 @@ pub struct Caller {
     pub until: u64,
     /// A copy of the request may still be on its way, or in the tail of a deposed leader's log.
     pub in_doubt: bool,
+    /// A follower has tried it, in vain.
+    pub needs_leader: bool,
 }
 
 /// Where a request came from.
@@ -54,7 +56,7 @@ impl Pending {
         // A leader gives up a little before the node that forwarded, so that its reason gets through.
         let head_start = if matches!(origin, Origin::Peer { .. }) { PATIENCE_MS / 8 } else { 0 };
         let until = now + u64::from(request.wait_ms()) + PATIENCE_MS - head_start;
-        Self { caller: Caller { origin, until, in_doubt: false }, request }
+        Self { caller: Caller { origin, until, in_doubt: false, needs_leader: false }, request }
     }
 
     /// What the caller may be told of `answer`, which is about one copy of the request.

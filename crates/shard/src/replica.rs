@@ -1,6 +1,7 @@
 //! The machine's inputs, its step, and what it tells of itself.
 
 use crate::agreement::{Agreement, StateHash, Verdict};
+use crate::backlog::Backlog;
 use crate::checkpoint::{self, Checkpointed, Checkpoints};
 use crate::clocks::Lifetime;
 use crate::leader::{Leader, ReadDone, Witnessing, is_away};
@@ -9,7 +10,7 @@ use crate::state::{Answers, ShardState};
 use crate::{Context, Effect, Fault, Group, Output, Pending};
 use quorate_consensus::message::Body;
 use quorate_consensus::{
-    Committed, Config, Entry, History, Membership, Message, Raft, Restored, Role,
+    Committed, Config, Entry, History, Membership, Message, Payload, Raft, Restored, Role,
 };
 use quorate_protocol::ledger::Placement;
 use quorate_protocol::reply::ReplicaReport;
@@ -31,6 +32,7 @@ const SILENT_MS: u64 = 1000;
 pub struct Replica {
     replicated: Replicated,
     leader: Option<Leader>,
+    backlog: Backlog,
     agreement: Agreement,
     rng: SmallRng,
     addressed_at: u64,
@@ -73,6 +75,7 @@ impl Replica {
         let mut replica = Self {
             replicated,
             leader: None,
+            backlog: Backlog::default(),
             agreement: Agreement::default(),
             rng,
             addressed_at: now,
@@ -87,7 +90,7 @@ impl Replica {
     pub fn offer(&mut self, pending: Pending) -> Option<Pending> {
         match &mut self.leader {
             Some(leader) => leader.offer(&self.replicated, pending, &mut self.output),
-            None => Some(pending),
+            None => self.backlog.offer(&self.replicated, pending, &mut self.output),
         }
     }
 
@@ -133,6 +136,7 @@ impl Replica {
     /// Takes the result of an [`Effect::Read`].
     pub fn handle_read(&mut self, done: ReadDone) {
         match &mut self.leader {
+            _ if done.is_of_follower() => self.backlog.finish(done, &mut self.output),
             Some(leader) => leader.handle_read(&self.replicated, done, &mut self.output),
             None => self.output.returned.push(done.into_pending()),
         }
@@ -258,6 +262,9 @@ impl Replica {
         let mut ended = std::mem::take(&mut state.outcome_counts);
         if let (Some(leader), Some(answers)) = (&mut self.leader, answers) {
             self.output.outcomes.absorb(&mut ended);
+            if let Payload::Data(data) = &entry.payload {
+                state.keep_for_streams(entry.index, data);
+            }
             leader.handle_applied(entry.index, answers, &mut self.output);
         }
         Ok(())
@@ -292,6 +299,8 @@ impl Replica {
         if let Some(leader) = &mut self.leader {
             self.addressed_at = cx.clock();
             leader.tick(cx, &mut self.replicated, moves, &mut self.output);
+        } else {
+            self.backlog.tick(cx.clock(), &self.replicated);
         }
         let Replicated { state, checkpoints, lifetime, .. } = &mut self.replicated;
         lifetime.advance(cx.clock(), state.age_ms());

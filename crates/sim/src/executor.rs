@@ -33,7 +33,9 @@ impl Executor {
     pub fn poll(&self, wait_ms: u32) -> Request {
         let selection = Selection { proofs: self.wants_proofs, ..Selection::default() };
         let (shard, after) = (self.shard, self.bookmark);
-        Request::Outcomes(Box::new(FeedQuery { shard, selection, after, from_now: false, wait_ms }))
+        // Only the pages that end a run must reach the present.
+        let may_lag = wait_ms > 0;
+        Request::Outcomes(Box::new(FeedQuery { shard, selection, after, from_now: false, wait_ms, may_lag }))
     }
 
     /// # Panics

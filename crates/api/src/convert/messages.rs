@@ -173,7 +173,7 @@ structs! {
     }
     NodeReport { node, version, disk_low, witness_sure, lacks, damaged, replicas, near_limits }
     NearLimit { name, committee, whose, used, limit }
-    FeedQuery { shard, selection, after, from_now, wait_ms }
+    FeedQuery { shard, selection, after, from_now, wait_ms, may_lag }
     Selection { committee, prefix, proofs }
     Outcomes { shard, gap, endings, bookmark, newest }
     Ending { number, committee, id, tally, opened_ms, proof }

@@ -92,6 +92,11 @@ impl Job {
         self.shard.is_some() && self.request.wait_ms() == 0
     }
 
+    /// Whether it asks for a page of a feed that a follower can give.
+    pub fn is_far_behind(&self) -> bool {
+        matches!(&self.request, Request::Outcomes(query) if query.may_lag && query.wait_ms == 0)
+    }
+
     pub fn is_signed(&self) -> bool {
         use Request::*;
         matches!(self.request, Vote(_) | Open(_) | Propose(_) | Found(_))

@@ -15,7 +15,8 @@ use quorate_shard::state::{ArchiveReader, LogIndex, LostHistory, Slot, VisitRun}
 use quorate_shard::{Checkpoint, Checkpointed, Read, ReadDone};
 use quorate_store::{Error, Key, Run, Snapshot, Store};
 use quorate_witness::Chain;
-use std::{cell::OnceCell, sync::Arc};
+use std::cell::{Cell, OnceCell};
+use std::sync::Arc;
 
 pub(super) fn key(slot: Slot, id: &Id) -> Key {
     quorate_store::key(slot.0, id.stamp(), &id.hash().0)
@@ -77,6 +78,8 @@ pub(crate) struct LookedUp {
     /// A disk error is no answer. The caller is told to retry, and unless it is damage, which is
     /// repaired meanwhile, the node stops.
     pub done: Result<ReadDone, Stop>,
+    /// What it read of the log, if that is charged to the node's slack.
+    pub paced_bytes: Option<usize>,
 }
 
 impl Lookup {
@@ -99,14 +102,16 @@ impl Lookup {
             chains,
             key: host.settings.key.clone(),
             fault: OnceCell::new(),
+            bytes_read: Cell::new(0),
         };
         Ok(Self { group, instance, read, stored })
     }
 
     pub fn run(self) -> LookedUp {
         let Self { group, instance, read, stored } = self;
-        let done = read.run(&stored);
-        LookedUp { group, instance, done: stored.fault.into_inner().map_or(Ok(done), Err) }
+        let (is_paced, done) = (read.is_of_follower(), read.run(&stored));
+        let paced_bytes = is_paced.then(|| stored.bytes_read.get());
+        LookedUp { group, instance, paced_bytes, done: stored.fault.into_inner().map_or(Ok(done), Err) }
     }
 }
 
@@ -117,6 +122,7 @@ struct Stored {
     chains: Result<HashMap<Name, Chain>, Unknown>,
     key: SecretKey,
     fault: OnceCell<Stop>,
+    bytes_read: Cell<usize>,
 }
 
 impl Stored {
@@ -176,6 +182,7 @@ impl ArchiveReader for Stored {
             }
             record => self.check(record)?,
         };
+        self.bytes_read.update(|bytes| bytes + record.len());
         match self.check(format::decode::<Entry>(&record))?.0.payload {
             Payload::Data(data) => Ok(data),
             _ => self.check(Err(Stop::unreadable_log(format!("entry {index} holds no batch")))),

@@ -24,7 +24,7 @@ const KEPT_MS: u64 = 2000;
 /// How soon a read is tried again that met damage, or history that is still being copied.
 const RETRY_MS: u64 = 20;
 /// How often a replica that waits for slack looks again.
-const POLL_MS: u64 = 3;
+pub(super) const POLL_MS: u64 = 3;
 
 #[derive(Default)]
 pub(super) struct ReadAhead {

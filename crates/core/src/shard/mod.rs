@@ -8,7 +8,7 @@ mod replay;
 mod salvage;
 
 use crate::Stop;
-use crate::disk::Job;
+use crate::disk::{Job, Lane};
 use crate::frame::Message;
 use crate::host::Host;
 use crate::router::Shards;
@@ -17,7 +17,7 @@ use crate::waits::Stopwatch;
 use archive::LookedUp;
 pub(crate) use archive::{Encoded, Encoding, Lookup};
 pub(crate) use history::Fetch;
-use history::{Fetched, ReadAhead, Stored};
+use history::{Fetched, POLL_MS, ReadAhead, Stored};
 use log::Log;
 pub(crate) use log::{holds, position_reaching};
 use quorate_consensus::{Entry, Membership, Payload, Write};
@@ -25,7 +25,7 @@ use quorate_protocol::ledger::Placement;
 use quorate_protocol::reply::ReplicaReport;
 pub(crate) use quorate_shard::Group;
 use quorate_shard::state::{Command, commands_in};
-use quorate_shard::{Effect, Replica, Witnessing};
+use quorate_shard::{Effect, Read, Replica, Witnessing};
 use quorate_store::RecoveredGroup;
 use quorate_witness::{Event, Token};
 use rand::Rng;
@@ -50,6 +50,9 @@ pub(crate) fn finish_read(
     };
     let mut shard = shards.get_mut(&group.shard).filter(|shard| shard.instance == instance);
     shard.iter_mut().for_each(|shard| shard.deadline = 0);
+    if let ReadOutcome::Lookup(LookedUp { paced_bytes: Some(bytes), .. }) = outcome {
+ host.disk.slack.count_copied(bytes);
+ }
     match (outcome, shard) {
         (ReadOutcome::Lookup(it), Some(shard)) => shard.replica.handle_read(it.done?),
         (ReadOutcome::Lookup(it), None) => host.returned.push(it.done?.into_pending()),
@@ -77,6 +80,8 @@ pub(crate) struct Shard {
     /// Writes that wait for the disk: the store's number for each, and consensus's.
     writing: VecDeque<(u64, u64)>,
     ahead: ReadAhead,
+    /// Pages for readers who are far behind. They wait until the disk has slack.
+    backlog: VecDeque<Box<Read>>,
     /// When it must next advance. Zero once anything has touched it.
     deadline: u64,
     stopwatch: Stopwatch,
@@ -114,6 +119,7 @@ impl Shard {
             instance,
             writing: VecDeque::new(),
             ahead: ReadAhead::default(),
+            backlog: VecDeque::new(),
             deadline: 0,
             stopwatch: Stopwatch::default(),
         })
@@ -139,7 +145,12 @@ impl Shard {
         self.stopwatch.after_step(now, &self.replica, &mut host.outbox.output.waits);
         self.perform(host)?;
         let reads_at = self.ahead.read_more(host, &mut self.replica, self.instance);
-        self.deadline = self.replica.next_deadline().min(reads_at);
+        if let Some(read) = self.backlog.pop_front_if(|_| host.disk.slack.may_copy()) {
+            let lookup = Lookup::new(host, group, self.instance, read)?;
+            host.outbox.output.jobs.push(Job::of_lookup(Lane::Backlog, lookup));
+        }
+        let pages_at = if self.backlog.is_empty() { u64::MAX } else { host.clock() + POLL_MS };
+        self.deadline = self.replica.next_deadline().min(reads_at).min(pages_at);
         Ok(())
     }
 
@@ -186,7 +197,9 @@ impl Shard {
     /// Gives back its requests, before it is dropped.
     pub fn close(mut self, host: &mut Host) -> Result<(), Stop> {
         self.replica.resign();
-        self.perform(host)
+        self.perform(host)?;
+        host.returned.extend(self.backlog.into_iter().map(|read| read.into_pending()));
+        Ok(())
     }
 
     /// Drains the replica's output.
@@ -215,9 +228,10 @@ impl Shard {
                     let encoding = Encoding { group, instance: self.instance, checkpoint };
                     host.outbox.output.jobs.push(Job::of_encoding(encoding));
                 }
+                Effect::Read(read) if read.is_of_follower() => self.backlog.push_back(read),
                 Effect::Read(read) => {
                     let lookup = Lookup::new(host, group, self.instance, read)?;
-                    host.outbox.output.jobs.push(Job::of_lookup(lookup));
+                    host.outbox.output.jobs.push(Job::of_lookup(Lane::Lookup, lookup));
                 }
                 Effect::Trim(before) => {
                     unless_damaged(host.disk.store.trim(group.id(), before).map_err(Stop::from))?;

@@ -128,10 +128,10 @@ fn outcomes(table: Table) -> Table {
     let feed =
         Route("listOutcomes", "/v1/outcomes/{shard}", "Wait for the next outcomes of one shard");
     table.get::<_, Outcomes>(feed, |page: FeedPage| {
-        let FeedPage { shard, committee, prefix, proofs, after, from_now, wait_ms } = page;
+        let FeedPage { shard, committee, prefix, proofs, after, from_now, wait_ms, may_lag } = page;
         let selection = Selection { committee, prefix, proofs };
         Request::Outcomes(
-            FeedQuery { shard, selection, after, from_now, wait_ms: wait_ms.0 }.into(),
+            FeedQuery { shard, selection, after, from_now, wait_ms: wait_ms.0, may_lag }.into(),
         )
     })
 }
@@ -219,6 +219,8 @@ parameters! {
         /// If absent, it starts with the oldest that is kept, or with `from_now` after the newest.
         after: Option<Bookmark>,
         #[serde(default)] from_now: bool,
+        /// With `after`, any replica may answer from what it has, so `newest` may be behind.
+        #[serde(default)] may_lag: bool,
         #[serde(default)] wait_ms: WaitMs,
     }
     Watch {

@@ -97,6 +97,10 @@ impl Mailboxes {
         self.by_id.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
     /// Each with its credential.
     pub fn on_shard(&self, shard: ShardId) -> impl Iterator<Item = (StreamId, Name)> {
         let all = self.by_id.iter().filter(move |(_, mailbox)| mailbox.reach.has(shard));

@@ -27,6 +27,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// Notices wait this long for others to share their write, which costs far more than they do.
 const LINGER: Duration = Duration::from_millis(2);
+/// A node asks each shard for news once a *round*, which lasts this long for each of its streams.
+/// All ask at the same instants, so that their requests share packets, and their notices writes.
+const ROUND_PER_STREAM: Duration = Duration::from_micros(100);
+const SHORTEST_ROUND: Duration = Duration::from_millis(2);
+const LONGEST_ROUND: Duration = Duration::from_millis(16);
 /// How often quiet streams are looked over.
 const TICK: Duration = Duration::from_millis(50);
 /// A stream takes one more of the node's places for each so many keys.
@@ -47,6 +52,21 @@ struct State {
     /// By shard. Empty until the first stream.
     subscribers: Vec<Subscriber>,
     has_courier: bool,
+    round_ends: Option<Instant>,
+}
+
+impl State {
+    fn end_of_round(&mut self) -> Instant {
+        let (now, streams) = (Instant::now(), self.mailboxes.len() as u32);
+        let round = (ROUND_PER_STREAM * streams).clamp(SHORTEST_ROUND, LONGEST_ROUND);
+        // The first round after a pause is short, since nothing shows yet that more is coming.
+        let ends = match self.round_ends {
+            Some(ends) if ends > now => ends,
+            Some(ended) if ended + round > now => ended + round,
+            _ => now + SHORTEST_ROUND,
+        };
+        *self.round_ends.insert(ends)
+    }
 }
 
 /// Closes its mailbox when the client has gone.
@@ -109,7 +129,7 @@ impl Inboxes {
             return Err(Unknown::Busy.into());
         }
         let mut state = self.lock();
-        let State { mailboxes, subscribers, has_courier } = &mut *state;
+        let State { mailboxes, subscribers, has_courier, .. } = &mut *state;
         let id = mailboxes.open(
             keys,
             Reach { account: grant.account.clone(), scope: grant.terms.read.clone(), shards },

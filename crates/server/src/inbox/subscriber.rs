@@ -12,7 +12,7 @@ use quorate_protocol::{
     Answer, Cursor, Epoch, EpochNumber, Failure, Name, Refusal, Reply, Request, ShardId,
 };
 use std::{collections::VecDeque, sync::Arc, time::Duration};
-use tokio::{sync::Notify, time::sleep};
+use tokio::{sync::Notify, time::{sleep, sleep_until}};
 
 const WAIT_MS: u32 = 10_000;
 /// With more committees than this, it is cheaper to be sent every decision than to name them.
@@ -99,10 +99,14 @@ impl Inboxes {
                 () = interruption, if may_wait => continue,
             };
             let has_failed = matches!(answer, Err(Failure::Unknown(_)));
+            let may_rest = may_wait && matches!(&answer, Ok(Reply::Notices(page)) if !page.has_more);
             self.on(shard, |it, all| it.handle_answer(answer, all));
             self.has_mail.notify_one();
             if has_failed {
                 sleep(RETRY_PAUSE).await;
+            } else if may_rest {
+                let next_round = self.lock().end_of_round();
+                sleep_until(next_round).await;
             }
         }
     }
@@ -172,7 +176,7 @@ impl Subscriber {
 
     fn handle_page(
         &mut self,
-        Notices { news, cursor, standing, place }: Notices,
+        Notices { news, cursor, standing, place, .. }: Notices,
         mailboxes: &mut Mailboxes,
     ) {
         (self.cursor, self.failures) = (Some(cursor), 0);

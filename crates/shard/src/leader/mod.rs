@@ -159,7 +159,7 @@ impl Leader {
         match &mut self.phase {
             _ if shard.raft.role() != Role::Leader => return Some(pending),
             Phase::Starting { queue, .. } => queue.push(pending, out),
-            Phase::Serving(_, service) => service.queue.push(pending, out),
+            Phase::Serving(_, service) => service.offer(shard, pending, out),
             _ => return Some(pending),
         }
         None

@@ -6,7 +6,7 @@ use crate::state::{ArchiveReader, Gated, Lookup};
 use crate::{Effect, Output, Pending};
 use quorate_consensus::Term;
 use quorate_protocol::ledger::{Ballot, Head};
-use quorate_protocol::{Name, Unknown};
+use quorate_protocol::{Answer, Name, Unknown};
 
 /// What any read of the disk costs, in the units of [`crate::state::ShardState::cost`].
 const LEAST_COST: usize = 16 << 10;
@@ -19,7 +19,8 @@ const MAX_OUT: usize = 16;
 pub struct Read {
     pending: Pending,
     lookup: Box<Lookup>,
-    basis: Basis,
+    /// A follower has none.
+    basis: Option<Basis>,
     /// The links that it may read are those of the ledger up to here.
     pub witnessed: Head,
 }
@@ -28,7 +29,7 @@ pub struct Read {
 pub struct ReadDone {
     pending: Pending,
     gated: Gated,
-    basis: Basis,
+    basis: Option<Basis>,
 }
 
 /// A lookup's answer stands only if this has not changed meanwhile. Under another ballot, a ledger
@@ -47,6 +48,15 @@ impl Basis {
 }
 
 impl Read {
+    pub(crate) fn of_follower(pending: Pending, lookup: Box<Lookup>, witnessed: Head) -> Self {
+        Self { pending, lookup, basis: None, witnessed }
+    }
+
+    /// Whether it is for a reader who is far behind, and should yield to everything else.
+    pub fn is_of_follower(&self) -> bool {
+        self.basis.is_none()
+    }
+
     /// The committees whose links it may read.
     pub fn committees(&self) -> Vec<Name> {
         self.lookup.committees()
@@ -65,6 +75,14 @@ impl Read {
 }
 
 impl ReadDone {
+    pub(crate) fn is_of_follower(&self) -> bool {
+        self.basis.is_none()
+    }
+
+    pub(crate) fn into_parts(self) -> (Pending, Answer) {
+        (self.pending, self.gated.answer)
+    }
+
     /// For a host whose replica has gone: the request starts again.
     pub fn into_pending(self) -> Pending {
         self.pending
@@ -89,8 +107,8 @@ impl Reads {
         out: &mut Output,
     ) {
         let (cost, payer) = shard.state.cost(&pending.request);
-        let (waiting, basis) =
-            (&mut self.waiting[usize::from(lookup.needs_archive())], Basis::of(shard, ballot));
+        let waiting = &mut self.waiting[usize::from(lookup.needs_archive())];
+        let basis = Some(Basis::of(shard, ballot));
         waiting.push(payer, cost.max(LEAST_COST), Read { pending, lookup, basis, witnessed });
         if waiting.len() > MAX_WAITING {
             waiting
@@ -115,7 +133,8 @@ impl Reads {
         {
             // Or a queue that is longer than the time between two trims would never get an answer.
             shard.state.note_trims_in(&mut read.lookup);
-            read.basis.forgotten_before = shard.state.forgotten_before();
+            let forgotten_before = shard.state.forgotten_before();
+ read.basis = read.basis.map(|basis| Basis { forgotten_before, ..basis });
             self.out += 1;
             out.effects.push(Effect::Read(Box::new(read)));
         }
@@ -124,9 +143,9 @@ impl Reads {
     /// Gives the request, with its answer if that still stands.
     pub fn finish(&mut self, done: ReadDone, now: Basis) -> (Pending, Option<Gated>) {
         let ReadDone { pending, gated, basis } = done;
-        self.out -=
-            usize::from((basis.term, basis.ballot) == (now.term, now.ballot) && self.out > 0);
-        (pending, (basis == now).then_some(gated))
+        let is_own = basis.is_some_and(|it| (it.term, it.ballot) == (now.term, now.ballot));
+        self.out -= usize::from(is_own && self.out > 0);
+        (pending, (basis == Some(now)).then_some(gated))
     }
 
     pub fn expire(&mut self, now: u64, out: &mut Output) {

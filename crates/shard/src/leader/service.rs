@@ -4,6 +4,9 @@
 //! and a ReadIndex round if none does. Only once that has passed are they answered, refusals
 //! included: a deposed leader that answered from its own state could deny an epoch, or admit a
 //! signer, that its successor has already dealt with.
+//!
+//! A stream that only goes on from its place needs no barrier. What a deposed leader tells it was
+//! committed, and it is promised nothing about how new that is.
 
 use super::gate::Gate;
 use super::internal::InternalCommands;
@@ -23,6 +26,8 @@ use std::collections::VecDeque;
 /// In the units of [`crate::state::ShardState::cost`].
 const WOKEN_COST_PER_STEP: usize = 2 << 20;
 const LEAST_WOKEN_COST: usize = 512;
+/// A stream takes the barrier after all if its cost, times its place among the woken, is over this.
+const UNBARRED_COST: usize = 64 << 10;
 
 pub(super) struct Service {
     ballot: Ballot,
@@ -31,7 +36,7 @@ pub(super) struct Service {
     reads: Reads,
     waiters: Waiters,
     /// One event can wake any number, so they are answered in turns.
-    woken: Turns<(Pending, Quiet)>,
+    woken: Turns<(Pending, Option<Quiet>)>,
     gate: Gate,
     internal: InternalCommands,
     has_internal_due: bool,
@@ -69,6 +74,16 @@ impl Service {
             has_internal_due: false,
             wake_at: u64::MAX,
         }
+    }
+
+    pub fn offer(&mut self, shard: &Replicated, pending: Pending, out: &mut Output) {
+        if shard.state.can_continue(&pending.request) {
+            let (cost, payer) = shard.state.cost(&pending.request);
+            if cost.max(1) * (1 + self.woken.len()) <= UNBARRED_COST {
+                return self.woken.push(payer, cost.max(LEAST_WOKEN_COST), (pending, None));
+            }
+        }
+        self.queue.push(pending, out);
     }
 
     pub fn witnessed(&self) -> Head {
@@ -151,14 +166,14 @@ impl Service {
         for (pending, quiet) in self.waiters.wake(cx.clock(), &shard.state) {
             let moved_on = quiet.move_on(&pending.request);
             let (cost, payer) = shard.state.cost(moved_on.as_ref().unwrap_or(&pending.request));
-            self.woken.push(payer, cost.max(LEAST_WOKEN_COST), (pending, quiet));
+            self.woken.push(payer, cost.max(LEAST_WOKEN_COST), (pending, Some(quiet)));
         }
         let mut spent = 0;
         while spent < WOKEN_COST_PER_STEP
             && let Some((cost, (pending, quiet))) = self.woken.pop()
         {
             spent += cost;
-            self.answer_from(cx, shard, pending, Some(quiet), out);
+            self.answer_from(cx, shard, pending, quiet, out);
         }
         while let Some(sealed) = self.sealed.pop_front_if(|it| shard.has_passed(it.barrier)) {
             self.queue.release(sealed.cost);

@@ -118,7 +118,7 @@ impl Waiters {
             Ok(Reply::Outcomes(page)) => {
                 !page.endings.is_empty() || page.gap.is_some() || !page.is_caught_up()
             }
-            Ok(Reply::Notices(page)) => !page.news.is_empty(),
+            Ok(Reply::Notices(page)) => !page.news.is_empty() || page.has_more,
             _ => true,
         };
         request.wait_ms() > 0

@@ -8,6 +8,7 @@ use super::votes::Mark;
 use super::{Clocks, Command, Serial, Slot};
 use quorate_crypto::Signature;
 use quorate_protocol::{EpochNumber, Id, Millis, Nonce, Open, Seat, Signed};
+use std::ops::Range;
 
 const SIGNATURE_BYTES: usize = size_of::<Signature>();
 
@@ -113,19 +114,21 @@ pub(super) struct OpenEvidence<'a> {
     pub payload: &'a [u8],
 }
 
+impl<'a> OpenEvidence<'a> {
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let (signature, after_signature) = bytes.split_first_chunk()?;
+        let (nonce, payload) = after_signature.split_first_chunk()?;
+        Some(Self { signature: Signature(*signature), nonce: Nonce(*nonce), payload })
+    }
+}
+
 impl Batch {
-    /// `rest` is what followed the votes' signatures in this batch's entry.
-    pub fn evidence_of<'a>(&self, id: &Id, mut rest: &'a [u8]) -> Option<OpenEvidence<'a>> {
-        for open in &self.opens {
-            let (signature, after_signature) = rest.split_first_chunk()?;
-            let (nonce, after_nonce) = after_signature.split_first_chunk()?;
-            let payload;
-            (payload, rest) = after_nonce.split_at_checked(open.payload_bytes as usize)?;
-            if open.id == *id {
-                let (signature, nonce) = (Signature(*signature), Nonce(*nonce));
-                return Some(OpenEvidence { signature, nonce, payload });
-            }
-        }
-        None
+    /// Each open, and where its evidence stands in what follows the votes' signatures.
+    pub fn places_of_opens(&self) -> impl Iterator<Item = (Id, Range<usize>)> {
+        self.opens.iter().scan(0, |end: &mut usize, open| {
+            let start = *end;
+            *end += SIGNATURE_BYTES + size_of::<Nonce>() + open.payload_bytes as usize;
+            Some((open.id, start..*end))
+        })
     }
 }

@@ -3,10 +3,11 @@
 //! A decision's votes stand in a dozen entries, each shared with hundreds of other decisions. So a
 //! reader of many decisions keeps an [`Evidence`], and each entry is read and indexed once.
 
-use super::batch::Batch;
+use super::batch::OpenEvidence;
 use super::decision::Decision;
 use super::lookup::ArchiveReader;
 use super::stored::Logged;
+use super::streams::Recent;
 use super::v1::{BatchV1, CommandV1};
 use super::votes::{MARK_BITS, Mark};
 use super::{LogIndex, Serial};
@@ -16,8 +17,8 @@ use quorate_crypto::Signature;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::stored::Unreadable;
 use quorate_protocol::stream::Proof;
-use quorate_protocol::{Choice, Endorsement, Epoch, Failure, Open, Payload, Signed, Terms};
-use std::sync::Arc;
+use quorate_protocol::{Choice, Endorsement, Epoch, Failure, Id, Open, Payload, Signed, Terms};
+use std::{ops::Range, sync::Arc};
 
 /// Three seconds of the busiest shard's log. A sweep usually keeps it far smaller.
 const MAX_BYTES: usize = 256 << 20;
@@ -27,19 +28,25 @@ const MAX_BYTES: usize = 256 << 20;
 pub(super) struct Evidence {
     entries: HashMap<LogIndex, Kept>,
     bytes: usize,
+    recent: Recent,
 }
 
 struct Kept {
-    entry: Entry,
-    bytes: usize,
+    entry: Arc<Entry>,
     is_in_use: bool,
 }
 
-enum Entry {
+/// An entry's evidence, indexed.
+pub(super) struct Entry {
+    pub bytes: usize,
+    content: Content,
+}
+
+enum Content {
     V1(BatchV1),
-    /// The batch has lost its votes to `votes`, which is sorted, and gives the place of each signature.
+    /// The lists are sorted, and give the place of each open and each vote's signature.
     V2 {
-        batch: Batch,
+        places: Vec<(Id, Range<usize>)>,
         votes: Vec<(u64, u32)>,
         signatures: Bytes,
         opens: Bytes,
@@ -51,33 +58,35 @@ fn vote_key(decision: Serial, mark: Mark) -> u64 {
 }
 
 impl Entry {
-    fn read(index: LogIndex, archive: &impl ArchiveReader) -> Result<(Self, usize), Failure> {
-        let data = archive.entry(index)?;
-        let entry = match Logged::decode(&data).map_err(|why| archive.unreadable(why))? {
-            Logged::V1(batch) => Self::V1(batch),
-            Logged::V2(mut batch, evidence) => {
-                let effects = std::mem::take(&mut batch.votes).into_iter();
+    pub fn parse(data: &Bytes) -> Result<Self, Unreadable> {
+        let content = match Logged::decode(data)? {
+            Logged::V1(batch) => Content::V1(batch),
+            Logged::V2(batch, evidence) => {
+                let mut places = Vec::from_iter(batch.places_of_opens());
+                places.sort_by_key(|(id, _)| *id);
+                let effects = batch.votes.into_iter();
                 let mut votes =
                     Vec::from_iter(effects.map(|it| vote_key(it.decision, it.mark)).zip(0..));
                 votes.sort_unstable();
                 let mut opens = data.slice_ref(evidence);
                 let signatures =
                     opens.split_to(opens.len().min(votes.len() * size_of::<Signature>()));
-                Self::V2 { batch, votes, signatures, opens }
+                Content::V2 { places, votes, signatures, opens }
             }
         };
-        Ok((entry, data.len()))
+        Ok(Self { bytes: data.len(), content })
     }
 
-    fn open_of(&self, decision: &Decision, captured: &Epoch) -> Option<Signed<Open>> {
+    pub fn open_of(&self, decision: &Decision, captured: &Epoch) -> Option<Signed<Open>> {
         let id = decision.id;
-        match self {
-            Self::V1(batch) => batch.commands.iter().find_map(|command| match command {
+        match &self.content {
+            Content::V1(batch) => batch.commands.iter().find_map(|command| match command {
                 CommandV1::Open(open) if open.body.id() == id => Some(Signed::clone(open)),
                 _ => None,
             }),
-            Self::V2 { batch, opens, .. } => {
-                let evidence = batch.evidence_of(&id, opens)?;
+            Content::V2 { places, opens, .. } => {
+                let (_, place) = places.get(places.partition_point(|(each, _)| *each < id))?;
+                let evidence = OpenEvidence::parse(opens.get(place.clone())?)?;
                 let terms = Terms {
                     generation: id.generation(),
                     nonce: evidence.nonce,
@@ -87,7 +96,7 @@ impl Entry {
                 let body = Open {
                     committee: captured.committee(),
                     genesis: captured.genesis(),
-                    opener: captured.members()[usize::from(decision.opener)].key,
+                    opener: captured.members().get(usize::from(decision.opener))?.key,
                     terms,
                     payload: Payload(evidence.payload.to_vec().into()),
                 };
@@ -97,14 +106,14 @@ impl Entry {
     }
 
     fn signature_of(&self, decision: Serial, mark: Mark) -> Option<Signature> {
-        match self {
-            Self::V1(batch) => batch.commands.iter().find_map(|command| match command {
+        match &self.content {
+            Content::V1(batch) => batch.commands.iter().find_map(|command| match command {
                 CommandV1::Vote(it, signature) if (it.decision, it.mark) == (decision, mark) => {
                     Some(*signature)
                 }
                 _ => None,
             }),
-            Self::V2 { votes, signatures, .. } => {
+            Content::V2 { votes, signatures, .. } => {
                 let key = vote_key(decision, mark);
                 let first = votes.get(votes.partition_point(|(each, _)| *each < key));
                 let (_, nth) = first.filter(|(each, _)| *each == key)?;
@@ -115,6 +124,10 @@ impl Entry {
 }
 
 impl Evidence {
+    pub fn with(recent: Recent) -> Self {
+ Self { recent, ..Self::default() }
+ }
+
     fn search<T>(
         &mut self,
         index: LogIndex,
@@ -123,11 +136,14 @@ impl Evidence {
     ) -> Result<T, Failure> {
         if !self.entries.contains_key(&index) {
             if self.bytes > MAX_BYTES {
-                *self = Self::default();
+                *self = Self::with(self.recent.clone());
             }
-            let (entry, bytes) = Entry::read(index, archive)?;
-            self.bytes += bytes;
-            self.entries.insert(index, Kept { entry, bytes, is_in_use: true });
+            let entry = match self.recent.get(index) {
+                Some(entry) => entry,
+                None => Entry::parse(&archive.entry(index)?).map_err(|why| archive.unreadable(why))?.into(),
+            };
+            self.bytes += entry.bytes;
+            self.entries.insert(index, Kept { entry, is_in_use: true });
         }
         let kept = self.entries.get_mut(&index).expect("it was just read");
         kept.is_in_use = true;
@@ -139,7 +155,7 @@ impl Evidence {
     /// Drops what has not been used since the last sweep.
     pub fn sweep(&mut self) {
         self.entries.retain(|_, kept| std::mem::take(&mut kept.is_in_use));
-        self.bytes = self.entries.values().map(|kept| kept.bytes).sum();
+        self.bytes = self.entries.values().map(|kept| kept.entry.bytes).sum();
     }
 
     pub fn open_of(

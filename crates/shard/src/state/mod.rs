@@ -93,7 +93,7 @@ use seating::Seating;
 use serde::{Deserialize, Serialize};
 use share::Sightings;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use stored::Logged;
 use usage::{LongIds, Totals};
 
@@ -133,7 +133,7 @@ pub struct ShardState {
     deadlines: Deadlines,
     next_step_ms: Option<Millis>,
     events: EventRing,
-    cache: Arc<Mutex<streams::Cache>>,
+    streams: streams::Streams,
     totals: Totals,
     // Only a leader uses these.
     seating: Seating,
@@ -224,7 +224,7 @@ impl ShardState {
             deadlines: Deadlines::default(),
             next_step_ms: None,
             events: EventRing::default(),
-            cache: Arc::default(),
+            streams: Default::default(),
             totals: Totals::default(),
             seating: Seating::default(),
             room: Room::default(),
@@ -237,7 +237,7 @@ impl ShardState {
     pub fn set_indexed(&mut self, is_wanted: bool) {
         self.decisions.set_indexed(is_wanted);
         self.ended.set_indexed(is_wanted);
-        self.cache = Arc::default();
+        self.streams = Default::default();
         self.seating =
             if is_wanted { Seating::of_all(&self.saved.committees) } else { Seating::default() };
     }

@@ -45,6 +45,11 @@ impl Continuity {
         self.found = None;
     }
 
+    /// Whether an election by every replica may yet turn out to have ended the generation.
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.found.is_some()
+    }
+
     /// The end of the hole that follows `number`, if one does.
     pub(super) fn hole_after(&self, number: OutcomeNumber) -> Option<OutcomeNumber> {
         let hole = self.holes.iter().find(|(after, last)| (*after..*last).contains(&number));

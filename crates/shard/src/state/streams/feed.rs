@@ -3,7 +3,7 @@
 use super::{Cache, PAGE_BYTES};
 use crate::state::decision::Decision;
 use crate::state::stored::Row;
-use crate::state::{Answering, ArchiveReader, LogIndex, OutcomeNumber, ShardState, Slot};
+use crate::state::{Answering, ArchiveReader, LogIndex, Lookup, OutcomeNumber, ShardState, Slot};
 use quorate_protocol::reply::GapCause;
 use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes};
 use quorate_protocol::{Answer, Epoch, Failure, Name, Prefixes, Refusal, Reply};
@@ -11,6 +11,8 @@ use std::sync::{Arc, MutexGuard};
 
 /// A few milliseconds of a reader's time, so that one who catches up does not hold up the inboxes.
 const PAGE_ENDINGS: usize = 256;
+/// One who is far behind wants few round trips instead.
+const ARCHIVED_PAGE_ENDINGS: usize = 1024;
 /// The outcomes that one page may pass over, in memory.
 pub(in crate::state) const MOST_SCANNED: usize = 16_384;
 
@@ -46,6 +48,7 @@ struct Chosen {
 /// Returns the wanted decisions among `rows`, and moves `passed` on. `epoch` says which are wanted.
 fn choose<'a>(
     rows: impl Iterator<Item = (OutcomeNumber, Row<'a>)>,
+    most: usize,
     passed: &mut OutcomeNumber,
     epoch: impl Fn(Slot) -> Option<Arc<Epoch>>,
 ) -> Result<Vec<Chosen>, quorate_protocol::stored::Unreadable> {
@@ -55,7 +58,7 @@ fn choose<'a>(
             chosen.push(Chosen { number, decision: row.decode()?, epoch });
         }
         *passed = number;
-        if chosen.len() == PAGE_ENDINGS {
+        if chosen.len() == most {
             break;
         }
     }
@@ -81,7 +84,7 @@ impl ShardState {
         };
         let source = match self.ended.rows_after(number) {
             Some(rows) => {
-                let chosen = choose(rows.take(MOST_SCANNED), &mut number, wanted);
+                let chosen = choose(rows.take(MOST_SCANNED), PAGE_ENDINGS, &mut number, wanted);
                 let mut chosen = chosen.expect("it was encoded or checked here");
                 for Chosen { decision, epoch, .. } in &mut chosen {
                     self.epoch(decision.slot, decision.epoch).inspect(|it| epoch.clone_from(it));
@@ -98,6 +101,7 @@ impl ShardState {
         let (shard, bookmark) = (query.shard, Bookmark { number, ..head });
         let mut reply = Outcomes { shard, gap, endings: Vec::new(), bookmark, newest: head.number };
         let proofs = query.selection.proofs;
+        proofs.then(|| self.streams.recent.want());
         match source {
             Source::Memory(chosen) if chosen.is_empty() || !proofs => {
                 reply.endings = chosen.iter().map(Chosen::ending).collect();
@@ -107,6 +111,27 @@ impl ShardState {
                 let page = Page { reply, source, proofs, is_first: query.after.is_none() };
                 self.hand_to_reader(super::Page::Feed(page), 0)
             }
+        }
+    }
+
+    /// Whether `query` may be answered late, and this state holds its bookmark. One that it lacks
+    /// may be a newer leader's, and then it is no loss.
+    pub(super) fn continues_feed(&self, query: &FeedQuery) -> bool {
+        query.may_lag && query.after.is_some_and(|it| self.resume(it) == (it.number, None))
+    }
+
+    /// The next page, if any replica may give it, and with no gate.
+    ///
+    /// What is in memory may belong to a tail that a recovery has committed and is about to mend. And
+    /// a bookmark that named the term of that recovery, with the old generation, would later be told of a loss.
+    pub fn archived_page(&self, query: &FeedQuery, scope: &Prefixes) -> Option<Box<Lookup>> {
+        let recovery = &self.saved.recovery;
+        let is_settled = !recovery.continuity.is_in_doubt()
+            && recovery.position <= self.saved.ledger.witnessed().length;
+        let is_old = self.continues_feed(query) && self.ended.rows_after(query.after?.number).is_none();
+        match (is_settled && is_old).then(|| self.answer_feed(query, scope))? {
+            Answering::Lookup(lookup) => Some(lookup),
+            _ => None,
         }
     }
 
@@ -173,7 +198,7 @@ impl Page {
                 }
                 let rows = run.map(|run| run.rows_from(*passed + 1)).into_iter().flatten();
                 let wanted = |slot: Slot| wanted.get(slot.0 as usize)?.clone();
-                archived = choose(rows, passed, wanted).map_err(|why| archive.unreadable(why))?;
+                archived = choose(rows, ARCHIVED_PAGE_ENDINGS, passed, wanted).map_err(|why| archive.unreadable(why))?;
                 &archived
             }
         };

@@ -3,16 +3,16 @@
 //! The node knows which of its keys sit in each live epoch, so news names no key. It learns the
 //! epochs from the same pages, in log order, so it is never out of step with the decisions.
 
-use super::{Cache, PAGE_BYTES};
+use super::PAGE_BYTES;
 use crate::state::decision::Decision;
 use crate::state::listing::order;
 use crate::state::votes::Mark;
-use crate::state::{Answering, ArchiveReader, Novelty, ProposalState, Serial, ShardState, Slot};
+use crate::state::{Answering, Novelty, ProposalState, Serial, ShardState, Slot};
 use foldhash::HashSet;
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Change, Outcome};
 use quorate_protocol::stream::{Addressed, Invitation, Notice, Notices, Place, Subscription};
-use quorate_protocol::{Answer, Choice, Cursor, Epoch, Id, Refusal, Reply, Subject};
+use quorate_protocol::{Choice, Cursor, Epoch, Id, Open, Refusal, Reply, Signed, Subject};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 
@@ -25,6 +25,7 @@ pub(super) struct Page {
     /// Each with the cursor before it.
     news: Vec<(Cursor, Line)>,
     cursor: Cursor,
+    has_more: bool,
     /// Each with its place.
     standing: Vec<(Place, Line)>,
     /// Where that list starts, and where it goes on.
@@ -80,15 +81,16 @@ impl ShardState {
             What::Told(_) => self.saved.ledger.last_change(),
             What::Decision(decision, _) => decision.ledger_position,
         });
-        Ok(match reveals.max() {
-            Some(reveals) => {
-                let page = Page { news, cursor, standing, places: (from, next) };
-                self.hand_to_reader(super::Page::Inbox(page), reveals)
-            }
-            None => {
-                let none = Notices { news: Vec::new(), cursor, standing: Vec::new(), place: next };
-                Answering::Done(self.gated_by(Ok(Reply::Notices(Box::new(none))), 0))
-            }
+        let (reveals, recent) = (reveals.max().unwrap_or(0), &self.streams.recent);
+        recent.want();
+        let has_more = cursor != self.cursor();
+        let page = Page { news, cursor, has_more, standing, places: (from, next) };
+        let from_memory = |decision: &Decision, captured: &Epoch| {
+            recent.get(decision.opened_at).and_then(|it| it.open_of(decision, captured)).ok_or(())
+        };
+        Ok(match page.finish(from_memory) {
+            Ok(reply) => Answering::Done(self.gated_by(Ok(reply), reveals)),
+            Err(()) => self.hand_to_reader(super::Page::Inbox(page), reveals),
         })
     }
 
@@ -225,10 +227,10 @@ impl Standing<'_> {
 }
 
 impl Page {
-    pub fn finish(&self, cache: &mut Cache, archive: &impl ArchiveReader) -> Answer {
+    pub fn finish<E>(&self, mut open_of: impl FnMut(&Decision, &Epoch) -> Result<Signed<Open>, E>) -> Result<Reply, E> {
         let (from, next) = self.places;
         let mut reply =
-            Notices { news: Vec::new(), cursor: self.cursor, standing: Vec::new(), place: next };
+            Notices { news: Vec::new(), cursor: self.cursor, has_more: self.has_more, standing: Vec::new(), place: next };
         let mut bytes = 0;
         let mut tell = |Line { what, to }: &Line| {
             if bytes > PAGE_BYTES {
@@ -237,7 +239,7 @@ impl Page {
             let notice = match what {
                 What::Told(notice) => notice.clone(),
                 What::Decision(decision, captured) => {
-                    let open = cache.evidence.open_of(decision, captured, archive)?;
+                    let open = open_of(decision, captured)?;
                     bytes += open.body.payload.0.len();
                     let Decision { id, epoch, opened_ms, .. } = **decision;
                     let epoch_hash = captured.hash();
@@ -250,11 +252,11 @@ impl Page {
                     }))
                 }
             };
-            Ok::<_, quorate_protocol::Failure>(Some(Addressed { notice, to: to.clone() }))
+            Ok(Some(Addressed { notice, to: to.clone() }))
         };
         for (before, line) in &self.news {
             let Some(addressed) = tell(line)? else {
-                (reply.cursor, reply.place) = (*before, from);
+                (reply.cursor, reply.has_more, reply.place) = (*before, true, from);
                 return Ok(Reply::Notices(Box::new(reply)));
             };
             reply.news.push(addressed);

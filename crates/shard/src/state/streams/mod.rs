@@ -1,30 +1,47 @@
 //! The pages that inboxes and feeds are made of.
 //!
 //! The state chooses the decisions of a page. A reader then adds their payloads and signatures from
-//! the log, through a [`Cache`] that all the pages of a shard share.
+//! the log, through a [`Cache`] that all the pages of a shard share. An inbox that keeps up needs no
+//! reader, since its opens are [`Recent`].
 
 mod continuity;
 mod feed;
 mod inbox;
+mod recent;
 mod runs;
 
 pub(super) use continuity::Continuity;
 
 pub(super) use feed::MOST_SCANNED;
+pub(super) use recent::Recent;
 
 use super::certificate::Evidence;
 use super::lookup::Search;
-use super::{Answering, ArchiveReader, Lookup, ShardState, Slot};
+use super::{Answering, ArchiveReader, LogIndex, Lookup, ShardState, Slot};
+use bytes::Bytes;
 use foldhash::HashMap;
-use quorate_protocol::{Answer, Epoch, EpochNumber, Failure, Name, Unknown};
+use quorate_protocol::{Answer, Epoch, EpochNumber, Failure, Name, Request, Unknown};
 use runs::Runs;
 use std::sync::{Arc, Mutex};
 
 /// A page ends with the decision that takes it past this many bytes of payloads and signatures.
 const PAGE_BYTES: usize = 1 << 20;
 
+pub(super) struct Streams {
+    cache: Arc<Mutex<Cache>>,
+    recent: Recent,
+}
+
+impl Default for Streams {
+    fn default() -> Self {
+        let recent = Recent::default();
+        let evidence = Evidence::with(recent.clone());
+        let cache = Cache { evidence, runs: Runs::default(), epochs: HashMap::default() };
+        Self { cache: Arc::new(cache.into()), recent }
+    }
+}
+
 /// What readers have lately taken from the disk. All of it is committed, so none can go stale.
-#[derive(Default)]
 pub(super) struct Cache {
     evidence: Evidence,
     runs: Runs,
@@ -80,12 +97,28 @@ impl Unfinished {
         let mut cache = self.cache.lock().expect("no holder of this lock panics");
         match &self.page {
             Page::Feed(page) => page.finish(cache, archive),
-            Page::Inbox(page) => page.finish(&mut cache, archive),
+            Page::Inbox(page) => page.finish(|it, epoch| cache.evidence.open_of(it, epoch, archive)),
         }
     }
 }
 
 impl ShardState {
+    /// Whether `request` is that of a stream which goes on from a place that this state holds.
+    pub fn can_continue(&self, request: &Request) -> bool {
+        match request {
+            Request::Outcomes(query) => self.continues_feed(query),
+            Request::Notices(asked) => {
+                asked.joining.is_empty() && asked.after.is_some_and(|it| self.events_after(it).is_ok())
+            }
+            _ => false,
+        }
+    }
+
+    /// A leader calls this with each entry that it has applied.
+    pub fn keep_for_streams(&self, index: LogIndex, data: &Bytes) {
+        self.streams.recent.keep(index, data);
+    }
+
     /// A page concerns no one committee, so what a lookup knows of one is left blank.
     fn hand_to_reader(&self, page: Page, reveals: u64) -> Answering {
         let generation_position = self.saved.recovery.position;
@@ -94,7 +127,7 @@ impl ShardState {
             slot: Slot(0),
             live: 0,
             recall: self.recall(),
-            search: Search::Stream(Unfinished { cache: self.cache.clone(), page }),
+            search: Search::Stream(Unfinished { cache: self.streams.cache.clone(), page }),
             reveals: reveals.max(generation_position),
             generation_position,
         }))
@@ -102,7 +135,8 @@ impl ShardState {
 
     /// Frees what no page has used since the last call. False if a reader is at work.
     pub fn sweep_cache(&self) -> bool {
-        let Ok(mut cache) = self.cache.try_lock() else { return false };
+        let Ok(mut cache) = self.streams.cache.try_lock() else { return false };
+ self.streams.recent.sweep();
         cache.evidence.sweep();
         cache.runs.sweep();
         cache.epochs = HashMap::default();

@@ -1,0 +1,65 @@
+//! A follower's one service: old pages of the feed, for a reader who is far behind.
+//!
+//! Archived outcomes never change, so it does not matter how far this replica lags. But it cannot
+//! know what its shard has lost or dropped. Whatever is less than a whole page goes to the leader.
+
+use crate::leader::{Read, ReadDone};
+use crate::replicated::Replicated;
+use crate::{Effect, Origin, Output, Pending};
+use quorate_protocol::{Reply, Request};
+
+/// Further readers queue at the leader, where they take turns.
+const MAX_OUT: usize = 8;
+const SWEEP_MS: u64 = 1000;
+
+#[derive(Default)]
+pub(crate) struct Backlog {
+    out: usize,
+    sweep_at: u64,
+}
+
+impl Backlog {
+    /// Takes a request, or gives it back.
+    pub fn offer(
+        &mut self,
+        shard: &Replicated,
+        pending: Pending,
+        out: &mut Output,
+    ) -> Option<Pending> {
+        let Request::Outcomes(query) = &*pending.request else { return Some(pending) };
+        let may_serve = self.out < MAX_OUT
+            && matches!(pending.caller.origin, Origin::Client(_))
+            && !pending.caller.needs_leader
+            && shard.raft.is_sure();
+        let page = may_serve.then(|| shard.state.archived_page(query, pending.request.scope()));
+        let Some(lookup) = page.flatten() else { return Some(pending) };
+        self.out += 1;
+        let witnessed = shard.state.ledger().witnessed();
+        out.effects.push(Effect::Read(Box::new(Read::of_follower(pending, lookup, witnessed))));
+        None
+    }
+
+    pub fn finish(&mut self, done: ReadDone, out: &mut Output) {
+        self.out -= 1;
+        let (mut pending, answer) = done.into_parts();
+        let wants_proofs = matches!(&*pending.request, Request::Outcomes(it) if it.selection.proofs);
+        match &answer {
+            Ok(Reply::Outcomes(page))
+                if page.gap.is_none()
+                    && page.endings.iter().all(|it| it.proof.is_some() == wants_proofs) =>
+            {
+                out.replies.push((pending.caller, answer))
+            }
+            _ => {
+                pending.caller.needs_leader = true;
+                out.returned.push(pending);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: u64, shard: &Replicated) {
+        if now >= self.sweep_at && shard.state.sweep_cache() {
+            self.sweep_at = now + SWEEP_MS;
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! The entries that a leader has just applied, for streams that keep up.
+//!
+//! The log is written past the page cache, so reading its end back waits for the disk, and competes
+//! with the next write.
+
+use crate::state::LogIndex;
+use crate::state::certificate::Entry;
+use bytes::Bytes;
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+/// A busy shard's entries are soon taken over by the readers' cache, and a quiet one's are small.
+const MAX_BYTES: usize = 4 << 20;
+/// Longer than most votes take to follow their open.
+const KEPT_SWEEPS: u64 = 4;
+/// Longer than a stream's request waits.
+const WANTED_SWEEPS: u64 = 32;
+
+/// Clones share their entries.
+#[derive(Default, Clone)]
+pub(in crate::state) struct Recent(Arc<Mutex<Shared>>);
+
+#[derive(Default)]
+struct Shared {
+    /// In order, each with the sweep that drops it.
+    entries: VecDeque<(LogIndex, Arc<Entry>, u64)>,
+    bytes: usize,
+    sweeps: u64,
+    wanted_until: u64,
+}
+
+impl Recent {
+    /// A stream has asked. Otherwise nothing is kept.
+    pub fn want(&self) {
+        let mut shared = self.lock();
+        shared.wanted_until = shared.sweeps + WANTED_SWEEPS;
+    }
+
+    pub fn keep(&self, index: LogIndex, data: &Bytes) {
+        let mut shared = self.lock();
+        if shared.sweeps < shared.wanted_until
+            && let Ok(entry) = Entry::parse(data)
+        {
+            let until = shared.sweeps + KEPT_SWEEPS;
+            shared.bytes += entry.bytes;
+            shared.entries.push_back((index, entry.into(), until));
+            shared.trim();
+        }
+    }
+
+    pub fn get(&self, index: LogIndex) -> Option<Arc<Entry>> {
+        let entries = &self.lock().entries;
+        let at = entries.binary_search_by_key(&index, |(each, ..)| *each).ok()?;
+        Some(entries[at].1.clone())
+    }
+
+    pub fn sweep(&self) {
+        let mut shared = self.lock();
+        shared.sweeps += 1;
+        shared.trim();
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Shared> {
+        self.0.lock().expect("no holder of this lock panics")
+    }
+}
+
+impl Shared {
+    fn trim(&mut self) {
+        while let Some((_, entry, _)) =
+            self.entries.pop_front_if(|(.., until)| self.bytes > MAX_BYTES || *until <= self.sweeps)
+        {
+            self.bytes -= entry.bytes;
+        }
+    }
+}
