@@ -4,14 +4,14 @@ use crate::deal::Hand;
 use crate::driver::drive;
 use crate::faults::{FaultLog, Injector};
 use crate::lane::{Lane, Plan, Recorder};
-use crate::measures::{Count, Measures};
+use crate::measures::Measures;
 use crate::target::Target;
 use crate::usage::{Meter, Usage};
 use crate::{MILLISECOND, Micros, SECOND, micros, seconds};
 use anyhow::{Context, Result, bail, ensure};
 use quorate_check::file::{Chunk, Writer};
 use quorate_check::record::Header;
-use quorate_check::{Promise, Verdict, Violation, judge};
+use quorate_check::{Verdict, judge};
 use quorate_protocol::ShardId;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
@@ -89,22 +89,23 @@ impl Session<'_> {
                     })
                 })
                 .collect();
-            drop(chunks);
 
             let workload = &self.plan.layout.workload;
             tell_terminal(format!("founding {} committees", workload.committees));
             self.await_founding();
             let followers = self.plan.followers.as_ref().map(|followers| {
+                let recorder = Recorder::new(lanes.len() as u16, self.header.clone(), chunks.clone());
                 let is_over =
                     || cues.done.load(SeqCst) == self.lanes.len() || cues.abort.load(SeqCst);
                 let running = scope.spawn(move || {
-                    self.guard(followers.run(self.plan, &self.target.file, self.clock, is_over))
+                    self.guard(followers.run(self.plan, &self.target.file, self.clock, recorder, is_over))
                 });
                 while !followers.have_caught_up() && !cues.abort.load(SeqCst) {
                     self.clock.nap(Micros::MAX);
                 }
                 running
             });
+            drop(chunks);
             let terms_before = self.terms();
             let start = self.guard(self.set_start())?;
             tell_terminal(format!("playing for {} s, then reading back", workload.duration_s));
@@ -122,7 +123,7 @@ impl Session<'_> {
                 findings.push(found);
             }
             let faults = join(faults)?.unwrap_or_default();
-            let flaws = followers.map(join).transpose()?.unwrap_or_default();
+            findings.extend(followers.map(join).transpose()?);
             writer.map(join).transpose()?;
             ensure!(!cues.abort.load(SeqCst), "interrupted");
             let elections = terms_before.zip(self.terms()).map(|(before, after)| {
@@ -131,15 +132,7 @@ impl Session<'_> {
                 };
                 after.iter().filter_map(rise).map(|rise| if rise > LEAP { 1 } else { rise }).sum()
             });
-            let mut verdict = judge(findings, 0);
-            let missed = measures.total(Count::ApprovalsMissed);
-            let silent_gap = (missed > 0).then(|| Violation {
-                promise: Promise::O,
-                committee: "any".into(),
-                unix_s: seconds(self.clock.origin_unix_us + self.clock.now()),
-                detail: format!("{missed} approvals never came, and the feed told of no gap"),
-            });
-            flaws.into_iter().chain(silent_gap).for_each(|violation| verdict.add(violation));
+            let verdict = judge(findings, 0);
             Ok(Results { measures, verdict, usage, faults, elections })
         })
     }

@@ -3,6 +3,7 @@
 use crate::Violation;
 use crate::chain::Chain;
 use crate::committee::{Committee, Totals};
+use crate::feed::Feeds;
 use crate::moment::Circumstances;
 use crate::record::{Fact, Header, Micros, Record, Upset};
 use crate::verdict::Verdict;
@@ -15,6 +16,7 @@ const MAX_QUOTE: usize = 600;
 pub struct Checker {
     circumstances: Circumstances,
     committees: HashMap<u32, Committee>,
+    feeds: Feeds,
     totals: Totals,
     verdict: Verdict,
 }
@@ -31,6 +33,7 @@ impl Checker {
         Self {
             circumstances: Circumstances { header, ..Circumstances::default() },
             committees: HashMap::default(),
+            feeds: Feeds::default(),
             totals: Totals::default(),
             verdict: Verdict::default(),
         }
@@ -53,6 +56,18 @@ impl Checker {
                         committee.shake(&self.circumstances.moment(committee.shard, at, at));
                     }
                 }
+            }
+            Record::Feed { shard, at, step } => {
+                let moment = self.circumstances.moment(shard, at, at);
+                let Breach(promise, why) = self.feeds.handle(shard, step, &moment).err()?;
+                let violation = Violation {
+                    promise,
+                    committee: format!("shard {shard}"),
+                    unix_s: moment.unix_s(),
+                    detail: format!("{why}: {step:?}"),
+                };
+                self.verdict.add(violation.clone());
+                return Some(violation);
             }
             Record::Retention(kept) => {
                 let least = self.circumstances.retention.get_or_insert(kept);
@@ -78,7 +93,7 @@ impl Checker {
         Some(Violation {
             promise,
             committee: committee.name.clone(),
-            unix_s: header.origin_unix_us.saturating_add(at) as f64 / 1e6,
+            unix_s: moment.unix_s(),
             detail: format!("{why}: {quote}"),
         })
     }

@@ -23,6 +23,7 @@ mod checker;
 mod command;
 mod committee;
 mod decision;
+mod feed;
 pub mod file;
 mod generations;
 mod item;

@@ -39,6 +39,18 @@ pub enum Record {
     Upset { shard: Option<u32>, at: Micros, kind: Upset, is_over: bool },
     /// The network has this retention, or has been asked to take it.
     Retention(Micros),
+    /// What the lane's one reader of a shard's feed was given.
+    Feed { shard: u32, at: Micros, step: FeedStep },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedStep {
+    Gap(Cause),
+    Ending { number: u64, item: ItemId, outcome: Outcome },
+    /// The reader goes back to its start, or to the last gap that took something,
+    Rewound,
+    /// and has come as far as before.
+    Reread,
 }
 
 /// What befalls most replicas of a shard at once. A minority's faults excuse nothing.
@@ -92,6 +104,10 @@ pub enum Fact {
     Told(Ask),
     /// No later request names this item.
     Forgot {
+        item: ItemId,
+    },
+    /// A reader of the feed has waited for this decision in vain, and was told of no gap.
+    Uncollected {
         item: ItemId,
     },
 }

@@ -2,11 +2,12 @@
 
 use crate::translate::{self, Origin, digest};
 use foldhash::HashMap;
-use quorate_check::record::{self, Ask, Fact, Header, List, Micros, Page, Record, Upset};
+use quorate_check::record::{self, Ask, Fact, FeedStep, Header, List, Micros, Page, Record, Upset};
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::fleet::Order;
 use quorate_protocol::proof::Trust;
 use quorate_protocol::reply::{Committees, Items};
+use quorate_protocol::stream::{Ending, Outcomes};
 use quorate_protocol::{
     Answer, Epoch, Failure, Id, Limits, Millis, Name, Reply, Request, ShardId, Subject, Topic,
 };
@@ -99,6 +100,25 @@ impl Observer {
     /// No later request names this item.
     pub fn forget(&mut self, at: Micros, committee: Name, subject: Subject, id: &Id) {
         self.record(at, committee, Fact::Forgot { item: translate::item(subject, id) });
+    }
+
+    /// The reader of the feed has waited for this decision in vain, and was told of no gap.
+    pub fn uncollected(&mut self, at: Micros, committee: Name, id: &Id) {
+        self.record(at, committee, Fact::Uncollected { item: translate::item(Subject::Decision, id) });
+    }
+
+    pub fn feed(&mut self, at: Micros, shard: ShardId, step: FeedStep) {
+        self.records.push(Record::Feed { shard, at, step });
+    }
+
+    /// The next page of a shard's one reader.
+    pub fn outcomes(&mut self, at: Micros, page: &Outcomes) {
+        let endings = page.endings.iter().map(|Ending { number, id, tally, .. }| {
+            let item = translate::item(Subject::Decision, id);
+            FeedStep::Ending { number: *number, item, outcome: translate::outcome(tally.outcome) }
+        });
+        let gap = page.gap.map(translate::cause).map(FeedStep::Gap);
+        gap.into_iter().chain(endings).for_each(|step| self.feed(at, page.shard, step));
     }
 
     /// With no shard, it befalls them all.

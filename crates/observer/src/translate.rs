@@ -60,11 +60,7 @@ impl Origin {
     }
 
     pub fn gap(self, gap: &Gap) -> record::Gap {
-        let cause = match gap.cause {
-            GapCause::Retention => Cause::Retention,
-            GapCause::Loss => Cause::Loss,
-            GapCause::Restart => Cause::Restart,
-        };
+        let cause = cause(gap.cause);
         record::Gap { from: self.time(gap.from_ms), until: self.time(gap.until_ms), cause }
     }
 }
@@ -212,6 +208,14 @@ fn limit(name: &str, limits: &Limits) -> Option<(Limit, u32)> {
     })
 }
 
+pub fn cause(cause: GapCause) -> Cause {
+    match cause {
+        GapCause::Retention => Cause::Retention,
+        GapCause::Loss => Cause::Loss,
+        GapCause::Restart => Cause::Restart,
+    }
+}
+
 pub fn cursor(cursor: Cursor) -> record::Cursor {
     (cursor.generation, cursor.sequence)
 }
@@ -230,7 +234,7 @@ fn choice(choice: Choice) -> record::Choice {
     }
 }
 
-fn outcome(outcome: Outcome) -> record::Outcome {
+pub fn outcome(outcome: Outcome) -> record::Outcome {
     use record::Outcome as To;
     match outcome {
         Outcome::Open => To::Open,

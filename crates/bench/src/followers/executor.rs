@@ -1,18 +1,20 @@
-//! Collects every outcome from the feed, and holds the feed to its order.
+//! Collects every outcome from the feed, and records it for the checker as a lane of its own.
 
 use super::{Delivered, Followers};
-use crate::lane::Plan;
-use crate::seconds;
+use crate::announcements::Announcement;
+use crate::lane::{Plan, Recorder};
 use crate::session::Clock;
 use foldhash::HashMap;
-use quorate_check::{Promise, Violation};
+use futures_util::future::try_join_all;
+use quorate_check::Findings;
+use quorate_check::record::FeedStep;
 use quorate_client::{Client, FeedOptions};
-use quorate_observer::{Upset, digest};
+use quorate_observer::Observer;
 use quorate_protocol::reply::GapCause;
-use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes, Selection};
+use quorate_protocol::stream::{Bookmark, FeedQuery, Outcomes, Selection};
 use quorate_protocol::{Failure, ShardId};
-use std::convert::Infallible;
 use std::sync::atomic::Ordering::SeqCst;
+use std::{cell::RefCell, convert::Infallible};
 
 pub struct Executor<'a> {
     followers: &'a Followers,
@@ -20,19 +22,15 @@ pub struct Executor<'a> {
     plan: &'a Plan,
     clock: &'a Clock,
     seen: HashMap<ShardId, Seen>,
-    pub violations: Vec<Violation>,
+    /// With the number of upsets that it has heard of.
+    observer: RefCell<(Observer, usize)>,
+    recorder: Recorder,
 }
 
 /// What one shard's feed has given since its start or its last gap.
 struct Seen {
     after: Bookmark,
     last: u64,
-    digest: u64,
-}
-
-fn fold(so_far: u64, ending: &Ending) -> u64 {
-    let told = digest(&ending.id.hash()) ^ ending.number << 8 ^ ending.tally.outcome as u64;
-    (so_far.rotate_left(5) ^ told).wrapping_mul(0x517c_c1b7_2722_0a95)
 }
 
 fn lacks_some(page: &Outcomes) -> bool {
@@ -45,16 +43,26 @@ impl<'a> Executor<'a> {
         client: &'a Client,
         plan: &'a Plan,
         clock: &'a Clock,
+        recorder: Recorder,
     ) -> Self {
-        Self { followers, client, plan, clock, seen: HashMap::default(), violations: Vec::new() }
+        let mut observer = Observer::new(plan.network.clone(), plan.origin_unix_us);
+        observer.retention(plan.retention_ms);
+        let (seen, observer) = (HashMap::default(), RefCell::new((observer, 0)));
+        Self { followers, client, plan, clock, seen, observer, recorder }
     }
 
     fn selection(&self, proofs: bool) -> Selection {
         Selection { committee: None, prefix: self.plan.layout.prefix.parse().ok(), proofs }
     }
 
-    pub fn shards(&self) -> impl Iterator<Item = ShardId> {
-        self.seen.keys().copied()
+    fn record(&self, record: impl FnOnce(&mut Observer, u64)) {
+        let ((observer, upsets_heard), now) = (&mut *self.observer.borrow_mut(), self.clock.now());
+        for Announcement { shard, kind, is_over } in self.plan.cues.upsets.after(*upsets_heard) {
+            *upsets_heard += 1;
+            observer.upset(now, shard, kind, is_over);
+        }
+        record(observer, now);
+        self.recorder.collect(&mut observer.records);
     }
 
     pub async fn collect(&mut self) -> Result<Infallible, Failure> {
@@ -75,66 +83,54 @@ impl<'a> Executor<'a> {
     }
 
     fn handle_page(&mut self, page: Outcomes) {
-        let (shard, at) = (page.shard, self.clock.now());
+        let at = self.clock.now();
+        self.record(|observer, now| observer.outcomes(now, &page));
         if lacks_some(&page) {
             self.followers.has_gap.store(true, SeqCst);
-            self.seen.remove(&shard);
-            let is_excused = match page.gap {
-                Some(GapCause::Retention) => self.plan.retention_ms.is_some(),
-                _ => self.plan.cues.upsets.after(0).iter().any(|it| it.kind == Upset::Loss),
-            };
-            let flaw = self.violation(shard, format!("a gap with no cause: {:?}", page.gap));
-            self.violations.extend((!is_excused).then_some(flaw));
+            self.seen.remove(&page.shard);
         }
         let after = page
             .endings
             .first()
             .map_or(page.bookmark, |first| Bookmark { number: first.number - 1, ..page.bookmark });
-        let mut seen =
-            self.seen.remove(&shard).unwrap_or(Seen { after, last: after.number, digest: 0 });
+        let seen = self.seen.entry(page.shard).or_insert(Seen { after, last: after.number });
         for ending in page.endings {
-            if ending.number <= seen.last {
-                let flaw = format!("outcome {} comes after {}", ending.number, seen.last);
-                self.violations.push(self.violation(shard, flaw));
-            }
-            (seen.last, seen.digest) = (ending.number, fold(seen.digest, &ending));
+            seen.last = ending.number;
             if let Some(nonce) = ending.proof.as_ref().map(|proof| proof.open.body.terms.nonce) {
                 self.followers.leave(&nonce, ending.id, at, Delivered::Ending(Box::new(ending)));
             }
         }
-        self.seen.insert(shard, seen);
     }
 
     /// What came as it happened must come again from the first bookmark, mostly out of the archive.
-    pub async fn reread(&self, shard: ShardId) -> Result<Option<Violation>, Failure> {
-        let seen = &self.seen[&shard];
-        let (mut after, mut digest) = (seen.after, 0);
-        while after.number < seen.last {
-            let query = FeedQuery {
-                shard,
-                selection: self.selection(false),
-                after: Some(after),
-                ..FeedQuery::default()
-            };
-            let page = self.client.outcomes(query).await?;
-            if lacks_some(&page) {
-                let is_excused =
-                    self.plan.retention_ms.is_some() || self.followers.has_gap.load(SeqCst);
-                return Ok((!is_excused)
-                    .then(|| self.violation(shard, "a second reading has a gap".into())));
-            }
-            digest = page.endings.iter().filter(|it| it.number <= seen.last).fold(digest, fold);
-            after = page.bookmark;
-            if page.is_caught_up() {
-                break;
-            }
-        }
-        Ok((digest != seen.digest)
-            .then(|| self.violation(shard, "a second reading differs".into())))
+    pub async fn reread(&self) -> Result<(), Failure> {
+        try_join_all(self.seen.iter().map(|(shard, seen)| self.reread_shard(*shard, seen))).await?;
+        Ok(())
     }
 
-    fn violation(&self, shard: ShardId, detail: String) -> Violation {
-        let unix_s = seconds(self.clock.origin_unix_us + self.clock.now());
-        Violation { promise: Promise::O, committee: format!("shard {shard}"), unix_s, detail }
+    async fn reread_shard(&self, shard: ShardId, seen: &Seen) -> Result<(), Failure> {
+        self.record(|observer, now| observer.feed(now, shard, FeedStep::Rewound));
+        let mut query = FeedQuery {
+            shard,
+            selection: self.selection(false),
+            after: Some(seen.after),
+            may_lag: true,
+            ..FeedQuery::default()
+        };
+        while query.after.is_some_and(|it| it.number < seen.last) {
+            let mut page = self.client.outcomes(query.clone()).await?;
+            page.endings.retain(|it| it.number <= seen.last);
+            self.record(|observer, now| observer.outcomes(now, &page));
+            if lacks_some(&page) || page.is_caught_up() && !query.may_lag {
+                break;
+            }
+            (query.after, query.may_lag) = (Some(page.bookmark), !page.is_caught_up());
+        }
+        self.record(|observer, now| observer.feed(now, shard, FeedStep::Reread));
+        Ok(())
+    }
+
+    pub fn finish(self) -> Findings {
+        self.recorder.finish(self.observer.into_inner().0.records)
     }
 }

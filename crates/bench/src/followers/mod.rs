@@ -5,12 +5,11 @@
 
 mod executor;
 
-use crate::lane::Plan;
+use crate::lane::{Plan, Recorder};
 use crate::session::Clock;
 use crate::{Micros, SECOND};
 use anyhow::{Context, Result, bail};
-use futures_util::future::try_join_all;
-use quorate_check::Violation;
+use quorate_check::Findings;
 use quorate_client::{Client, ClusterFile, InboxStream, Options};
 use quorate_crypto::Hash;
 use quorate_protocol::stream::{Ending, MAX_INBOX_KEYS, Notice};
@@ -104,14 +103,15 @@ impl Followers {
         self.behind.load(SeqCst) == 0
     }
 
-    /// Runs until `is_over`, and returns what the feed did wrong.
+    /// Runs until `is_over`, and returns what the checker found in the feed.
     pub fn run(
         self: &Arc<Self>,
         plan: &Plan,
         file: &ClusterFile,
         clock: &Clock,
+        recorder: Recorder,
         is_over: impl Fn() -> bool,
-    ) -> Result<Vec<Violation>> {
+    ) -> Result<Findings> {
         let workload = &plan.layout.workload;
         let deliveries =
             workload.mean_rate() * f64::from(workload.size.most()) / f64::from(plan.part.1);
@@ -141,7 +141,7 @@ impl Followers {
                     sleep(POLL).await;
                 }
             };
-            let mut executor = executor::Executor::new(self, &client, plan, clock);
+            let mut executor = executor::Executor::new(self, &client, plan, clock, recorder);
             tokio::select! {
                 Some(failed) = signers.join_next() => return Err(failed?).context("an inbox failed"),
                 Err(why) = executor.collect() => return Err(why).context("the feed failed"),
@@ -149,11 +149,9 @@ impl Followers {
             }
             drop(signers);
             if !plan.cues.abort.load(SeqCst) {
-                let rereads = try_join_all(executor.shards().map(|shard| executor.reread(shard)));
-                let flaws = rereads.await.context("the feed cannot be read again")?;
-                executor.violations.extend(flaws.into_iter().flatten());
+                executor.reread().await.context("the feed cannot be read again")?;
             }
-            Ok(executor.violations)
+            Ok(executor.finish())
         })
     }
 

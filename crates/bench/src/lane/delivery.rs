@@ -193,7 +193,11 @@ impl Lane<'_> {
         if self.uncollected > 0 && self.now > self.heard + patience {
             let count = if has_gap { Count::ApprovalsInGaps } else { Count::ApprovalsMissed };
             self.measures.count(count, std::mem::take(&mut self.uncollected));
-            self.items.iter_mut().for_each(|(_, item)| item.deliveries.is_awaited = false);
+            for (_, item) in &mut self.items {
+                if std::mem::take(&mut item.deliveries.is_awaited) && !has_gap {
+                    self.observer.uncollected(self.now, item.epoch.epoch.committee(), &item.id);
+                }
+            }
         }
         self.uncollected == 0
     }

@@ -27,7 +27,7 @@ impl Recorder {
     }
 
     /// Takes the records away if there are enough for a batch.
-    pub(super) fn collect(&self, records: &mut Vec<Record>) {
+    pub fn collect(&self, records: &mut Vec<Record>) {
         if records.len() >= BATCH {
             self.send(mem::replace(records, Vec::with_capacity(2 * BATCH)));
         }
@@ -37,7 +37,7 @@ impl Recorder {
         self.batches.send(batch).expect("the checker outlives its lane");
     }
 
-    pub(super) fn finish(self, last: Vec<Record>) -> Findings {
+    pub fn finish(self, last: Vec<Record>) -> Findings {
         self.send(last);
         drop(self.batches);
         self.checker.join().expect("the checker does not panic")

@@ -107,6 +107,10 @@ impl Committee {
             }
             Fact::Told(_) => {}
             Fact::Forgot { item } => self.forget(item),
+            Fact::Uncollected { item } => {
+                let outcome = self.decisions.get(&item).and_then(|it| it.item.outcome);
+                require!(outcome.is_none(), O, "the feed has skipped it");
+            }
         }
         Ok(())
     }
