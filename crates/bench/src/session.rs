@@ -94,11 +94,18 @@ impl Session<'_> {
             tell_terminal(format!("founding {} committees", workload.committees));
             self.await_founding();
             let followers = self.plan.followers.as_ref().map(|followers| {
-                let recorder = Recorder::new(lanes.len() as u16, self.header.clone(), chunks.clone());
+                let recorder =
+                    Recorder::new(lanes.len() as u16, self.header.clone(), chunks.clone());
                 let is_over =
                     || cues.done.load(SeqCst) == self.lanes.len() || cues.abort.load(SeqCst);
                 let running = scope.spawn(move || {
-                    self.guard(followers.run(self.plan, &self.target.file, self.clock, recorder, is_over))
+                    self.guard(followers.run(
+                        self.plan,
+                        &self.target.file,
+                        self.clock,
+                        recorder,
+                        is_over,
+                    ))
                 });
                 while !followers.have_caught_up() && !cues.abort.load(SeqCst) {
                     self.clock.nap(Micros::MAX);

@@ -52,7 +52,11 @@ impl Feeds {
             }
             FeedStep::Rewound => *first = Some(std::mem::take(reading)),
             FeedStep::Reread => {
-                require!(first.take().is_none_or(|it| it == *reading), O, "a second reading differs");
+                require!(
+                    first.take().is_none_or(|it| it == *reading),
+                    O,
+                    "a second reading differs"
+                );
             }
         }
         Ok(())

@@ -69,8 +69,8 @@ pub(crate) struct Moment<'a> {
 
 impl Moment<'_> {
     pub fn unix_s(&self) -> f64 {
- self.header.origin_unix_us.saturating_add(self.at) as f64 / 1e6
- }
+        self.header.origin_unix_us.saturating_add(self.at) as f64 / 1e6
+    }
 
     pub fn upset_since(&self, kind: Upset, time: Micros) -> bool {
         let holds = |kind: Upset| self.upsets.0[kind as usize] >= Some(time);

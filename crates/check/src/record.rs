@@ -46,7 +46,11 @@ pub enum Record {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedStep {
     Gap(Cause),
-    Ending { number: u64, item: ItemId, outcome: Outcome },
+    Ending {
+        number: u64,
+        item: ItemId,
+        outcome: Outcome,
+    },
     /// The reader goes back to its start, or to the last gap that took something,
     Rewound,
     /// and has come as far as before.

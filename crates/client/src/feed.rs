@@ -56,7 +56,12 @@ impl Client {
         let shards = Vec::from_iter(
             all.filter(|shard| shards.as_ref().is_none_or(|only| only.contains(shard))),
         );
-        let feed = Feed { client: self.clone(), shards, newest: BTreeMap::new(), asked: FuturesUnordered::new() };
+        let feed = Feed {
+            client: self.clone(),
+            shards,
+            newest: BTreeMap::new(),
+            asked: FuturesUnordered::new(),
+        };
         for &shard in &feed.shards {
             let (selection, after) = (selection.clone(), after.get(&shard).copied());
             feed.ask(FeedQuery { shard, selection, after, from_now, wait_ms: 0, may_lag: false });

@@ -60,7 +60,8 @@ impl Lanes {
     }
 
     pub fn run(&self, job: Job) {
-        if let Some(&(_, name, ref pool)) = self.pools.iter().find(|(lane, ..)| *lane == job.lane()) {
+        if let Some(&(_, name, ref pool)) = self.pools.iter().find(|(lane, ..)| *lane == job.lane())
+        {
             let (inbox, waits) = (self.inbox.clone(), self.waits.clone());
             return drop(pool.spawn_blocking(move || perform(job, name, &inbox, &waits)));
         }

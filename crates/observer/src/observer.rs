@@ -104,7 +104,11 @@ impl Observer {
 
     /// The reader of the feed has waited for this decision in vain, and was told of no gap.
     pub fn uncollected(&mut self, at: Micros, committee: Name, id: &Id) {
-        self.record(at, committee, Fact::Uncollected { item: translate::item(Subject::Decision, id) });
+        self.record(
+            at,
+            committee,
+            Fact::Uncollected { item: translate::item(Subject::Decision, id) },
+        );
     }
 
     pub fn feed(&mut self, at: Micros, shard: ShardId, step: FeedStep) {

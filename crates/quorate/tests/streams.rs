@@ -134,6 +134,45 @@ fn an_inbox_begins_with_what_waits_and_follows_its_key_into_other_committees() {
 }
 
 #[test]
+fn a_feed_of_events_covers_all_shards_and_resumes_from_an_id_after_a_restart() {
+    let cluster = "--nodes 1 --replicas 1 --shards 4";
+    let desk = treasury(cluster);
+    let node = desk.cluster().node(0).unwrap().http;
+    // Each page, with its event's id. Signs of life bound the test.
+    let follow = |query: &str| {
+        let mut lines = get(&node, &format!("/v1/outcomes?{query}")).lines().take(600);
+        let mut field = move |name| {
+            lines.find_map(|line| Some(line.unwrap().strip_prefix(name)?.to_owned())).unwrap()
+        };
+        std::iter::repeat_with(move || {
+            (field("id: "), serde_json::from_str::<Value>(&field("data: ")).unwrap())
+        })
+    };
+    let ids = |page: &Value| {
+        Vec::from_iter(page["endings"].as_array().unwrap().iter().map(|it| it["id"].clone()))
+    };
+    approve(&desk, "before");
+    let mut events = follow("from_now=true&proofs=true");
+    let (start, _) = events.next().unwrap();
+    assert_eq!(start.split(',').count(), 4);
+    let first = approve(&desk, "first");
+    let (after_first, page) = events.find(|(_, page)| !ids(page).is_empty()).unwrap();
+    assert_eq!(ids(&page), [&*first]);
+    assert_eq!(page["endings"][0]["proof"]["approvals"].as_array().unwrap().len(), 2);
+
+    let second = approve(&desk, "second");
+    desk.ok(&format!("quorate cluster down --dir net && quorate cluster up --dir net {cluster}"));
+    for (after, due) in [(start, &[&*first, &*second][..]), (after_first, &[&*second])] {
+        let (_, page) = follow(&format!("committee=treasury&after={after}")).next().unwrap();
+        assert!(ids(&page) == due && page["gap"] == "restart", "{page}");
+    }
+    assert!(read(&node, "/v1/outcomes?after=7").contains("not an event's id"));
+    assert!(read(&node, "/v1/outcomes?shards=1,9").contains("no shard 9"));
+    let description = read(&node, "/openapi.json");
+    assert!(description.contains("followInbox") && description.contains("followOutcomes"));
+}
+
+#[test]
 fn a_long_lived_signer_votes_reports_and_outlives_its_policy_and_its_node() {
     let desk = treasury(ONE_NODE);
     let policy = r#"read -r line; id=${line#*\"id\":\"}; echo "${id%%\"*} approve""#;

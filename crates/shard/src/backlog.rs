@@ -42,7 +42,8 @@ impl Backlog {
     pub fn finish(&mut self, done: ReadDone, out: &mut Output) {
         self.out -= 1;
         let (mut pending, answer) = done.into_parts();
-        let wants_proofs = matches!(&*pending.request, Request::Outcomes(it) if it.selection.proofs);
+        let wants_proofs =
+            matches!(&*pending.request, Request::Outcomes(it) if it.selection.proofs);
         match &answer {
             Ok(Reply::Outcomes(page))
                 if page.gap.is_none()

@@ -35,7 +35,14 @@ impl Executor {
         let (shard, after) = (self.shard, self.bookmark);
         // Only the pages that end a run must reach the present.
         let may_lag = wait_ms > 0;
-        Request::Outcomes(Box::new(FeedQuery { shard, selection, after, from_now: false, wait_ms, may_lag }))
+        Request::Outcomes(Box::new(FeedQuery {
+            shard,
+            selection,
+            after,
+            from_now: false,
+            wait_ms,
+            may_lag,
+        }))
     }
 
     /// # Panics

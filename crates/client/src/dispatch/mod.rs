@@ -292,7 +292,9 @@ impl Dispatcher {
             (Ok(Reply::Network(_)), _) => self.map_doubted = false,
             // Only a leader does a write, or gives a feed's new pages. The rest may come from any node.
             (Ok(reply), Some(shard))
-                if job.is_signed() || matches!(reply, Reply::Outcomes(_)) && !job.is_far_behind() => {
+                if job.is_signed()
+                    || matches!(reply, Reply::Outcomes(_)) && !job.is_far_behind() =>
+            {
                 self.map_doubted |= !self.routes.learn_leader(shard, served_by);
             }
             _ => {}

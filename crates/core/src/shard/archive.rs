@@ -111,7 +111,12 @@ impl Lookup {
         let Self { group, instance, read, stored } = self;
         let (is_paced, done) = (read.is_of_follower(), read.run(&stored));
         let paced_bytes = is_paced.then(|| stored.bytes_read.get());
-        LookedUp { group, instance, paced_bytes, done: stored.fault.into_inner().map_or(Ok(done), Err) }
+        LookedUp {
+            group,
+            instance,
+            paced_bytes,
+            done: stored.fault.into_inner().map_or(Ok(done), Err),
+        }
     }
 }
 

@@ -51,8 +51,8 @@ pub(crate) fn finish_read(
     let mut shard = shards.get_mut(&group.shard).filter(|shard| shard.instance == instance);
     shard.iter_mut().for_each(|shard| shard.deadline = 0);
     if let ReadOutcome::Lookup(LookedUp { paced_bytes: Some(bytes), .. }) = outcome {
- host.disk.slack.count_copied(bytes);
- }
+        host.disk.slack.count_copied(bytes);
+    }
     match (outcome, shard) {
         (ReadOutcome::Lookup(it), Some(shard)) => shard.replica.handle_read(it.done?),
         (ReadOutcome::Lookup(it), None) => host.returned.push(it.done?.into_pending()),

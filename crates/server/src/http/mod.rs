@@ -4,9 +4,9 @@ mod backup;
 mod batch;
 mod body;
 mod console;
-mod inbox;
 mod problem;
 mod routes;
+mod streams;
 mod table;
 
 use crate::credential::Grant;
@@ -38,7 +38,6 @@ pub(crate) fn router(intake: Arc<Intake>, inboxes: Arc<Inboxes>, gauges: Arc<Gau
         .merge(console::router())
         .route("/openapi.json", get(async || json(StatusCode::OK, &*DESCRIPTION)))
         .route("/backup", axum::routing::post(backup::backup))
-        .route("/v1/inbox", get(inbox::follow))
         .route("/healthz", get(async || "up\n"))
         .route("/readyz", get(readiness))
         .route("/metrics", get(metrics_page))

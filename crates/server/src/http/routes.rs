@@ -1,19 +1,21 @@
 //! Every route under `/v1`.
 
+use super::streams::{self, FeedParameters, InboxParameters};
 use super::table::{Route, Table};
+use axum::routing::get;
 use quorate_api::json::{LiveEpoch, Ordered};
 use quorate_crypto::PublicKey;
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::*;
-use quorate_protocol::stream::{Bookmark, FeedQuery, Outcomes, Selection};
+use quorate_protocol::stream::{Bookmark, FeedQuery, Notice, Outcomes, Selection};
 use quorate_protocol::*;
 use schemars::JsonSchema;
 use serde::Deserialize;
 use std::num::NonZeroU64;
 
 pub(super) fn table() -> Table {
-    [committees, decisions, proposals, lists, outcomes, fleet]
+    [committees, decisions, proposals, lists, streams, fleet]
         .iter()
         .fold(Table::default(), |all, add| add(all))
 }
@@ -124,7 +126,12 @@ fn lists(table: Table) -> Table {
         )
 }
 
-fn outcomes(table: Table) -> Table {
+fn streams(table: Table) -> Table {
+    let inbox = Route("followInbox", "/v1/inbox", "Follow what some keys can vote on");
+    let follow = Route("followOutcomes", "/v1/outcomes", "Follow the outcomes of several shards");
+    let table = table
+        .stream::<InboxParameters, Notice>(inbox, get(streams::inbox))
+        .stream::<FeedParameters, Outcomes>(follow, get(streams::feed));
     let feed =
         Route("listOutcomes", "/v1/outcomes/{shard}", "Wait for the next outcomes of one shard");
     table.get::<_, Outcomes>(feed, |page: FeedPage| {

@@ -2,6 +2,7 @@
 
 use super::body::{parse, parse_json, parse_parameters, read};
 use super::problem::Problem;
+use super::streams::EVENT_STREAM;
 use super::{App, Caller, Shared, batch, json};
 use crate::credential::Grant;
 use crate::intake::Decoded;
@@ -30,6 +31,8 @@ type Describe = fn(&mut SchemaGenerator) -> Schema;
 enum Input {
     Parameters(Describe),
     Body(Describe),
+    /// Parameters, to which the reply is a stream of events.
+    Stream(Describe),
 }
 
 #[derive(Default)]
@@ -77,6 +80,15 @@ impl Table {
         )
     }
 
+    /// A `GET` whose query makes a `P`, and whose reply is server-sent events that each hold an `R`.
+    pub fn stream<P: JsonSchema, R: JsonSchema>(
+        self,
+        route: Route,
+        handler: routing::MethodRouter<Arc<Shared>>,
+    ) -> Self {
+        self.add::<R>(route, Input::Stream(P::json_schema), handler)
+    }
+
     pub fn batch(self, route: Route) -> Self {
         let body = Input::Body(|generator| {
             let mut list = generator.subschema_for::<Vec<BatchRequest>>();
@@ -111,17 +123,24 @@ impl Table {
         let error = content(generator.subschema_for::<ErrorBody>());
         let mut paths = json!({});
         for (Route(name, path, summary), input, reply) in self.operations {
+            let done = match (&input, reply(&mut generator)) {
+                (Input::Stream(_), event) => json!({
+                    "description": "The `data` of each event is JSON of this schema.",
+                    "content": {EVENT_STREAM: {"schema": event}},
+                }),
+                (_, reply) => json!({"description": "Done.", "content": content(reply)}),
+            };
             let mut operation = json!({
                 "operationId": name,
                 "summary": summary,
                 "responses": {
-                    "200": {"description": "Done.", "content": content(reply(&mut generator))},
+                    "200": done,
                     "4XX": {"description": "Refused, with no effect.", "content": error},
                     "503": {"description": "Unknown: send it again.", "content": error},
                 },
             });
             let method = match input {
-                Input::Parameters(describe) => {
+                Input::Parameters(describe) | Input::Stream(describe) => {
                     let mut structure = describe(&mut generator);
                     RecursiveTransform(bound_integer).transform(&mut structure);
                     operation["parameters"] = parameters(path, &structure);
@@ -160,10 +179,12 @@ fn bound_integer(schema: &mut Schema) {
 
 fn parameters(path: &str, structure: &Schema) -> Value {
     let fields = structure.get("properties").and_then(Value::as_object).into_iter().flatten();
+    let required = structure.get("required").and_then(Value::as_array);
     let parameter = |(name, schema): (&String, &Value)| {
         let in_path = path.contains(&format!("{{{name}}}"));
         let place = if in_path { "path" } else { "query" };
-        json!({"name": name, "in": place, "required": in_path, "schema": schema})
+        let is_required = required.is_some_and(|all| all.contains(&json!(name)));
+        json!({"name": name, "in": place, "required": is_required, "schema": schema})
     };
     fields.map(parameter).collect()
 }

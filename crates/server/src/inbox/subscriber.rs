@@ -12,7 +12,10 @@ use quorate_protocol::{
     Answer, Cursor, Epoch, EpochNumber, Failure, Name, Refusal, Reply, Request, ShardId,
 };
 use std::{collections::VecDeque, sync::Arc, time::Duration};
-use tokio::{sync::Notify, time::{sleep, sleep_until}};
+use tokio::{
+    sync::Notify,
+    time::{sleep, sleep_until},
+};
 
 const WAIT_MS: u32 = 10_000;
 /// With more committees than this, it is cheaper to be sent every decision than to name them.
@@ -99,7 +102,8 @@ impl Inboxes {
                 () = interruption, if may_wait => continue,
             };
             let has_failed = matches!(answer, Err(Failure::Unknown(_)));
-            let may_rest = may_wait && matches!(&answer, Ok(Reply::Notices(page)) if !page.has_more);
+            let may_rest =
+                may_wait && matches!(&answer, Ok(Reply::Notices(page)) if !page.has_more);
             self.on(shard, |it, all| it.handle_answer(answer, all));
             self.has_mail.notify_one();
             if has_failed {

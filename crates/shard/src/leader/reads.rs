@@ -134,7 +134,7 @@ impl Reads {
             // Or a queue that is longer than the time between two trims would never get an answer.
             shard.state.note_trims_in(&mut read.lookup);
             let forgotten_before = shard.state.forgotten_before();
- read.basis = read.basis.map(|basis| Basis { forgotten_before, ..basis });
+            read.basis = read.basis.map(|basis| Basis { forgotten_before, ..basis });
             self.out += 1;
             out.effects.push(Effect::Read(Box::new(read)));
         }

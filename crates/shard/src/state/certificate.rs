@@ -125,8 +125,8 @@ impl Entry {
 
 impl Evidence {
     pub fn with(recent: Recent) -> Self {
- Self { recent, ..Self::default() }
- }
+        Self { recent, ..Self::default() }
+    }
 
     fn search<T>(
         &mut self,
@@ -140,7 +140,9 @@ impl Evidence {
             }
             let entry = match self.recent.get(index) {
                 Some(entry) => entry,
-                None => Entry::parse(&archive.entry(index)?).map_err(|why| archive.unreadable(why))?.into(),
+                None => Entry::parse(&archive.entry(index)?)
+                    .map_err(|why| archive.unreadable(why))?
+                    .into(),
             };
             self.bytes += entry.bytes;
             self.entries.insert(index, Kept { entry, is_in_use: true });

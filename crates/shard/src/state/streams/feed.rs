@@ -128,7 +128,8 @@ impl ShardState {
         let recovery = &self.saved.recovery;
         let is_settled = !recovery.continuity.is_in_doubt()
             && recovery.position <= self.saved.ledger.witnessed().length;
-        let is_old = self.continues_feed(query) && self.ended.rows_after(query.after?.number).is_none();
+        let is_old =
+            self.continues_feed(query) && self.ended.rows_after(query.after?.number).is_none();
         match (is_settled && is_old).then(|| self.answer_feed(query, scope))? {
             Answering::Lookup(lookup) => Some(lookup),
             _ => None,
@@ -198,7 +199,8 @@ impl Page {
                 }
                 let rows = run.map(|run| run.rows_from(*passed + 1)).into_iter().flatten();
                 let wanted = |slot: Slot| wanted.get(slot.0 as usize)?.clone();
-                archived = choose(rows, ARCHIVED_PAGE_ENDINGS, passed, wanted).map_err(|why| archive.unreadable(why))?;
+                archived = choose(rows, ARCHIVED_PAGE_ENDINGS, passed, wanted)
+                    .map_err(|why| archive.unreadable(why))?;
                 &archived
             }
         };

@@ -227,10 +227,18 @@ impl Standing<'_> {
 }
 
 impl Page {
-    pub fn finish<E>(&self, mut open_of: impl FnMut(&Decision, &Epoch) -> Result<Signed<Open>, E>) -> Result<Reply, E> {
+    pub fn finish<E>(
+        &self,
+        mut open_of: impl FnMut(&Decision, &Epoch) -> Result<Signed<Open>, E>,
+    ) -> Result<Reply, E> {
         let (from, next) = self.places;
-        let mut reply =
-            Notices { news: Vec::new(), cursor: self.cursor, has_more: self.has_more, standing: Vec::new(), place: next };
+        let mut reply = Notices {
+            news: Vec::new(),
+            cursor: self.cursor,
+            has_more: self.has_more,
+            standing: Vec::new(),
+            place: next,
+        };
         let mut bytes = 0;
         let mut tell = |Line { what, to }: &Line| {
             if bytes > PAGE_BYTES {

@@ -97,7 +97,9 @@ impl Unfinished {
         let mut cache = self.cache.lock().expect("no holder of this lock panics");
         match &self.page {
             Page::Feed(page) => page.finish(cache, archive),
-            Page::Inbox(page) => page.finish(|it, epoch| cache.evidence.open_of(it, epoch, archive)),
+            Page::Inbox(page) => {
+                page.finish(|it, epoch| cache.evidence.open_of(it, epoch, archive))
+            }
         }
     }
 }
@@ -108,7 +110,8 @@ impl ShardState {
         match request {
             Request::Outcomes(query) => self.continues_feed(query),
             Request::Notices(asked) => {
-                asked.joining.is_empty() && asked.after.is_some_and(|it| self.events_after(it).is_ok())
+                asked.joining.is_empty()
+                    && asked.after.is_some_and(|it| self.events_after(it).is_ok())
             }
             _ => false,
         }
@@ -136,7 +139,7 @@ impl ShardState {
     /// Frees what no page has used since the last call. False if a reader is at work.
     pub fn sweep_cache(&self) -> bool {
         let Ok(mut cache) = self.streams.cache.try_lock() else { return false };
- self.streams.recent.sweep();
+        self.streams.recent.sweep();
         cache.evidence.sweep();
         cache.runs.sweep();
         cache.epochs = HashMap::default();

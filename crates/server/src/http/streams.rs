@@ -1,0 +1,203 @@
+//! An inbox and the feed as server-sent events, which `curl` and a browser's `EventSource` can follow.
+
+use super::body::parse_parameters;
+use super::problem::Problem;
+use super::{App, Caller};
+use crate::credential::Grant;
+use crate::inbox::Form;
+use crate::intake::Intake;
+use crate::limits::footprint;
+use axum::extract::{RawQuery, State};
+use axum::http::HeaderMap;
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, body::Body};
+use futures_util::future::{BoxFuture, try_join_all};
+use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{FutureExt, Stream, StreamExt};
+use quorate_api::ErrorBody;
+use quorate_protocol::stream::{Bookmark, FeedQuery, Outcomes, Selection};
+use quorate_protocol::{Failure, Name, Refusal, Reply, Request, ShardId};
+use schemars::JsonSchema;
+use serde::Deserialize;
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
+use tokio::time::timeout;
+
+pub(super) const EVENT_STREAM: &str = "text/event-stream";
+const SIGN_OF_LIFE: &[u8] = b":\n\n";
+const BEAT: Duration = Duration::from_secs(1);
+const WAIT_MS: u32 = 20_000;
+/// Their bookmarks must fit in the head of the request that resumes the stream.
+const MOST_SHARDS: usize = 128;
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct InboxParameters {
+    /// With commas between them.
+    keys: String,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct FeedParameters {
+    committee: Option<Name>,
+    /// Only committees whose names start with this.
+    prefix: Option<Name>,
+    /// Only these, with commas between them.
+    shards: Option<String>,
+    #[serde(default)]
+    proofs: bool,
+    /// The id of the last event that was dealt with. The header `Last-Event-ID` replaces it.
+    after: Option<String>,
+    /// A shard with no bookmark starts after its newest outcome, and not with its oldest.
+    #[serde(default)]
+    from_now: bool,
+}
+
+fn parse_list<T, All: FromIterator<T>>(
+    name: &str,
+    list: &str,
+    parse: impl Fn(&str) -> Result<T, Box<dyn std::error::Error>>,
+) -> Result<All, Problem> {
+    let all = list.split(',').map(|item| parse(item.trim())).collect::<Result<_, _>>();
+    all.map_err(|why| Problem::of(Refusal::invalid(format!("{name}: {why}"))))
+}
+
+/// No bytes are a sign of life, and a failure must be the last.
+fn respond(chunks: impl Stream<Item = Result<Vec<u8>, Failure>> + Send + 'static) -> Response {
+    let chunks = chunks.map(|chunk| {
+        Ok::<_, Infallible>(match chunk {
+            Ok(events) if events.is_empty() => SIGN_OF_LIFE.to_vec(),
+            Ok(events) => events,
+            Err(why) => {
+                let json = serde_json::to_string(&ErrorBody::from(&why));
+                format!("event: failure\ndata: {}\n\n", json.expect("it serialises")).into_bytes()
+            }
+        })
+    });
+    ([(CONTENT_TYPE, EVENT_STREAM), (CACHE_CONTROL, "no-store")], Body::from_stream(chunks))
+        .into_response()
+}
+
+pub(super) async fn inbox(
+    State(app): App,
+    Extension(grant): Caller,
+    RawQuery(query): RawQuery,
+) -> Result<Response, Problem> {
+    let InboxParameters { keys } =
+        parse_parameters([], &query.unwrap_or_default()).map_err(Problem::of)?;
+    let keys = parse_list("keys", &keys, |key| Ok(key.parse()?))?;
+    let batches =
+        app.inboxes.follow(&grant, keys, Vec::new(), Form::Events).await.map_err(Problem::of)?;
+    Ok(respond(batches.map(|batch| Ok(batch?.concat()))))
+}
+
+pub(super) async fn feed(
+    State(app): App,
+    Extension(grant): Caller,
+    headers: HeaderMap,
+    RawQuery(query): RawQuery,
+) -> Result<Response, Problem> {
+    let FeedParameters { committee, prefix, shards, proofs, after, from_now } =
+        parse_parameters([], &query.unwrap_or_default()).map_err(Problem::of)?;
+    let resumed =
+        headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()).into());
+    let bookmarks = resumed.or(after).map(|list| {
+        parse_list("after", &list, |place| {
+            let (shard, bookmark) = place.split_once(':').ok_or("it is not an event's id")?;
+            Ok((shard.parse()?, bookmark.parse()?))
+        })
+    });
+    let bookmarks = bookmarks.transpose()?.unwrap_or_default();
+    let only = shards.map(|list| parse_list("shards", &list, |shard| Ok(shard.parse()?)));
+    let (intake, selection) = (app.intake.clone(), Selection { committee, prefix, proofs });
+    let mut feed = Feed { intake, grant, selection, bookmarks, asked: FuturesUnordered::new() };
+    feed.start(only.transpose()?, from_now).await.map_err(Problem::of)?;
+    // A refusal comes with the first page, and deserves a status of its own.
+    let first = feed.next_event().await.map_err(Problem::of)?;
+    let rest = stream::unfold(Some(feed), async |feed| {
+        let mut feed = feed?;
+        let event = feed.next_event().await;
+        let feed = event.is_ok().then_some(feed);
+        Some((event, feed))
+    });
+    Ok(respond(stream::iter([Ok(first)]).chain(rest)))
+}
+
+/// With its size in memory.
+type Page = (Box<Outcomes>, usize);
+
+/// It has one request at each shard, charged to its credential, and asks again only as it is read.
+struct Feed {
+    intake: Arc<Intake>,
+    grant: Arc<Grant>,
+    selection: Selection,
+    bookmarks: BTreeMap<ShardId, Bookmark>,
+    asked: FuturesUnordered<BoxFuture<'static, Result<Page, Failure>>>,
+}
+
+impl Feed {
+    async fn start(&mut self, only: Option<Vec<ShardId>>, from_now: bool) -> Result<(), Failure> {
+        let Reply::Network(map) =
+            self.intake.call(&self.grant, Ok(Request::Network)).await.answer?
+        else {
+            unreachable!("that is the reply to this request");
+        };
+        let count = map.shards.len() as ShardId;
+        if let Some(shard) =
+            only.iter().flatten().chain(self.bookmarks.keys()).find(|it| **it >= count)
+        {
+            return Err(Refusal::invalid(format!("there is no shard {shard}")).into());
+        }
+        let is_chosen = |shard: &ShardId| only.as_ref().is_none_or(|only| only.contains(shard));
+        let shards = Vec::from_iter(self.selection.shards(count).filter(is_chosen));
+        if !(1..=MOST_SHARDS).contains(&shards.len()) {
+            let reason = format!(
+                "a stream follows from 1 to {MOST_SHARDS} shards; choose them with `shards`"
+            );
+            return Err(Refusal::invalid(reason).into());
+        }
+        self.bookmarks.retain(|shard, _| shards.contains(shard));
+        // Every id must hold these, or a stream that is resumed would start from a later now.
+        let unmarked = shards.iter().filter(|it| from_now && !self.bookmarks.contains_key(it));
+        let nows = try_join_all(unmarked.map(|shard| self.ask(*shard, true, 0))).await?;
+        self.bookmarks.extend(nows.iter().map(|(page, _)| (page.shard, page.bookmark)));
+        self.asked = shards.into_iter().map(|shard| self.ask(shard, false, 0)).collect();
+        Ok(())
+    }
+
+    fn ask(
+        &self,
+        shard: ShardId,
+        from_now: bool,
+        wait_ms: u32,
+    ) -> BoxFuture<'static, Result<Page, Failure>> {
+        let (selection, after) = (self.selection.clone(), self.bookmarks.get(&shard).copied());
+        let query = FeedQuery { shard, selection, after, from_now, wait_ms, may_lag: wait_ms > 0 };
+        let (intake, grant) = (self.intake.clone(), self.grant.clone());
+        let page = async move {
+            let answer = intake.call(&grant, Ok(Request::Outcomes(query.into()))).await.answer;
+            let bytes = footprint(&answer);
+            match answer? {
+                Reply::Outcomes(page) => Ok((page, bytes)),
+                _ => unreachable!("that is the reply to this request"),
+            }
+        };
+        page.boxed()
+    }
+
+    async fn next_event(&mut self) -> Result<Vec<u8>, Failure> {
+        let Ok(page) = timeout(BEAT, self.asked.next()).await else { return Ok(Vec::new()) };
+        let (page, bytes) = page.expect("each shard has a request out")?;
+        self.bookmarks.insert(page.shard, page.bookmark);
+        self.asked.push(self.ask(page.shard, false, WAIT_MS));
+        let places = self.bookmarks.iter().map(|(shard, bookmark)| format!("{shard}:{bookmark}"));
+        let mut event = format!("id: {}\ndata: ", Vec::from_iter(places).join(",")).into_bytes();
+        let encode = move || {
+            serde_json::to_writer(&mut event, &page).expect("pages have string keys only");
+            event.extend(b"\n\n");
+            event
+        };
+        Ok(self.grant.account.work_on(bytes, encode).await?)
+    }
+}
