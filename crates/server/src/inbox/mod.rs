@@ -93,7 +93,12 @@ impl Inboxes {
             crew,
             places,
             grant,
-            state: Mutex::new(State { mailboxes, subscribers: Vec::new(), has_courier: false }),
+            state: Mutex::new(State {
+                mailboxes,
+                subscribers: Vec::new(),
+                has_courier: false,
+                round_ends: None,
+            }),
             has_mail: Notify::new(),
         })
     }
