@@ -154,17 +154,9 @@ impl ClusterFile {
         Ok(token.map(|token| token.trim().lines().next().unwrap_or_default().trim().into()))
     }
 
-    /// `None` if the cluster has no TLS. A library's own settings offer P-384 first, whose handshake
-    /// takes milliseconds.
+    /// `None` if the cluster has no TLS.
     pub fn read_tls(&self) -> Result<Option<ClientConfig>, ConfigError> {
-        #[allow(deprecated, reason = "ring is the provider that builds with only a C compiler")]
-        let mut provider = ring::default_provider();
-        provider.kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
-        let builder = ClientConfig::builder_with_provider(provider.into())
-            .with_safe_default_protocol_versions()
-            .expect("ring has the default versions");
-        let trusting = |roots| builder.with_root_certificates(roots).with_no_client_auth();
-        Ok(self.read_authorities()?.map(trusting))
+        Ok(self.read_authorities()?.map(tls_trusting))
     }
 
     /// `None` if the cluster has no TLS.
@@ -187,6 +179,18 @@ impl ClusterFile {
         };
         if roots.is_empty() { Err(ConfigError::NoAuthority(source)) } else { Ok(Some(roots)) }
     }
+}
+
+/// A library's own settings offer P-384 first, whose handshake takes milliseconds.
+pub fn tls_trusting(authorities: RootCertStore) -> ClientConfig {
+    #[allow(deprecated, reason = "ring is the provider that builds with only a C compiler")]
+    let mut provider = ring::default_provider();
+    provider.kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    ClientConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()
+        .expect("ring has the default versions")
+        .with_root_certificates(authorities)
+        .with_no_client_auth()
 }
 
 /// Leaves out the token.

@@ -34,7 +34,7 @@ mod watch;
 
 pub use bulk::{BulkReceiver, BulkSender, Finished, Submission};
 pub use client::{Client, terms};
-pub use cluster_file::{ClusterFile, ConfigError, NodeEntry};
+pub use cluster_file::{ClusterFile, ConfigError, NodeEntry, tls_trusting};
 pub use feed::{Bookmarks, Feed, FeedOptions};
 pub use inbox::InboxStream;
 pub use lists::{ChainError, Inbox};

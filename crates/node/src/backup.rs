@@ -8,11 +8,11 @@ use quorate_core::{Cut, Pinned};
 use quorate_crypto::Hash;
 use quorate_protocol::NodeId;
 use quorate_server::Pieces;
-use quorate_store::FileSet;
+use quorate_store::{BulkReader, FileSet};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::{fs, path::Path};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -90,10 +90,10 @@ fn send(
     let listing = Listing { node, cuts: pinned.cuts, files: list(node, root, files)? };
     put((serde_json::to_string(&listing)? + "\n").into())?;
     for listed in listing.files.iter().filter(|it| !wanted.held.contains(&it.stamp)) {
-        let file = fs::File::open(root.join(&listed.path))?;
+        let mut file = BulkReader::open(&root.join(&listed.path))?;
         for offset in (0..listed.size).step_by(PIECE_BYTES as usize) {
             let mut piece = vec![0; PIECE_BYTES.min(listed.size - offset) as usize];
-            file.read_exact_at(&mut piece, offset)?;
+            file.read_exact_at(offset, &mut piece)?;
             put(piece)?;
         }
     }

@@ -62,12 +62,14 @@ mod store;
 pub use archive::{KEY_BYTES, Key, Run, key};
 pub use aside::quarantine;
 pub use backfill::{Lack, Piece};
-pub use disk::{Disk, File, RealDisk, SimDisk, SimImage, Unsynced};
+pub use disk::{BulkReader, Disk, File, RealDisk, SimDisk, SimImage, Unsynced, write_bulk};
 pub use error::{Error, unless_damaged};
 pub use job::{Done, Job};
 pub use repair::{Health, Loan, Lost, Scrub, Supply, Want};
 pub use snapshot::{FileSet, Snapshot};
-pub use store::{Base, Checkpoint, Options, ReadOnlyDisk, Recovered, RecoveredGroup, Store};
+pub use store::{
+    Base, Checkpoint, CopyCheck, Options, ReadOnlyDisk, Recovered, RecoveredGroup, Store,
+};
 
 /// Names one of the logs in a store.
 pub type GroupId = u64;

@@ -20,11 +20,11 @@ use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::ledger::Head;
 use quorate_protocol::proof::Trust;
 use quorate_protocol::reply::NetworkView;
-use quorate_store::{ReadOnlyDisk, Store};
+use quorate_store::{CopyCheck, ReadOnlyDisk, Store};
 use quorate_witness::{STORE_DIR, StoredLedgers};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 pub use chains::read_chains;
 pub(crate) use restore::restore;
@@ -123,11 +123,27 @@ fn open_store(
         ensure!(size == file.size, "{} has {size} of its {} bytes", path.display(), file.size);
     }
     let places = listing.files.iter().map(|file| (file.path.clone(), file_path(dir, &file.stamp)));
-    let disk = Arc::new(ReadOnlyDisk(places.collect()));
+    let disk = Arc::new(ReadOnlyDisk::new(places.collect()));
     let wanted =
         |path: &str| listing.files.iter().any(|it| it.path == path && unchecked(&it.stamp));
-    let checked = Store::check_copy(disk.clone(), store, wanted);
+    let checked = Store::open_copy(disk.clone(), store, wanted)
+        .and_then(|(store, checks)| side_by_side(checks, CopyCheck::run).map(|()| store));
     Ok((disk, checked.with_context(|| format!("the copy of node {} is unusable", listing.node))?))
+}
+
+/// Works on several files at once, since one thread cannot keep a fast disk busy.
+fn side_by_side<T: Send, E: Send>(
+    files: Vec<T>,
+    work: impl Fn(T) -> Result<(), E> + Sync,
+) -> Result<(), E> {
+    const THREADS: usize = 4;
+    let left = Mutex::new(files.into_iter());
+    let next = || left.lock().expect("no holder of this lock panics").next();
+    std::thread::scope(|scope| {
+        let threads =
+            [(); THREADS].map(|()| scope.spawn(|| std::iter::from_fn(next).try_for_each(&work)));
+        threads.into_iter().try_for_each(|it| it.join().expect("the work does not panic"))
+    })
 }
 
 /// Every shard as of its cut, in order.

@@ -10,7 +10,7 @@ use quorate_core::{StandIn, StandIns};
 use quorate_node::config::{Config, read_toml};
 use quorate_protocol::fleet::Node;
 use quorate_protocol::{Link, Name, NodeId};
-use quorate_store::{Options, RealDisk};
+use quorate_store::{BulkReader, Options, RealDisk, write_bulk};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::time::SystemTime;
@@ -45,7 +45,8 @@ pub fn restore(
     for listing in &manifest.logs {
         let dir = data(&listing.node);
         let (disk, _) = open_store(from, listing, LOG_DIR, |_| false)?;
-        let files = disk.0.iter().map(|(path, place)| (place.clone(), Path::new(path).file_name()));
+        let files =
+            disk.places.iter().map(|(path, place)| (place.clone(), Path::new(path).file_name()));
         copy_files(files.filter_map(|(place, name)| Some((place, name?.into()))), &dir, LOG_DIR)?;
         let (mut store, _) =
             Store::open(Arc::new(RealDisk::open(dir)?), LOG_DIR, Options::default())?;
@@ -86,11 +87,14 @@ fn copy_files(
 ) -> Result<()> {
     let to = data.join(store);
     create_private_dir(&to)?;
-    for (from, name) in files {
-        fs::copy(&from, to.join(name))
-            .with_context(|| format!("cannot copy {}", from.display()))?;
-    }
-    Ok(())
+    side_by_side(Vec::from_iter(files), |(from, name)| {
+        let copy = || {
+            let mut reader = BulkReader::open(&from)?;
+            let size = reader.size()?;
+            write_bulk(&to.join(name), &mut reader, size)
+        };
+        copy().with_context(|| format!("cannot copy {}", from.display()))
+    })
 }
 
 /// The source that has the most shards that belong on `node`, if any has one.

@@ -8,15 +8,11 @@ use quorate_crypto::Hash;
 use quorate_node::backup::{Listing, Wanted};
 use quorate_protocol::fleet::Node;
 use reqwest::blocking::Client;
-use std::fs::File;
-use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::io::{BufRead, BufReader};
 use std::{path::Path, time::Duration};
 
 /// How long a node may send nothing.
 const PATIENCE: Duration = Duration::from_secs(30);
-const BUFFER_BYTES: usize = 1 << 20;
-/// A sync of a whole file would hold up every other sync on its disk, a node's perhaps.
-const SYNC_EVERY_BYTES: u64 = 8 << 20;
 
 pub struct Source {
     http: Client,
@@ -27,14 +23,11 @@ pub struct Source {
 
 impl Source {
     pub fn new(file: &ClusterFile) -> Result<Self> {
-        let authorities = file.read_authorities()?;
-        let scheme = if authorities.is_some() { "https" } else { "http" };
-        #[allow(deprecated, reason = "ring is the provider that builds with only a C compiler")]
-        let provider = rustls::crypto::ring::default_provider();
-        let tls = rustls::ClientConfig::builder_with_provider(provider.into())
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(authorities.unwrap_or_else(rustls::RootCertStore::empty))
-            .with_no_client_auth();
+        let tls = file.read_tls()?;
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        // The library wants settings even where it will not use them.
+        let tls =
+            tls.unwrap_or_else(|| quorate_client::tls_trusting(rustls::RootCertStore::empty()));
         let http = Client::builder().use_preconfigured_tls(tls).no_proxy().timeout(PATIENCE);
         Ok(Self { http: http.build()?, scheme, token: file.read_token()?, network: file.network })
     }
@@ -56,39 +49,16 @@ impl Source {
         if !response.status().is_success() {
             bail!("it says {}: {}", response.status(), response.text()?.trim());
         }
-        let (mut body, mut line) =
-            (BufReader::with_capacity(BUFFER_BYTES, response), String::new());
+        let (mut body, mut line) = (BufReader::new(response), String::new());
         body.read_line(&mut line)?;
         let listing: Listing = serde_json::from_str(&line)?;
         ensure!(listing.node == node.id, "node {} answers at its address", listing.node);
         for listed in listing.files.iter().filter(|it| !wanted.held.contains(&it.stamp)) {
             // The last backup may name this file, and stays whole until the new one is.
             let draft = tempfile::NamedTempFile::new_in(dir.join(super::FILES))?;
-            receive(&mut body, draft.as_file(), listed.size)?;
+            quorate_store::write_bulk(draft.path(), &mut body, listed.size)?;
             draft.persist(file_path(dir, &listed.stamp))?;
         }
         Ok(listing)
     }
-}
-
-/// One stretch is synced while the next arrives.
-fn receive(from: &mut impl BufRead, to: &File, size: u64) -> Result<()> {
-    let (written, to_sync) = std::sync::mpsc::sync_channel(0);
-    std::thread::scope(|scope| {
-        let syncing = scope.spawn(move || to_sync.iter().try_for_each(|()| to.sync_data()));
-        for start in (0..size).step_by(SYNC_EVERY_BYTES as usize) {
-            let length = SYNC_EVERY_BYTES.min(size - start);
-            let mut buffered = BufWriter::with_capacity(BUFFER_BYTES, to);
-            ensure!(
-                io::copy(&mut from.take(length), &mut buffered)? == length,
-                "its reply broke off"
-            );
-            buffered.flush()?;
-            if written.send(()).is_err() {
-                break;
-            }
-        }
-        drop(written);
-        Ok(syncing.join().expect("a sync does not panic")?)
-    })
 }

@@ -1,9 +1,11 @@
 //! All that Quorate asks of a file system, so that a simulator can stand in for it.
 
+mod bulk;
 mod real;
 mod real_file;
 mod sim;
 
+pub use bulk::{BulkReader, write_bulk};
 pub use real::RealDisk;
 pub use sim::{SimDisk, SimImage, Unsynced};
 

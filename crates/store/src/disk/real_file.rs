@@ -6,13 +6,14 @@
 //! its read-ahead; the kernel drops the cached pages that a direct write covers.
 
 use super::File;
+use rustix::fs::OFlags;
 use std::cell::RefCell;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
 use std::{fs, io};
 
-const BLOCK: usize = 4096;
+pub(super) const BLOCK: usize = 4096;
 /// A longer append is several writes.
 const MAX_WRITE_BYTES: usize = 1 << 20;
 
@@ -37,7 +38,11 @@ impl RealFile {
 
     pub fn open(path: &Path) -> io::Result<Self> {
         let cached = fs::File::options().read(true).write(true).open(path)?;
-        Ok(Self { cached, direct: open_direct(path)?, last_append: Mutex::default() })
+        Ok(Self {
+            cached,
+            direct: open_direct(path, OFlags::WRONLY)?,
+            last_append: Mutex::default(),
+        })
     }
 
     fn last_append(&self) -> MutexGuard<'_, (Option<u64>, Vec<u8>)> {
@@ -46,16 +51,16 @@ impl RealFile {
 }
 
 #[cfg(target_os = "linux")]
-fn open_direct(path: &Path) -> io::Result<Option<fs::File>> {
-    use rustix::fs::{Mode, OFlags};
-    match rustix::fs::open(path, OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty()) {
+pub(super) fn open_direct(path: &Path, access: OFlags) -> io::Result<Option<fs::File>> {
+    let flags = access | OFlags::DIRECT | OFlags::CLOEXEC;
+    match rustix::fs::open(path, flags, rustix::fs::Mode::empty()) {
         Err(rustix::io::Errno::INVAL) => Ok(None),
         opened => Ok(Some(opened?.into())),
     }
 }
 
 #[cfg(not(target_os = "linux"))]
-fn open_direct(_: &Path) -> io::Result<Option<fs::File>> {
+pub(super) fn open_direct(_: &Path, _: OFlags) -> io::Result<Option<fs::File>> {
     Ok(None)
 }
 

@@ -1,47 +1,81 @@
 //! Reading and checking a copy of a store, without changing it.
 
 use super::{Options, Store};
-use crate::files::Name;
-use crate::repair::{Finding, Tally};
-use crate::{Disk, Error, File};
+use crate::files::{Dir, Name};
+use crate::repair::{Finding, Inspection, Tally};
+use crate::{BulkReader, Disk, Error, File};
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
-use std::{fs, path::PathBuf, sync::Arc};
+use std::sync::{Arc, Mutex};
+use std::{fs, path::PathBuf};
+
+const DAMAGE: &str = "it is missing, cut short or altered";
 
 /// Files that lie anywhere, by the paths under which a store knows them.
-pub struct ReadOnlyDisk(pub BTreeMap<String, PathBuf>);
+pub struct ReadOnlyDisk {
+    pub places: Arc<BTreeMap<String, PathBuf>>,
+    /// A file that is being read from end to end, with its path.
+    in_bulk: Option<(String, Arc<dyn File>)>,
+}
 
-struct ReadOnlyFile(fs::File);
+enum ReadOnlyFile {
+    Cached(fs::File),
+    InBulk(Mutex<BulkReader>),
+}
+
+impl ReadOnlyDisk {
+    pub fn new(places: BTreeMap<String, PathBuf>) -> Self {
+        Self { places: places.into(), in_bulk: None }
+    }
+}
+
+/// The reading back of every record in one file of a copy.
+#[must_use]
+pub struct CopyCheck {
+    places: Arc<BTreeMap<String, PathBuf>>,
+    dir: Dir,
+    inspection: Inspection,
+}
 
 impl Store {
-    /// Opens the copy of a [`FileSet`](crate::FileSet), and reads back every record of the files
-    /// whose paths are `wanted`. What a node would repair or do without is an error here.
-    pub fn check_copy(
+    /// Opens the copy of a [`FileSet`](crate::FileSet), and returns a check for each file whose path is
+    /// `wanted`. What a node would repair or do without is an error here.
+    pub fn open_copy(
         disk: Arc<ReadOnlyDisk>,
         dir: &str,
         wanted: impl Fn(&str) -> bool,
-    ) -> Result<Self, Error> {
-        let (store, found) = Self::open(disk, dir, Options::default())?;
+    ) -> Result<(Self, Vec<CopyCheck>), Error> {
+        let (store, found) = Self::open(disk.clone(), dir, Options::default())?;
         let dir = &store.dir;
-        let damaged = |name| dir.damaged(name, "it is missing, cut short or altered");
         let tail = store.log.tail().map(|(name, ..)| name);
         let suspect = dir.suspects().first().copied();
         if let Some(name) = suspect.or(tail.filter(|_| found.torn_bytes > 0)) {
-            return Err(damaged(name));
+            return Err(dir.damaged(name, DAMAGE));
         }
         let names = dir.disk.list(&dir.path)?.into_iter().filter_map(|name| Name::parse(&name));
         let names = names.filter(|name| wanted(&dir.path_of(*name)));
-        for mut inspection in names.filter_map(|name| store.inspection(name)) {
-            loop {
-                match inspection.step(dir, &mut Tally::default())? {
-                    None => {}
-                    Some(Finding::Nothing) => break,
-                    Some(_) => return Err(damaged(inspection.name)),
-                }
+        let check =
+            |inspection| CopyCheck { places: disk.places.clone(), dir: dir.clone(), inspection };
+        let checks = names.filter_map(|name| store.inspection(name)).map(check).collect();
+        Ok((store, checks))
+    }
+}
+
+impl CopyCheck {
+    pub fn run(self) -> Result<(), Error> {
+        let Self { places, dir, mut inspection } = self;
+        let path = dir.path_of(inspection.name);
+        let file = ReadOnlyFile::InBulk(BulkReader::open(&places[&path])?.into());
+        let disk = ReadOnlyDisk { places, in_bulk: Some((path, Arc::new(file))) };
+        let dir = Dir::new(Arc::new(disk), dir.path);
+        loop {
+            match inspection.step(&dir, &mut Tally::default())? {
+                None => {}
+                Some(Finding::Nothing) => return Ok(()),
+                Some(_) => return Err(dir.damaged(inspection.name, DAMAGE)),
             }
         }
-        Ok(store)
     }
 }
 
@@ -53,13 +87,16 @@ fn refusal<T>() -> io::Result<T> {
 /// Opening a store tidies it up. Here that succeeds, and does nothing.
 impl Disk for ReadOnlyDisk {
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        let place = self.0.get(path).ok_or(ErrorKind::NotFound)?;
-        Ok(Arc::new(ReadOnlyFile(fs::File::open(place)?)))
+        if let Some((_, file)) = self.in_bulk.as_ref().filter(|(it, _)| it == path) {
+            return Ok(file.clone());
+        }
+        let place = self.places.get(path).ok_or(ErrorKind::NotFound)?;
+        Ok(Arc::new(ReadOnlyFile::Cached(fs::File::open(place)?)))
     }
 
     fn list(&self, dir: &str) -> io::Result<Vec<String>> {
         let within = |path: &String| Some(path.strip_prefix(dir)?.strip_prefix('/')?.into());
-        Ok(self.0.keys().filter_map(within).collect())
+        Ok(self.places.keys().filter_map(within).collect())
     }
 
     fn create(&self, _: &str) -> io::Result<Arc<dyn File>> {
@@ -93,11 +130,19 @@ impl Disk for ReadOnlyDisk {
 
 impl File for ReadOnlyFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        match self {
+            Self::Cached(file) => Ok(file.metadata()?.len()),
+            Self::InBulk(reader) => reader.lock().expect("a read does not panic").size(),
+        }
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        match self {
+            Self::Cached(file) => file.read_exact_at(buffer, offset),
+            Self::InBulk(reader) => {
+                reader.lock().expect("a read does not panic").read_exact_at(offset, buffer)
+            }
+        }
     }
 
     /// Opening a store writes its last batch again, unchanged.

@@ -8,7 +8,7 @@ mod lend;
 mod open;
 mod repairs;
 
-pub use backup::ReadOnlyDisk;
+pub use backup::{CopyCheck, ReadOnlyDisk};
 pub use checkpoints::Base;
 pub use open::{Checkpoint, Recovered, RecoveredGroup};
 
