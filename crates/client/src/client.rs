@@ -38,6 +38,7 @@ pub struct Client {
     pub(crate) dialer: Dialer,
     pub(crate) deadline: Duration,
     pub(crate) via: Option<NodeId>,
+    follower: Option<usize>,
     resends: bool,
 }
 
@@ -93,6 +94,7 @@ impl Client {
             roster_version,
             deadline: options.deadline,
             via: options.via,
+            follower: None,
             resends: false,
         })
     }
@@ -104,6 +106,12 @@ impl Client {
     /// A client that sends to `node`, for as long as it answers.
     pub fn via(&self, node: NodeId) -> Self {
         Self { via: Some(node), ..self.clone() }
+    }
+
+    /// A client that sends to the `nth` follower of each shard, which can give old pages of a feed
+    /// that [may lag](quorate_protocol::stream::FeedQuery::may_lag). It forwards anything else.
+    pub fn via_follower(&self, nth: usize) -> Self {
+        Self { follower: Some(nth), ..self.clone() }
     }
 
     /// A client for requests that another process, or a call that was dropped, may have sent.
@@ -130,6 +138,7 @@ impl Client {
         now: Instant,
     ) -> Job {
         let mut job = Job::new(request, via.or(self.via), sink, now, self.deadline);
+        job.follower = self.follower;
         job.in_doubt = self.resends && job.request.is_write();
         job
     }

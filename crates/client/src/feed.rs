@@ -9,7 +9,7 @@ use quorate_protocol::{Failure, Reply, Request, ShardId};
 use std::collections::BTreeMap;
 
 const WAIT_MS: u32 = 20_000;
-/// A reader with so many outcomes to go does not wait, and is served by a follower.
+/// A reader with so many outcomes to go is served by a follower.
 const FAR_BEHIND: u64 = 16_384;
 
 /// A bookmark for each shard that has given one. Save it only once the pages before it are dealt with.
@@ -64,7 +64,10 @@ impl Client {
         };
         for &shard in &feed.shards {
             let (selection, after) = (selection.clone(), after.get(&shard).copied());
-            feed.ask(FeedQuery { shard, selection, after, from_now, wait_ms: 0, may_lag: false });
+            feed.ask(
+                FeedQuery { shard, selection, after, from_now, wait_ms: 0, may_lag: false },
+                false,
+            );
         }
         Ok(feed)
     }
@@ -75,8 +78,9 @@ impl Feed {
         &self.shards
     }
 
-    fn ask(&self, query: FeedQuery) {
-        let response = self.client.start(Request::Outcomes(query.clone().into()));
+    fn ask(&self, query: FeedQuery, is_far_behind: bool) {
+        let client = if is_far_behind { &self.client.via_follower(0) } else { &self.client };
+        let response = client.start(Request::Outcomes(query.clone().into()));
         let page = async move {
             crate::client::of_kind!(response.await.answer?, Reply::Outcomes(page) => *page)
         };
@@ -89,15 +93,15 @@ impl Feed {
         let Some((mut query, mut page)) = self.asked.next().await else {
             return std::future::pending().await;
         };
+        let mut is_far_behind = false;
         if let Ok(page) = &mut page {
             let known = self.newest.get(&query.shard).filter(|_| page.gap.is_none());
             page.newest = page.newest.max(known.copied().unwrap_or(0));
             self.newest.insert(query.shard, page.newest);
-            let is_far = page.newest.saturating_sub(page.bookmark.number) >= FAR_BEHIND;
-            (query.after, query.may_lag) = (Some(page.bookmark), true);
-            query.wait_ms = if is_far { 0 } else { WAIT_MS };
+            is_far_behind = page.newest.saturating_sub(page.bookmark.number) >= FAR_BEHIND;
+            (query.after, query.wait_ms, query.may_lag) = (Some(page.bookmark), WAIT_MS, true);
         }
-        self.ask(query);
+        self.ask(query, is_far_behind);
         page
     }
 }

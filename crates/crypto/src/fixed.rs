@@ -21,16 +21,23 @@ pub fn parse<const N: usize>(text: &str) -> Result<[u8; N], WrongLength> {
     Ok(bytes)
 }
 
+/// `hex::encode` pushes one character at a time, which takes several times as long.
+fn to_hex(bytes: &[u8]) -> String {
+    let mut digits = vec![0; 2 * bytes.len()];
+    hex::encode_to_slice(bytes, &mut digits).expect("there is room");
+    String::from_utf8(digits).expect("hex is ASCII")
+}
+
 #[doc(hidden)]
 pub fn display(bytes: &[u8], f: &mut fmt::Formatter<'_>) -> fmt::Result {
-    f.pad(&hex::encode(bytes))
+    f.pad(&to_hex(bytes))
 }
 
 #[doc(hidden)]
 #[inline]
 pub fn serialize<S: Serializer>(bytes: &[u8], to: S) -> Result<S::Ok, S::Error> {
     if to.is_human_readable() {
-        to.serialize_str(&hex::encode(bytes))
+        to.serialize_str(&to_hex(bytes))
     } else {
         to.serialize_bytes(bytes)
     }

@@ -16,6 +16,8 @@ const SWEEP_MS: u64 = 1000;
 pub(crate) struct Backlog {
     out: usize,
     sweep_at: u64,
+    /// A page has, since the last sweep.
+    has_finished: bool,
 }
 
 impl Backlog {
@@ -40,7 +42,7 @@ impl Backlog {
     }
 
     pub fn finish(&mut self, done: ReadDone, out: &mut Output) {
-        self.out -= 1;
+        (self.out, self.has_finished) = (self.out - 1, true);
         let (mut pending, answer) = done.into_parts();
         let wants_proofs =
             matches!(&*pending.request, Request::Outcomes(it) if it.selection.proofs);
@@ -58,9 +60,11 @@ impl Backlog {
         }
     }
 
+    /// While a page waits for the disk's slack, the cache that it needs looks unused.
     pub fn tick(&mut self, now: u64, shard: &Replicated) {
-        if now >= self.sweep_at && shard.state.sweep_cache() {
-            self.sweep_at = now + SWEEP_MS;
+        let has_waited = self.out > 0 && !self.has_finished;
+        if now >= self.sweep_at && !has_waited && shard.state.sweep_cache() {
+            (self.sweep_at, self.has_finished) = (now + SWEEP_MS, false);
         }
     }
 }

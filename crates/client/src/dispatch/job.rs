@@ -27,6 +27,8 @@ pub(crate) struct Job(Box<State>);
 pub(crate) struct State {
     pub request: Request,
     pub via: Option<NodeId>,
+    /// Which of its shard's followers it would rather go to.
+    pub follower: Option<usize>,
     pub deadline: Instant,
     /// As of the last attempt, if the request belongs to a shard.
     pub shard: Option<ShardId>,
@@ -72,6 +74,7 @@ impl Job {
         Self(Box::new(State {
             request,
             via,
+            follower: None,
             deadline: now + (allowed.min(LONGEST_DEADLINE) + wait),
             shard: None,
             entry: None,
@@ -90,11 +93,6 @@ impl Job {
     /// Whether a healthy node answers this within a few round trips to its shard.
     pub fn is_prompt(&self) -> bool {
         self.shard.is_some() && self.request.wait_ms() == 0
-    }
-
-    /// Whether it asks for a page of a feed that a follower can give.
-    pub fn is_far_behind(&self) -> bool {
-        matches!(&self.request, Request::Outcomes(query) if query.may_lag && query.wait_ms == 0)
     }
 
     pub fn is_signed(&self) -> bool {

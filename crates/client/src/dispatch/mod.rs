@@ -293,7 +293,7 @@ impl Dispatcher {
             // Only a leader does a write, or gives a feed's new pages. The rest may come from any node.
             (Ok(reply), Some(shard))
                 if job.is_signed()
-                    || matches!(reply, Reply::Outcomes(_)) && !job.is_far_behind() =>
+                    || matches!(reply, Reply::Outcomes(_)) && job.follower.is_none() =>
             {
                 self.map_doubted |= !self.routes.learn_leader(shard, served_by);
             }

@@ -248,8 +248,8 @@ impl Routes {
         let count = self.shards.get(shard)?.replicas.len();
         let first_up = (0..count).find(|place| self.is_up(self.shards[shard].replicas[*place]))?;
         let leader = self.shards[shard].replicas[first_up];
-        if job.is_far_behind() {
-            return Some(self.follower(shard, leader, now).unwrap_or(leader));
+        if let Some(nth) = job.follower {
+            return Some(self.follower(shard, leader, nth, now).unwrap_or(leader));
         }
         if !job.is_signed() {
             return Some(leader);
@@ -263,12 +263,12 @@ impl Routes {
     }
 
     /// The same one each time, since it has the last page's entries in memory.
-    fn follower(&self, shard: usize, leader: NodeId, now: Instant) -> Option<NodeId> {
+    fn follower(&self, shard: usize, leader: NodeId, nth: usize, now: Instant) -> Option<NodeId> {
         let is_sound = |id: &NodeId| self.nodes.get(id).is_some_and(|node| node.is_sound(now));
         let replicas = self.shards[shard].replicas.iter().copied();
         let mut followers = Vec::from_iter(replicas.filter(|id| *id != leader && is_sound(id)));
         followers.sort_unstable_by_key(|id| (*id < leader, *id));
-        followers.get(shard.checked_rem(followers.len())?).copied()
+        followers.get(shard.wrapping_add(nth).checked_rem(followers.len())?).copied()
     }
 
     fn relief(&mut self, shard: usize, leader: NodeId, now: Instant) -> NodeId {

@@ -149,7 +149,12 @@ impl Shard {
             let lookup = Lookup::new(host, group, self.instance, read)?;
             host.outbox.output.jobs.push(Job::of_lookup(Lane::Backlog, lookup));
         }
-        let pages_at = if self.backlog.is_empty() { u64::MAX } else { host.clock() + POLL_MS };
+        let mut pages_at = u64::MAX;
+        if !self.backlog.is_empty() {
+            // The allowance grows only while it is in use.
+            host.disk.slack.count_copied(0);
+            pages_at = host.clock() + POLL_MS;
+        }
         self.deadline = self.replica.next_deadline().min(reads_at).min(pages_at);
         Ok(())
     }

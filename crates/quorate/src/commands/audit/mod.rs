@@ -3,8 +3,11 @@
 //! An export claims to hold every decision of its period. If the service has dropped or lost part
 //! of that period, none is written unless the user asks for one with gaps.
 //!
-//! The history says what belongs in it. Most certificates are taken from the feed first, which reads
+//! The history says what belongs in it. Most certificates are taken from the feed meanwhile, which reads
 //! the disk in order; those that the feed did not give are then fetched one by one.
+
+mod listing;
+mod spans;
 
 use crate::describe::{self, count, exact_time, is_certain};
 use crate::exit::{failure, usage};
@@ -14,22 +17,22 @@ use crate::verified::epoch_in;
 use crate::{edits, terminal};
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
+use indicatif::ProgressBar;
 use jiff::{Timestamp, civil, tz::Offset};
-use quorate_client::FeedOptions;
+use quorate_client::Client;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::{Chain, Receipt};
-use quorate_protocol::reply::{DecisionView, Gap, GapCause, ProposalView};
-use quorate_protocol::stream::Selection;
-use quorate_protocol::{Failure, Id, MAX_PAGE, Millis, Name, Refusal};
+use quorate_protocol::reply::{DecisionView, Gap, GapCause, Items, ProposalView};
+use quorate_protocol::stream::Ending;
+use quorate_protocol::{EpochNumber, Failure, Id, Millis, Name, Refusal};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::{collections::HashSet, ops::Range, path::PathBuf, sync::Arc};
+use tokio::task::spawn_blocking;
 
-/// The feed passes over every other committee of the shard. It is left once it has passed this many
-/// outcomes for each that was wanted, beyond its first few.
-const MOST_PASSED_PER_WANTED: u64 = 200;
-const PASSED_FREELY: u64 = 100_000;
+/// Pages that are being turned into JSON, or wait to be written.
+const PAGES_AHEAD: usize = 4;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -142,53 +145,102 @@ struct Export {
 
 impl Export {
     /// The roster's history goes before the first proof that needs it.
-    async fn add_proof(
-        &mut self,
-        session: &Session,
-        proof: &impl Serialize,
-        receipt: &Receipt,
-    ) -> Result<()> {
+    async fn introduce(&mut self, session: &Session, receipt: &Receipt) -> Result<()> {
         if self.shown.insert(receipt.key)
             && let Some(history) = session.history_for(receipt).await?
             && self.history.replace(history.clone()).as_ref() != Some(&history)
         {
             self.add(&history)?;
         }
-        self.add(proof)
+        Ok(())
     }
 
     /// Returns the decisions that it wrote.
     async fn add_from_feed(
         &mut self,
         session: &Session,
-        chain: &Chain,
+        (committee, chain): (Name, &Chain),
         period: &Range<Millis>,
+        progress: &ProgressBar,
     ) -> Result<HashSet<Id>> {
-        let committee = chain.links.first().map(|link| link.epoch().committee());
-        let selection = Selection { committee, prefix: None, proofs: true };
-        let mut feed = session.client()?.feed(FeedOptions::new(selection)).await?;
-        let (mut written, mut span) = (HashSet::new(), None);
-        loop {
-            let page = feed.next().await?;
-            let (start, end) = *span.get_or_insert((page.bookmark.number, page.newest));
-            for ending in page.endings.into_iter().filter(|it| period.contains(&it.opened_ms)) {
-                let (id, epoch) = (ending.id, epoch_in(chain, ending.tally.epoch));
-                if let Some(certificate) = epoch.and_then(|it| ending.into_certificate(it.clone()))
-                    && written.insert(id)
-                {
-                    self.add_proof(session, &certificate, &certificate.receipt).await?;
-                }
-            }
-            let allowed = PASSED_FREELY + MOST_PASSED_PER_WANTED * written.len() as u64;
-            if page.bookmark.number >= end.min(start + allowed) {
-                return Ok(written);
+        let mut written = HashSet::new();
+        let pages = spans::read(session.client()?, committee, period.clone()).await?;
+        let encode = |page: Result<Vec<Ending>, Failure>| {
+            let certify = |ending: Ending| {
+                let (id, epoch) = (ending.id, epoch_in(chain, ending.tally.epoch)?);
+                ending.into_certificate(epoch.clone()).filter(|_| written.insert(id))
+            };
+            let certificates = page.map(|it| Vec::from_iter(it.into_iter().filter_map(certify)));
+            progress.set_message(format!("exported {}", count(written.len(), "decision")));
+            spawn_blocking(move || {
+                let (certificates, mut text) = (certificates?, Vec::new());
+                certificates.iter().try_for_each(|it| append_line(it, &mut text))?;
+                anyhow::Ok((certificates.first().map(|it| it.receipt), certificates.len(), text))
+            })
+        };
+        let mut encoded = pages.map(encode).buffer_unordered(PAGES_AHEAD);
+        while let Some(page) = encoded.next().await {
+            // One node gives a whole page.
+            if let (Some(receipt), lines, text) = page?? {
+                self.introduce(session, &receipt).await?;
+                self.lines += lines as u64;
+                self.file.append(&text)?;
             }
         }
+        drop(encoded);
+        Ok(written)
     }
 
     fn add(&mut self, value: &impl Serialize) -> Result<()> {
+        let mut line = Vec::new();
+        append_line(value, &mut line)?;
         self.lines += 1;
-        self.file.append((serde_json::to_string(value)? + "\n").as_bytes())
+        self.file.append(&line)
+    }
+}
+
+fn append_line(value: &impl Serialize, to: &mut Vec<u8>) -> Result<()> {
+    serde_json::to_writer(&mut *to, value)?;
+    to.push(b'\n');
+    Ok(())
+}
+
+/// What belongs in an export.
+struct Contents {
+    client: Client,
+    committee: Name,
+    period: Range<Millis>,
+    began_ms: Millis,
+    /// A decision under a later epoch opened after the export began.
+    last_epoch: EpochNumber,
+    allow_gaps: bool,
+}
+
+impl Contents {
+    fn check(&self, gaps: &[Gap]) -> Result<Coverage> {
+        let coverage = Coverage::of(&self.period, gaps, self.began_ms);
+        if self.allow_gaps { Ok(coverage) } else { coverage.check().map(|()| coverage) }
+    }
+
+    async fn list(&self) -> Result<(Vec<Id>, Vec<ProposalView>)> {
+        let is_wanted = |view: &&DecisionView| {
+            self.period.contains(&view.opened_ms) && view.tally.epoch <= self.last_epoch
+        };
+        let (mut decisions, mut proposals) = (Vec::new(), Vec::new());
+        let visit = |page: Items| {
+            decisions.extend(page.decisions.iter().filter(is_wanted).map(|view| view.id));
+            proposals.extend(page.proposals);
+            self.check(&page.gaps).map(drop)
+        };
+        listing::read(&self.client, self.committee, self.period.start, visit).await?;
+        proposals.sort_by_key(|view| view.id.stamp());
+        Ok((decisions, proposals))
+    }
+
+    /// Gaps only grow, so those at the end cover all that was read before.
+    async fn coverage(&self) -> Result<Coverage> {
+        let end = Id::from_parts(Hash::ZERO, u64::MAX);
+        self.check(&self.client.history(self.committee, Some(end), 1).await?.gaps)
     }
 }
 
@@ -204,54 +256,51 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
     let mut export =
         Export { file: Draft::new(&out)?, lines: 0, shown: HashSet::new(), history: None };
     export.add(&Entry::Export { version: Version, committee, since_ms: since, until_ms: until })?;
-    export.add_proof(session, &chain, &chain.receipt).await?;
+    export.introduce(session, &chain.receipt).await?;
+    export.add(&chain)?;
 
     let progress = terminal::progress("exporting", None);
-    let written = export.add_from_feed(session, &chain, &period).await?;
+    let contents = Arc::new(Contents {
+        client: client.clone(),
+        committee,
+        period: period.clone(),
+        began_ms,
+        last_epoch: epochs as u64,
+        allow_gaps,
+    });
+    let lister = contents.clone();
+    let listing = tokio::spawn(async move { lister.list().await });
+    let from_feed = export.add_from_feed(session, (committee, &chain), &period, &progress);
+    let (written, (listed, views)) = tokio::try_join!(from_feed, async { listing.await? })?;
 
-    // A decision under a later epoch than the chain's last opened after the export began.
-    let wanted = |view: &DecisionView| {
-        period.contains(&view.opened_ms)
-            && view.tally.epoch <= epochs as u64
-            && !written.contains(&view.id)
-    };
-    // History is in order of `submit_by_ms`, which is never before the opening.
-    let mut after =
-        period.start.checked_sub(1).map(|before| Id::from_parts(Hash::ZERO, before << 16));
-    let (mut certificates, mut unproven, mut proposals) = (written.len(), 0, 0);
-    let coverage = loop {
-        let page = client.history(committee, after, MAX_PAGE).await?;
-        // Gaps only grow, so the last page's cover the rest.
-        let coverage = Coverage::of(&period, &page.gaps, began_ms);
-        if !allow_gaps {
-            coverage.check()?;
-        }
-        let mut fetched = stream::iter(page.decisions.into_iter().filter(wanted))
-            .map(async |view| (client.certificate(committee, view.id).await, view))
-            .buffered(IN_FLIGHT);
-        while let Some((certificate, view)) = fetched.next().await {
-            match certificate {
-                Err(Failure::Refused(Refusal::PastRetention)) => {
-                    unproven += 1;
-                    export.add(&Entry::Unproven(view))?;
-                }
-                certificate => {
-                    certificates += 1;
-                    let certificate = certificate?;
-                    export.add_proof(session, &certificate, &certificate.receipt).await?;
-                }
+    let (mut certificates, mut unproven, proposals) = (written.len(), 0, views.len());
+    let mut fetched = stream::iter(listed.into_iter().filter(|id| !written.contains(id)))
+        .map(async |id| match client.certificate(committee, id).await {
+            Err(Failure::Refused(Refusal::PastRetention)) => {
+                client.decision(committee, id).await.map(Err)
             }
+            certificate => certificate.map(Ok),
+        })
+        .buffered(IN_FLIGHT);
+    while let Some(found) = fetched.next().await {
+        match found {
+            Ok(Ok(certificate)) => {
+                certificates += 1;
+                export.introduce(session, &certificate.receipt).await?;
+                export.add(&certificate)?;
+                progress.set_message(format!("exported {}", count(certificates, "decision")));
+            }
+            Ok(Err(view)) => {
+                unproven += 1;
+                export.add(&Entry::Unproven(view))?;
+            }
+            // It has been dropped since it was listed, and the coverage says so.
+            Err(Failure::Refused(Refusal::PastRetention)) => {}
+            Err(why) => return Err(why.into()),
         }
-        proposals += page.proposals.len();
-        page.proposals
-            .into_iter()
-            .try_for_each(|view| export.add(&Entry::Proposal(view.into())))?;
-        progress.set_message(format!("exported {}", count(certificates, "decision")));
-        after = page.next;
-        if after.is_none() {
-            break coverage;
-        }
-    };
+    }
+    views.into_iter().try_for_each(|view| export.add(&Entry::Proposal(view.into())))?;
+    let coverage = contents.coverage().await?;
     export.add(&Entry::End { lines: export.lines, coverage: Some(coverage.clone()) })?;
     export.file.publish()?;
     drop(progress);

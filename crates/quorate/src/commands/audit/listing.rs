@@ -1,0 +1,50 @@
+//! Reads a committee's history in several stretches at once, since each page waits for a round.
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use quorate_client::Client;
+use quorate_crypto::Hash;
+use quorate_protocol::reply::Items;
+use quorate_protocol::{Failure, Id, MAX_PAGE, Millis, Name};
+
+const MOST_STRETCHES: usize = 6;
+/// A stretch is cut to about this length, going by its last page.
+const PAGES_PER_STRETCH: u64 = 16;
+
+/// The place before every id with this `submit_by_ms`, by which the history is ordered.
+fn before(time: Millis) -> Id {
+    Id::from_parts(Hash::ZERO, time << 16)
+}
+
+/// Visits each item that may have opened at or after `since`, once, with the pages in any order.
+pub async fn read<E: From<Failure>>(
+    client: &Client,
+    committee: Name,
+    since: Millis,
+    mut visit: impl FnMut(Items) -> Result<(), E>,
+) -> Result<(), E> {
+    let ask = async |after: Id, until: Millis, limit: u32| {
+        (client.history(committee, Some(after), limit).await, until)
+    };
+    let mut asked =
+        FuturesUnordered::from_iter([ask(before(since.saturating_sub(1)), Millis::MAX, MAX_PAGE)]);
+    while let Some((page, until)) = asked.next().await {
+        let mut page = page?;
+        // Large committees fill a page early, and the node has then read the rest in vain.
+        let length = (page.decisions.len() + page.proposals.len()) as u32;
+        let limit = MAX_PAGE.min(length + length / 8 + 1);
+        page.decisions.retain(|it| it.id.submit_by_ms() < until);
+        page.proposals.retain(|it| it.id.submit_by_ms() < until);
+        if let Some(next) = page.next.filter(|next| next.submit_by_ms() < until) {
+            let reached = next.submit_by_ms();
+            let covered = page.decisions.first().map_or(0, |it| reached - it.id.submit_by_ms());
+            let cut = reached + 1 + PAGES_PER_STRETCH * covered;
+            if asked.len() + 1 < MOST_STRETCHES && cut < until.min(Millis::MAX >> 16) {
+                asked.extend([ask(next, cut, limit), ask(before(cut), until, limit)]);
+            } else {
+                asked.push(ask(next, until, limit));
+            }
+        }
+        visit(page)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,99 @@
+//! Reads a period of one committee's feed in several spans at once, each from another follower.
+//!
+//! It may leave outcomes out, and gives them in any order. The history says what is missing.
+
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
+use quorate_client::Client;
+use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Selection};
+use quorate_protocol::{Failure, Millis, Name};
+use std::ops::Range;
+
+/// The feed passes over every other committee of the shard. A span is left once it has passed this
+/// many outcomes for each that was wanted, beyond its first few.
+const MOST_PASSED_PER_WANTED: u64 = 200;
+const PASSED_FREELY: u64 = 20_000;
+/// Each span reads again the part of the log in which its first decisions were open.
+const SHORTEST_SPAN: u64 = 16_384;
+const MOST_SPANS: u64 = 4;
+/// A page may wait for slack on the disk. No span reaches the present, so none waits for news.
+const WAIT_MS: u32 = 20_000;
+
+#[derive(Clone)]
+struct Reader {
+    client: Client,
+    query: FeedQuery,
+    /// Any bookmark of the shard, for all but its number.
+    pattern: Bookmark,
+}
+
+/// The endings, with their proofs, of decisions that opened in `period`.
+pub async fn read(
+    client: &Client,
+    committee: Name,
+    period: Range<Millis>,
+) -> Result<BoxStream<'static, Result<Vec<Ending>, Failure>>, Failure> {
+    let selection = Selection { committee: Some(committee), prefix: None, proofs: false };
+    let query = FeedQuery { selection, may_lag: true, ..FeedQuery::default() };
+    let oldest = client.outcomes(query.clone()).await?;
+    let reader = Reader { client: client.clone(), query, pattern: oldest.bookmark };
+    let first = oldest.endings.first().map_or(oldest.bookmark.number, |it| it.number - 1);
+    let start = reader.narrow(first..oldest.newest, period.start).await?.start;
+    let end = reader.narrow(start..oldest.newest, period.end).await?.end;
+
+    let count = (end.saturating_sub(start) / SHORTEST_SPAN).clamp(1, MOST_SPANS);
+    let edge = |nth| start + end.saturating_sub(start) * nth / count;
+    let spans = (0..count).map(|nth| {
+        Reader { client: client.via_follower(nth as usize), ..reader.clone() }
+            .span(edge(nth)..edge(nth + 1), period.clone())
+    });
+    Ok(stream::select_all(spans).boxed())
+}
+
+impl Reader {
+    fn after(&self, number: u64) -> FeedQuery {
+        FeedQuery { after: Some(Bookmark { number, ..self.pattern }), ..self.query.clone() }
+    }
+
+    /// The part of `numbers` in which the shard's time passed `time`, roughly.
+    async fn narrow(&self, mut numbers: Range<u64>, time: Millis) -> Result<Range<u64>, Failure> {
+        while numbers.start + SHORTEST_SPAN < numbers.end && (1..Millis::MAX).contains(&time) {
+            let middle = numbers.start.midpoint(numbers.end);
+            let page = self.client.outcomes(self.after(middle)).await?;
+            match page.endings.iter().map(|it| it.opened_ms).max() {
+                Some(latest) if latest < time => numbers.start = middle,
+                Some(_) => numbers.end = page.bookmark.number.min(numbers.end - SHORTEST_SPAN / 2),
+                None => break,
+            }
+        }
+        Ok(numbers)
+    }
+
+    /// The outcomes after the start of `numbers`, up to its end.
+    fn span(
+        self,
+        numbers: Range<u64>,
+        period: Range<Millis>,
+    ) -> BoxStream<'static, Result<Vec<Ending>, Failure>> {
+        let next = move |(passed, wanted): (u64, u64)| {
+            let (reader, period) = (self.clone(), period.clone());
+            async move {
+                let allowed = PASSED_FREELY + MOST_PASSED_PER_WANTED * wanted;
+                if passed >= numbers.end.min(numbers.start + allowed) {
+                    return Ok(None);
+                }
+                let mut query = reader.after(passed);
+                (query.selection.proofs, query.wait_ms) = (true, WAIT_MS);
+                let mut page = reader.client.outcomes(query).await?;
+                page.endings
+                    .retain(|it| it.number <= numbers.end && period.contains(&it.opened_ms));
+                // After a rollback, the made-up bookmarks would lead back for ever.
+                let is_stuck = page.bookmark.number <= passed;
+                let passed = if is_stuck { numbers.end } else { page.bookmark.number };
+                let wanted = wanted + page.endings.len() as u64;
+                Ok(Some((page.endings, (passed, wanted))))
+            }
+        };
+        stream::try_unfold((numbers.start, 0), next).into_stream().boxed()
+    }
+}
