@@ -1,43 +1,44 @@
 //! Integers modulo p = 2^255 - 19, one in each lane, as limbs in 64-bit words.
 //!
-//! Multipliers take fewer than 64 bits and silently drop the rest, so the types carry the bounds.
+//! Multipliers silently drop or round what does not fit, so the types carry the bounds.
 //! Only a [`Tight`] can be multiplied, which gives a [`Loose`]. Adding or subtracting two of those
 //! carries once, which gives a [`Tight`] again. No sequence of calls can overflow.
 
-use super::lanes::{Lanes, Mask, Word, bits_from};
+use super::lanes::{Lanes, Mask, Word};
 
 #[cfg(test)]
 pub mod tests;
 
-/// A limb of weight 2^51, which is the form in which every [`Field`] takes and gives values.
+/// A limb of weight 2^51.
 pub const LIMB: u64 = (1 << 51) - 1;
 
-/// 2^10 p in five limbs. Each is at least 2^61 - 19 * 2^10.
-pub const BIAS_51: [u64; 5] = [(LIMB - 18) << 10, LIMB << 10, LIMB << 10, LIMB << 10, LIMB << 10];
+/// Least significant first.
+pub type Words = [u64; 4];
 
-pub const ZERO: [u64; 5] = [0; 5];
-pub const ONE: [u64; 5] = [1, 0, 0, 0, 0];
-pub const HALF: [u64; 5] = [LIMB - 8, LIMB, LIMB, LIMB, LIMB >> 1];
+pub const ZERO: Words = [0; 4];
+pub const ONE: Words = [1, 0, 0, 0];
+pub const HALF: Words = [u64::MAX - 8, u64::MAX, u64::MAX, u64::MAX >> 2];
 /// The curve's d, which is -121665/121666.
-pub const D: [u64; 5] =
-    [0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff];
-pub const SQRT_MINUS_ONE: [u64; 5] =
-    [0x61b274a0ea0b0, 0x0d5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d];
+pub const D: Words = [0x75eb4dca135978a3, 0x700a4d4141d8ab, 0x8cc740797779e898, 0x52036cee2b6ffe73];
+pub const SQRT_MINUS_ONE: Words =
+    [0xc4ee1b274a0ea0b0, 0x2f431806ad2fe478, 0x2b4d00993dfbd7a7, 0x2b8324804fc1df0b];
 
 /// The limbs that suit a CPU's multiplier. Each implementation says what is tight and what loose.
 pub trait Field: Lanes {
     type Limbs: Copy + AsRef<[Self::Word]> + AsMut<[Self::Word]>;
 
-    /// A multiple of p. Each limb is above any loose one, and at most 2^61.
-    const BIAS: &[u64];
+    /// Tight limbs from the low 255 bits.
+    fn split(self, words: &[Self::Word; 4]) -> Self::Limbs;
 
-    /// Tight limbs from five below 2^51.
-    fn split(self, limbs: [Self::Word; 5]) -> Self::Limbs;
-
-    /// Five limbs of weight 2^51 from tight ones.
+    /// Five unsigned limbs of weight 2^51 from tight ones.
     fn join(self, limbs: Self::Limbs) -> [Self::Word; 5];
 
-    /// Tight limbs from any below 2^63.
+    fn sum(self, a: &Self::Limbs, b: &Self::Limbs) -> Self::Limbs;
+
+    /// `b` is loose.
+    fn difference(self, a: &Self::Limbs, b: &Self::Limbs) -> Self::Limbs;
+
+    /// Tight limbs from a sum or difference of up to three loose ones.
     fn carry(self, limbs: Self::Limbs) -> Self::Limbs;
 
     /// Loose limbs from tight ones.
@@ -57,14 +58,14 @@ pub struct Loose<F: Field>(F, F::Limbs);
 
 impl<F: Field> Tight<F> {
     #[inline(always)]
-    pub fn constant(cpu: F, limbs: [u64; 5]) -> Self {
-        Self(cpu, cpu.split(unrolled!(5, |i| cpu.splat(limbs[i]))))
+    pub fn constant(cpu: F, words: Words) -> Self {
+        Self::from_words(cpu, &unrolled!(4, |i| cpu.splat(words[i])))
     }
 
     /// The low 255 bits of `words`.
     #[inline(always)]
     pub fn from_words(cpu: F, words: &[F::Word; 4]) -> Self {
-        Self(cpu, cpu.split(unrolled!(5, |i| bits_from(words, 51 * i) & cpu.splat(LIMB))))
+        Self(cpu, cpu.split(words))
     }
 
     #[inline(always)]
@@ -114,7 +115,7 @@ impl<F: Field> Tight<F> {
     #[inline(always)]
     pub fn unless(&self, mask: Mask, other: &Self) -> Self {
         let mut limbs = self.1;
-        for i in 0..F::BIAS.len() {
+        for i in 0..limbs.as_ref().len() {
             limbs.as_mut()[i] = limbs.as_ref()[i].unless(mask, other.1.as_ref()[i]);
         }
         Self(self.0, limbs)
@@ -194,37 +195,50 @@ impl<F: Field> Loose<F> {
 
     #[inline(always)]
     pub fn plus(&self, other: &Self) -> Tight<F> {
-        Tight(self.0, self.0.carry(self.sum(other)))
+        Loose(self.0, self.0.sum(&self.1, &other.1)).tight()
     }
 
     #[inline(always)]
     pub fn minus(&self, other: &Self) -> Tight<F> {
-        other.taken_from(self.1)
+        Loose(self.0, self.0.difference(&self.1, &other.1)).tight()
     }
 
-    /// `2 self - other`. The largest sum anywhere, and still below 2^63.
+    /// `2 self - other`, the largest sum anywhere.
     #[inline(always)]
     pub fn twice_minus(&self, other: &Self) -> Tight<F> {
-        other.taken_from(self.sum(self))
-    }
-
-    #[inline(always)]
-    fn sum(&self, other: &Self) -> F::Limbs {
-        let mut limbs = self.1;
-        for i in 0..F::BIAS.len() {
-            limbs.as_mut()[i] = limbs.as_ref()[i] + other.1.as_ref()[i];
-        }
-        limbs
-    }
-
-    #[inline(always)]
-    fn taken_from(&self, mut limbs: F::Limbs) -> Tight<F> {
-        for i in 0..F::BIAS.len() {
-            limbs.as_mut()[i] = limbs.as_ref()[i] + self.0.splat(F::BIAS[i]) - self.1.as_ref()[i];
-        }
-        Tight(self.0, self.0.carry(limbs))
+        Loose(self.0, self.0.sum(&self.1, &self.1)).minus(other)
     }
 }
+
+/// The part of a [`Field`] that follows from five unsigned limbs of weight 2^51, loose below
+/// 2^61 - 19 * 2^10.
+macro_rules! limbs_of_51_bits {
+    () => {
+        type Limbs = [Self::Word; 5];
+
+        #[inline(always)]
+        fn split(self, words: &[Self::Word; 4]) -> Self::Limbs {
+            unrolled!(5, |i| super::lanes::bits_from(words, 51 * i) & self.splat(LIMB))
+        }
+
+        #[inline(always)]
+        fn join(self, limbs: Self::Limbs) -> Self::Limbs {
+            limbs
+        }
+
+        #[inline(always)]
+        fn sum(self, a: &Self::Limbs, b: &Self::Limbs) -> Self::Limbs {
+            unrolled!(5, |i| a[i] + b[i])
+        }
+
+        /// Adds 2^10 p, whose limbs are above any loose one.
+        #[inline(always)]
+        fn difference(self, a: &Self::Limbs, b: &Self::Limbs) -> Self::Limbs {
+            unrolled!(5, |i| a[i] + self.splat((LIMB - if i == 0 { 18 } else { 0 }) << 10) - b[i])
+        }
+    };
+}
+pub(super) use limbs_of_51_bits;
 
 /// Takes any five limbs of weight 2^51. Each keeps 51 bits and gains at most 19 * 2^13.
 #[inline(always)]
@@ -237,6 +251,6 @@ pub fn carry_51<L: Lanes>(cpu: L, limbs: [L::Word; 5]) -> [L::Word; 5] {
 
 /// What passes 2^255 comes back at the bottom, 19 times over.
 #[inline(always)]
-pub fn times_19<W: Word>(word: W) -> W {
+fn times_19<W: Word>(word: W) -> W {
     (word << 4) + (word << 1) + word
 }

@@ -62,8 +62,10 @@ macro_rules! compiled_for {
 
 /// `[f(0), f(1), ...]`, unrolled at every level of optimisation.
 macro_rules! unrolled {
+    (3, |$i:ident| $item:expr) => { unrolled!(@ $i, $item, 0 1 2) };
     (4, |$i:ident| $item:expr) => { unrolled!(@ $i, $item, 0 1 2 3) };
     (5, |$i:ident| $item:expr) => { unrolled!(@ $i, $item, 0 1 2 3 4) };
+    (6, |$i:ident| $item:expr) => { unrolled!(@ $i, $item, 0 1 2 3 4 5) };
     (10, |$i:ident| $item:expr) => { unrolled!(@ $i, $item, 0 1 2 3 4 5 6 7 8 9) };
     (@ $i:ident, $item:expr, $($n:literal)*) => { [$({ let $i: usize = $n; $item }),*] };
 }

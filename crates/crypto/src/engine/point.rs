@@ -3,7 +3,7 @@
 //! The formulas are complete: they hold for any two points of the curve, equal, opposite or of
 //! small order, and never make Z zero.
 
-use super::field::{D, Field, HALF, Loose, ONE, SQRT_MINUS_ONE, Tight, ZERO};
+use super::field::{D, Field, HALF, Loose, ONE, SQRT_MINUS_ONE, Tight, Words, ZERO};
 use super::lanes::{MAX_LANES, Mask, Word, in_lane};
 use crate::bulk::Bytes;
 
@@ -91,7 +91,7 @@ impl<F: Field> Point<F> {
 
     /// `scale` over each point's Z.
     #[inline(always)]
-    fn inverses(cpu: F, points: &[Self], scale: [u64; 5]) -> Vec<Tight<F>> {
+    fn inverses(cpu: F, points: &[Self], scale: Words) -> Vec<Tight<F>> {
         let mut inverses = Vec::with_capacity(points.len());
         for point in points {
             inverses.push(point.f.times(&point.g));

@@ -2,7 +2,7 @@
 //!
 //! A tight limb is below 2^52, and a loose one below 191 * 2^52.
 
-use super::field::{BIAS_51, Field, LIMB, carry_51};
+use super::field::{Field, LIMB, carry_51, limbs_of_51_bits};
 use super::lanes::{Lanes, MAX_LANES, Mask, Word};
 use crate::bulk::Bytes;
 
@@ -60,18 +60,7 @@ impl Word for u64 {
 }
 
 impl Field for Portable {
-    type Limbs = [u64; 5];
-    const BIAS: &[u64] = &BIAS_51;
-
-    #[inline(always)]
-    fn split(self, limbs: [u64; 5]) -> [u64; 5] {
-        limbs
-    }
-
-    #[inline(always)]
-    fn join(self, limbs: [u64; 5]) -> [u64; 5] {
-        limbs
-    }
+    limbs_of_51_bits!();
 
     #[inline(always)]
     fn carry(self, limbs: [u64; 5]) -> [u64; 5] {
@@ -120,5 +109,6 @@ fn fold(columns: [u128; 5]) -> [u64; 5] {
 
 #[test]
 fn arithmetic_matches_big_integers_at_the_limb_bounds() {
-    super::field::tests::check(Portable, &[51; 5], &[1 << 52; 5], 191 << 52);
+    use super::field::tests::{Limbs, check};
+    check(Portable, Limbs::of_51_bits(191 << 52));
 }

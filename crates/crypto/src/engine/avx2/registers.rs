@@ -1,4 +1,4 @@
-//! The instructions of AVX2 as safe functions.
+//! The instructions of AVX2 and FMA as safe functions.
 //!
 //! Only [`Avx2::detect`] makes an [`Avx2`], and only an [`Avx2`] makes a [`Ymm`]. So a function that
 //! holds either runs on a CPU that has the instructions.
@@ -17,7 +17,7 @@ pub struct Ymm(__m256i);
 
 impl Avx2 {
     pub fn detect() -> Option<Self> {
-        is_x86_feature_detected!("avx2").then_some(Self(()))
+        (is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")).then_some(Self(()))
     }
 }
 
@@ -29,7 +29,7 @@ impl Lanes for Avx2 {
     #[inline(always)]
     fn enable<T>(self, work: impl FnOnce() -> T) -> T {
         #[inline]
-        #[target_feature(enable = "avx2")]
+        #[target_feature(enable = "avx2,fma")]
         fn enabled<T>(work: impl FnOnce() -> T) -> T {
             work()
         }
@@ -95,74 +95,58 @@ impl Word for Ymm {
     }
 }
 
+/// Methods that read each lane as an `f64`.
+macro_rules! float_methods {
+    ($($method:ident($($other:ident),*) $instruction:ident),*) => {
+        impl Ymm {$(
+            #[inline(always)]
+            pub fn $method(self, $($other: Self),*) -> Self {
+                // SAFETY: `self` is the proof.
+                Self(unsafe {
+                    let first = _mm256_castsi256_pd(self.0);
+                    _mm256_castpd_si256($instruction(first, $(_mm256_castsi256_pd($other.0)),*))
+                })
+            }
+        )*}
+    };
+}
+
 impl Ymm {
-    /// The product of the low 32 bits of each.
+    /// `self * b + c` as an `f64`, and what rounding took from it, provided that the first differs
+    /// from `c` by an `f64`.
+    ///
+    /// This is assembly to keep its place in the program. Left alone, the compiler puts off the second
+    /// halves of all products, and spills what they need to memory.
     #[inline(always)]
-    pub fn mul_32(self, other: Self) -> Self {
+    pub fn mul_add_exactly(self, b: Self, c: Self) -> (Self, Self) {
+        #[inline]
+        #[target_feature(enable = "avx2,fma")]
+        fn enabled(a: Ymm, b: Ymm, Ymm(mut rest): Ymm) -> (Ymm, Ymm) {
+            let rounded;
+            // SAFETY: it touches only its operands.
+            unsafe {
+                asm!(
+                    "vmovapd {rounded}, {rest}",
+                    "vfmadd231pd {rounded}, {a}, {b}",
+                    "vsubpd {rest}, {rest}, {rounded}",
+                    "vfmadd231pd {rest}, {a}, {b}",
+                    a = in(ymm_reg) a.0,
+                    b = in(ymm_reg) b.0,
+                    rounded = out(ymm_reg) rounded,
+                    rest = inout(ymm_reg) rest,
+                    options(nomem, nostack, preserves_flags),
+                );
+            }
+            (Ymm(rounded), Ymm(rest))
+        }
         // SAFETY: `self` is the proof.
-        Self(unsafe { _mm256_mul_epu32(self.0, other.0) })
+        unsafe { enabled(self, b, c) }
     }
 }
 
-/// The columns of a product. In column k, limb i of `a` meets limb k - i of `b`, or of `wrapped` if
-/// that is negative. Only the low 32 bits of each count, and `a` is doubled where both are odd.
-///
-/// This is assembly because the compiler does all the multiplications before the additions, and
-/// spills the results to memory in between.
-#[inline(always)]
-pub fn columns(a: &[Ymm; 10], b: &[Ymm; 10], wrapped: &[Ymm; 10]) -> [Ymm; 10] {
-    #[inline]
-    #[target_feature(enable = "avx2")]
-    fn enabled(a: &[Ymm; 10], b: &[Ymm; 10], wrapped: &[Ymm; 10]) -> [Ymm; 10] {
-        let mut columns = *a;
-        // SAFETY: it reads within the three arrays, and writes only to its declared registers.
-        unsafe {
-            asm!(
-                r".irp i, 0,1,2,3,4,5,6,7,8,9",
-                r"  vmovdqa ymm10, [{a} + 32 * \i]",
-                r"  .if \i & 1",
-                r"    vpaddq ymm11, ymm10, ymm10",
-                r"  .endif",
-                r"  .irp k, 0,1,2,3,4,5,6,7,8,9",
-                r"    .if \i == 0",
-                r"      vpmuludq ymm\k, ymm10, [{b} + 32 * \k]",
-                r"    .else",
-                r"      .if \k >= \i && (\i & (\k - \i) & 1)",
-                r"        vpmuludq ymm12, ymm11, [{b} + 32 * (\k - \i)]",
-                r"      .elseif \k >= \i",
-                r"        vpmuludq ymm12, ymm10, [{b} + 32 * (\k - \i)]",
-                r"      .elseif \i & (\k - \i) & 1",
-                r"        vpmuludq ymm12, ymm11, [{wrapped} + 32 * (10 + \k - \i)]",
-                r"      .else",
-                r"        vpmuludq ymm12, ymm10, [{wrapped} + 32 * (10 + \k - \i)]",
-                r"      .endif",
-                r"      vpaddq ymm\k, ymm\k, ymm12",
-                r"    .endif",
-                r"  .endr",
-                r".endr",
-                a = in(reg) a,
-                b = in(reg) b,
-                wrapped = in(reg) wrapped,
-                out("ymm0") columns[0].0,
-                out("ymm1") columns[1].0,
-                out("ymm2") columns[2].0,
-                out("ymm3") columns[3].0,
-                out("ymm4") columns[4].0,
-                out("ymm5") columns[5].0,
-                out("ymm6") columns[6].0,
-                out("ymm7") columns[7].0,
-                out("ymm8") columns[8].0,
-                out("ymm9") columns[9].0,
-                out("ymm10") _,
-                out("ymm11") _,
-                out("ymm12") _,
-                options(pure, readonly, nostack, preserves_flags),
-            );
-        }
-        columns
-    }
-    // SAFETY: the arguments are the proof.
-    unsafe { enabled(a, b, wrapped) }
+float_methods! {
+    plus(b) _mm256_add_pd, minus(b) _mm256_sub_pd, times(b) _mm256_mul_pd,
+    mul_add(b, c) _mm256_fmadd_pd, mul_sub(b, c) _mm256_fmsub_pd
 }
 
 #[inline(always)]

@@ -5,24 +5,13 @@
 #[allow(unsafe_code)]
 mod registers;
 
-use super::field::{BIAS_51, Field, LIMB};
+use super::field::{Field, LIMB, limbs_of_51_bits};
 use super::lanes::Lanes;
 pub use registers::Ifma;
 use registers::Zmm;
 
 impl Field for Ifma {
-    type Limbs = [Zmm; 5];
-    const BIAS: &[u64] = &BIAS_51;
-
-    #[inline(always)]
-    fn split(self, limbs: [Zmm; 5]) -> [Zmm; 5] {
-        limbs
-    }
-
-    #[inline(always)]
-    fn join(self, limbs: [Zmm; 5]) -> [Zmm; 5] {
-        limbs
-    }
+    limbs_of_51_bits!();
 
     /// As `carry_51`, with one instruction for the carry that wraps around.
     #[inline(always)]
@@ -77,8 +66,9 @@ fn fold(cpu: Ifma, columns: &[Zmm; 10]) -> [Zmm; 5] {
 
 #[test]
 fn arithmetic_matches_big_integers_at_the_limb_bounds() {
+    use super::field::tests::{Limbs, check};
     match Ifma::detect() {
-        Some(cpu) => super::field::tests::check(cpu, &[51; 5], &[1 << 52; 5], 267 << 52),
+        Some(cpu) => check(cpu, Limbs::of_51_bits(267 << 52)),
         None => eprintln!("skipped: this CPU has no AVX-512 IFMA"),
     }
 }
