@@ -50,6 +50,7 @@ fn main() {
 
     let mut rows = vec![row("reference", |size| sample(scattered, size, reference))];
     for (engine, warm) in &engines {
+        warm.set_heavy_load(true);
         warm.verify(&claims(&enrolment));
         let name = |case| format!("{}, {case}", warm.engine());
         let all_keys = |size| sample(scattered, size, bulk(warm));

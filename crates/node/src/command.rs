@@ -134,6 +134,7 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
     let known = watch::Sender::new(known);
     let node = Arc::new(Node::new(config, BulkVerifier::new(cache), known.subscribe()));
     tokio::spawn(known_peers::keep_saved(peers_file, known.subscribe()));
+    tokio::spawn(crate::verifier_load::keep_told(node.verifier.clone()));
     tokio::spawn(tell_of_removal(known.subscribe()));
 
     let security = read_security(config)?;

@@ -27,6 +27,7 @@ pub mod private;
 mod readiness;
 mod reload;
 mod transport;
+mod verifier_load;
 
 pub use command::{Args, run};
 pub use durable::{make_durable, replace_file};

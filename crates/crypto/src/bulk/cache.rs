@@ -1,52 +1,108 @@
 //! The tables of keys that have signed lately, within a budget of bytes.
 //!
-//! A hand goes round the slots to evict, and spares one that was used since it last came by. So a
-//! flood of keys that sign once mostly evicts itself.
+//! Every key has a narrow table. A hand goes round those to evict, and spares one that was used since
+//! it last came by. So a flood of keys that sign once mostly evicts itself.
 //!
-//! The tables are far larger than the CPU's cache, and each signature reads most of one. So they lie
-//! side by side, and the index holds only slot numbers, to be small enough to stay warm.
+//! A key's *heat* counts its signatures, and halves with each *era* of the verifier's. A hot key gets
+//! a wide table too, in the place of a key that has gone cold if there is one. A warm key keeps its
+//! own, so more hot keys than there is room for do not take turns at being rebuilt.
+//!
+//! Little of this stays in the CPU's cache, so the index is one whose every read can be prefetched.
 
 use super::Bytes;
-use crate::engine::prefetch;
-use bytemuck::Pod;
-use hashbrown::HashTable;
-use memmap2::MmapMut;
+use super::slab::Slab;
+use crate::engine::{Row, Shape, Table, prefetch};
 use std::hash::BuildHasher;
-use std::marker::PhantomData;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 /// A key's share of the index and the owners when both have just doubled.
-const BOOKKEEPING_BYTES: usize = 96;
-/// Bounds the work of one eviction, which runs under the write lock.
+const BOOKKEEPING_BYTES: usize = 2 * size_of::<Owner>() + 4 * size_of::<u32>();
+/// Bounds the work of one eviction.
 const MAX_KEYS_SPARED: usize = 32;
-/// About as many as repay the building of a wide table.
-pub(super) const BUSY_USES: u8 = 32;
-const CHUNK_BYTES: usize = 16 << 20;
 
-pub(super) struct Cache<Table> {
-    index: HashTable<u32>,
+pub(super) const SIGNATURES_PER_ERA: u64 = 1 << 19;
+/// About as many signatures as repay the building of a wide table.
+pub(super) const HOT: u8 = 64;
+const WARM: u8 = HOT / 2;
+const COLD: u8 = HOT / 4;
+
+/// In place of a slot.
+const NONE: u32 = u32::MAX;
+
+pub(super) struct Cache {
+    /// By hash, the first slot of a chain. There are at least twice as many as keys.
+    heads: Vec<u32>,
     hasher: foldhash::fast::RandomState,
-    /// By slot.
+    /// By slot of `narrow`.
     owners: Vec<Owner>,
-    chunks: Vec<MmapMut>,
+    narrow: Slab,
     hand: usize,
-    capacity: usize,
-    tables: PhantomData<Table>,
+    /// By slot of `wide`, the slot of its owner.
+    wide_owners: Vec<u32>,
+    wide: Slab,
+    wide_hand: AtomicUsize,
 }
 
-struct Owner {
+/// One cache line.
+#[repr(align(64))]
+pub(super) struct Owner {
     key: Bytes,
-    /// Since the hand last came by, up to [`BUSY_USES`].
-    uses: AtomicU8,
+    next: u32,
+    slot: u32,
+    wide_slot: u32,
+    /// The era of the last use, and in the low byte the heat then. A lost count is harmless.
+    heat: AtomicU64,
+    /// Since the hand last came by.
+    is_used: AtomicBool,
 }
 
-impl<Table: Pod> Cache<Table> {
-    const PER_CHUNK: usize = CHUNK_BYTES / size_of::<Table>();
+#[derive(Clone, Copy)]
+pub(super) struct Era(u64);
 
-    pub fn new(bytes: usize) -> Self {
-        let capacity = (bytes / (size_of::<Table>() + BOOKKEEPING_BYTES)).min(u32::MAX as usize);
-        let (index, hasher, owners, chunks, tables) = Default::default();
-        Self { index, hasher, owners, chunks, hand: 0, capacity, tables }
+/// A hot key, and the slot of the wide table that it may replace.
+pub(super) struct Promotion {
+    pub key: Bytes,
+    victim: Option<usize>,
+}
+
+impl Era {
+    pub fn after(signatures: u64) -> Self {
+        Self(signatures / SIGNATURES_PER_ERA)
+    }
+}
+
+impl Owner {
+    fn heat(&self, Era(now): Era) -> u8 {
+        let stored = self.heat.load(Relaxed);
+        (stored as u8).unbounded_shr(now.saturating_sub(stored >> 8).min(8) as u32)
+    }
+
+    fn set_heat(&self, Era(now): Era, heat: u8) {
+        self.heat.store(now << 8 | u64::from(heat), Relaxed);
+    }
+
+    pub fn count_use(&self, era: Era) {
+        // Writing for ever would bounce a hot key's cache line between cores.
+        if self.heat(era) < u8::MAX || !self.is_used.load(Relaxed) {
+            self.set_heat(era, self.heat(era).saturating_add(1));
+            self.is_used.store(true, Relaxed);
+        }
+    }
+}
+
+impl Cache {
+    pub fn new(narrow_bytes: usize, wide_bytes: usize) -> Self {
+        let keys = (narrow_bytes / (Shape::NARROW.bytes() + BOOKKEEPING_BYTES)).min(NONE as usize);
+        Self {
+            heads: vec![NONE],
+            hasher: Default::default(),
+            owners: Vec::new(),
+            narrow: Slab::new(Shape::NARROW, keys),
+            hand: 0,
+            wide_owners: Vec::new(),
+            wide: Slab::new(Shape::WIDE, wide_bytes / Shape::WIDE.bytes()),
+            wide_hand: AtomicUsize::new(0),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -54,114 +110,196 @@ impl<Table: Pod> Cache<Table> {
     }
 
     pub fn bytes(&self) -> usize {
-        self.len() * size_of::<Table>()
+        self.narrow.bytes() + self.wide.bytes()
     }
 
-    /// Starts to fetch what [`Self::get`] will most likely compare `key` with.
-    pub fn prefetch(&self, key: &Bytes) {
-        if let Some(&slot) = self.index.find(self.hasher.hash_one(key), |_| true) {
-            prefetch(&self.owners[slot as usize].key);
+    /// Starts to fetch what [`Self::find`] will most likely read.
+    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a Bytes>) {
+        let heads = keys.map(|key| &self.heads[self.bucket(key)]);
+        for head in Vec::from_iter(heads.inspect(|head| prefetch(*head))) {
+            self.owners.get(*head as usize).map(prefetch);
         }
     }
 
-    pub fn get(&self, key: &Bytes) -> Option<&Table> {
-        let slot = self.slot_of(key)?;
-        let uses = &self.owners[slot].uses;
-        // Writing for ever would bounce a hot key's cache line between cores. A lost count is harmless.
-        if let count @ ..BUSY_USES = uses.load(Relaxed) {
-            uses.store(count + 1, Relaxed);
-        }
-        Some(bytemuck::from_bytes(&self.chunks[slot / Self::PER_CHUNK][Self::place(slot)]))
+    pub fn find(&self, key: &Bytes) -> Option<&Owner> {
+        let owner = |slot| self.owners.get(slot as usize);
+        std::iter::successors(owner(self.heads[self.bucket(key)]), |it| owner(it.next))
+            .find(|owner| owner.key == *key)
     }
 
-    pub fn is_busy(&self, key: &Bytes) -> bool {
-        self.slot_of(key).is_some_and(|slot| self.owners[slot].uses.load(Relaxed) == BUSY_USES)
+    /// The narrow one, and perhaps a wide one.
+    #[inline]
+    pub fn tables(&self, owner: &Owner) -> (Table<'_>, Option<Table<'_>>) {
+        let wide = (owner.wide_slot != NONE).then(|| self.wide.get(owner.wide_slot as usize));
+        (self.narrow.get(owner.slot as usize), wide)
     }
 
-    pub fn forget_uses(&self, key: &Bytes) {
-        self.slot_of(key).inspect(|slot| self.owners[*slot].uses.store(0, Relaxed));
+    fn bucket(&self, key: &Bytes) -> usize {
+        self.hasher.hash_one(key) as usize & (self.heads.len() - 1)
     }
 
-    pub fn has_room(&self) -> bool {
-        self.capacity > 0
-    }
-
-    fn slot_of(&self, key: &Bytes) -> Option<usize> {
-        let owns = |slot: &u32| self.owners[*slot as usize].key == *key;
-        self.index.find(self.hasher.hash_one(key), owns).map(|slot| *slot as usize)
-    }
-
-    fn place(slot: usize) -> std::ops::Range<usize> {
-        let start = slot % Self::PER_CHUNK * size_of::<Table>();
-        start..start + size_of::<Table>()
-    }
-
-    pub fn admit(&mut self, key: Bytes, table: &Table) {
+    pub fn admit(&mut self, key: Bytes, rows: &[Row]) {
         // Another thread may have met the same key at the same time.
-        if self.slot_of(&key).is_some() {
+        if self.find(&key).is_some() {
             return;
         }
-        let Some(slot) = self.grow().or_else(|| self.evict()) else { return };
-        self.owners[slot] = Owner { key, uses: AtomicU8::new(0) };
-        self.chunks[slot / Self::PER_CHUNK][Self::place(slot)]
-            .copy_from_slice(bytemuck::bytes_of(table));
-        let hash = |slot: &u32| self.hasher.hash_one(self.owners[*slot as usize].key);
-        self.index.insert_unique(hash(&(slot as u32)), slot as u32, hash);
+        let Some(slot) = self.narrow.grow().or_else(|| self.evict()) else { return };
+        self.narrow.set(slot, rows);
+        let (heat, is_used) = Default::default();
+        let owner = Owner { key, next: NONE, slot: slot as u32, wide_slot: NONE, heat, is_used };
+        put(&mut self.owners, slot, owner);
+        if self.heads.len() < 2 * self.len() {
+            self.heads = vec![NONE; 2 * self.heads.len()];
+            (0..self.len()).for_each(|slot| self.link(slot));
+        } else {
+            self.link(slot);
+        }
     }
 
-    /// A new slot, if there is memory for one.
-    fn grow(&mut self) -> Option<usize> {
-        let slot = Some(self.len()).filter(|slot| *slot < self.capacity)?;
-        if slot / Self::PER_CHUNK == self.chunks.len() {
-            self.chunks.push(MmapMut::map_anon(CHUNK_BYTES).ok()?);
-        }
-        self.owners.push(Owner { key: Bytes::default(), uses: AtomicU8::new(0) });
-        Some(slot)
+    fn link(&mut self, slot: usize) {
+        let bucket = self.bucket(&self.owners[slot].key);
+        self.owners[slot].next = std::mem::replace(&mut self.heads[bucket], slot as u32);
     }
 
     fn evict(&mut self) -> Option<usize> {
         let len = Some(self.len()).filter(|len| *len > 0)?;
         for _ in 0..MAX_KEYS_SPARED {
-            if std::mem::take(self.owners[self.hand].uses.get_mut()) == 0 {
+            if !std::mem::take(self.owners[self.hand].is_used.get_mut()) {
                 break;
             }
             self.hand = (self.hand + 1) % len;
         }
         let slot = self.hand;
         self.hand = (slot + 1) % len;
-        let hash = self.hasher.hash_one(self.owners[slot].key);
-        self.index.find_entry(hash, |it| *it as usize == slot).expect("an indexed slot").remove();
+        let Owner { key, next, wide_slot, .. } = self.owners[slot];
+        if let Some(owner) = self.wide_owners.get_mut(wide_slot as usize) {
+            *owner = NONE;
+        }
+        let bucket = self.bucket(&key);
+        let mut link = &mut self.heads[bucket];
+        while *link as usize != slot {
+            let other = *link as usize;
+            link = &mut self.owners[other].next;
+        }
+        *link = next;
         Some(slot)
+    }
+
+    /// Hot keys with no wide table and room for one, if `lanes` are hot: so many are built for the
+    /// price of one.
+    pub fn promotions(&self, owners: &[Option<&Owner>], era: Era, lanes: usize) -> Vec<Promotion> {
+        let is_due = |owner: &&Owner| owner.wide_slot == NONE && owner.heat(era) >= HOT;
+        let mut hot = Vec::from_iter(owners.iter().flatten().copied().filter(is_due));
+        hot.sort_unstable_by_key(|owner| (!owner.heat(era), owner.slot));
+        hot.dedup_by_key(|owner| owner.slot);
+        let Some(hot) = hot.get(..lanes) else { return Vec::new() };
+        // No other thread builds them too, and if there is no room they do not ask again at once.
+        hot.iter().for_each(|owner| owner.set_heat(era, WARM));
+        let len = self.wide_owners.len();
+        let is_cold = |slot: &usize| {
+            let owner = self.owners.get(self.wide_owners[*slot] as usize);
+            owner.is_none_or(|owner| owner.heat(era) < COLD)
+        };
+        let passed = (0..len.min(lanes * MAX_KEYS_SPARED))
+            .map(|_| self.wide_hand.fetch_add(1, Relaxed) % len);
+        let places = passed.filter(is_cold).map(Some).chain((0..self.wide.room()).map(|_| None));
+        hot.iter().zip(places).map(|(owner, victim)| Promotion { key: owner.key, victim }).collect()
+    }
+
+    pub fn promote(&mut self, Promotion { key, victim }: Promotion, rows: &[Row]) {
+        // The key may have been evicted or promoted since it was chosen.
+        let Some(slot) = self.find(&key).filter(|it| it.wide_slot == NONE).map(|it| it.slot) else {
+            return;
+        };
+        let Some(wide_slot) = victim.or_else(|| self.wide.grow()) else { return };
+        let loser = self.wide_owners.get(wide_slot).copied().unwrap_or(NONE);
+        if let Some(loser) = self.owners.get_mut(loser as usize) {
+            loser.wide_slot = NONE;
+        }
+        put(&mut self.wide_owners, wide_slot, slot);
+        self.owners[slot as usize].wide_slot = wide_slot as u32;
+        self.wide.set(wide_slot, rows);
+    }
+}
+
+/// `slot` may be one past the end.
+fn put<T>(items: &mut Vec<T>, slot: usize, item: T) {
+    match items.get_mut(slot) {
+        Some(old) => *old = item,
+        None => items.push(item),
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::ops::Range;
 
-    #[test]
-    fn a_key_in_use_outlives_a_flood_of_strangers() {
-        let mut cache = Cache::new(10 * (1 + BOOKKEEPING_BYTES));
+    fn with_room(narrow: usize, wide: usize) -> Cache {
+        Cache::new(narrow * (Shape::NARROW.bytes() + BOOKKEEPING_BYTES), wide * Shape::WIDE.bytes())
+    }
+
+    /// Every byte of a key's tables is the key's own.
+    fn rows(shape: Shape, n: u8) -> Vec<Row> {
+        vec![Row([[n; 32]; 3]); shape.rows()]
+    }
+
+    /// The keys that have a narrow table, and those that have a wide one.
+    fn holders(cache: &Cache) -> [Vec<u8>; 2] {
+        let mut holders = [Vec::new(), Vec::new()];
         for n in 0..=u8::MAX {
-            (0..2).for_each(|_| cache.admit([n; 32], &n));
-            assert_eq!(cache.get(&[0; 32]), Some(&0));
-            assert_eq!(cache.len(), 10.min(usize::from(n) + 1));
-            assert_eq!(cache.index.len(), cache.len());
+            let Some((narrow, wide)) = cache.find(&[n; 32]).map(|it| cache.tables(it)) else {
+                continue;
+            };
+            for (table, holders) in std::iter::once(narrow).chain(wide).zip(&mut holders) {
+                assert!(table.rows.iter().all(|row| row.0 == [[n; 32]; 3]));
+                holders.push(n);
+            }
         }
-        let kept = (0..=u8::MAX).filter_map(|n| Some((n, *cache.get(&[n; 32])?)));
-        assert_eq!(kept.filter(|(key, table)| key == table).count(), 10);
+        holders
+    }
+
+    fn heat_up(cache: &mut Cache, keys: Range<u8>, era: u64) {
+        for n in keys {
+            cache.admit([n; 32], &rows(Shape::NARROW, n));
+            let owner = cache.find(&[n; 32]).unwrap();
+            (0..HOT).for_each(|_| owner.count_use(Era(era)));
+            for promotion in cache.promotions(&[Some(owner)], Era(era), 1) {
+                cache.promote(promotion, &rows(Shape::WIDE, n));
+            }
+        }
     }
 
     #[test]
-    fn tables_in_later_chunks_are_their_own() {
-        const WORDS: usize = 300_000;
-        let mut cache = Cache::<[u64; WORDS]>::new(usize::MAX);
-        let keys = 0..2 * Cache::<[u64; WORDS]>::PER_CHUNK as u8 + 1;
-        for n in keys.clone() {
-            cache.admit([n; 32], vec![n.into(); WORDS][..].try_into().unwrap());
+    fn a_key_in_use_outlives_a_flood_of_strangers() {
+        let mut cache = with_room(10, 0);
+        for n in 0..=u8::MAX {
+            (0..2).for_each(|_| cache.admit([n; 32], &rows(Shape::NARROW, n)));
+            cache.find(&[0; 32]).unwrap().count_use(Era(0));
+            assert_eq!(cache.len(), 10.min(usize::from(n) + 1));
+            assert_eq!(holders(&cache)[0].len(), cache.len());
         }
-        for n in keys {
-            assert!(cache.get(&[n; 32]).unwrap().iter().all(|word| *word == u64::from(n)));
-        }
+    }
+
+    #[test]
+    fn a_wide_table_passes_only_from_a_cold_key() {
+        let mut cache = with_room(100, 4);
+        heat_up(&mut cache, 0..2, 0);
+        heat_up(&mut cache, 2..4, 2);
+        assert_eq!(holders(&cache)[1], [2, 3], "a cold key's table comes before new memory");
+        heat_up(&mut cache, 4..20, 3);
+        assert_eq!(holders(&cache)[1], [2, 3, 4, 5]);
+        heat_up(&mut cache, 10..12, 4);
+        assert_eq!(holders(&cache)[1], [4, 5, 10, 11]);
+    }
+
+    #[test]
+    fn an_evicted_key_leaves_its_wide_table_to_nobody() {
+        let mut cache = with_room(2, 2);
+        heat_up(&mut cache, 0..2, 0);
+        cache.admit([2; 32], &rows(Shape::NARROW, 2));
+        assert_eq!(holders(&cache), [vec![1, 2], vec![1]]);
+        heat_up(&mut cache, 2..3, 0);
+        assert_eq!(holders(&cache), [[1, 2], [1, 2]]);
     }
 }

@@ -13,20 +13,27 @@
 //! by the very integers S and k, never by others that agree with them modulo L, so a key with a
 //! torsion part is judged rightly too. Every other claim goes to the reference.
 
+mod base;
 mod cache;
+mod slab;
 #[cfg(test)]
 pub(crate) mod tests;
 
 use crate::challenge::{Transcript, challenges};
-use crate::engine::{Engine, KeyTable, Table, WideTable};
+use crate::engine::{Engine, Shape, Table};
 use crate::key::Encoded;
 use crate::{PublicKey, Signature};
-use cache::Cache;
+use base::Base;
+use cache::{Cache, Era};
 use curve25519_dalek::constants::EIGHT_TORSION;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{LazyLock, RwLock};
 
 /// Claims that share one inversion, and one hold on the cache's lock.
 const CLAIMS_PER_ROUND: usize = 128;
+
+/// Wide tables may take one part in so many of the memory.
+const WIDE_SHARE: usize = 8;
 
 /// A point or a scalar as RFC 8032 encodes it.
 pub(crate) type Bytes = [u8; 32];
@@ -42,44 +49,10 @@ pub struct Claim<'a> {
 /// Checks many signatures. One instance serves every thread of a process.
 pub struct BulkVerifier {
     engine: Engine,
-    cache: RwLock<Tables>,
-}
-
-struct Tables {
-    narrow: Cache<KeyTable>,
-    /// For the busiest keys.
-    wide: Cache<WideTable>,
-}
-
-impl Tables {
-    fn of(&self, transcripts: &[Transcript<'_>]) -> Vec<Option<Table<'_>>> {
-        let get = |key| {
-            self.wide.get(key).map(Table::Wide).or_else(|| self.narrow.get(key).map(Table::Narrow))
-        };
-        transcripts.iter().map(|transcript| get(transcript.key)).collect()
-    }
-
-    /// Keys that have earned a wide table: as many as are built at once for the price of one, or none.
-    fn busy_keys(
-        &self,
-        transcripts: &[Transcript<'_>],
-        tables: &[Option<Table<'_>>],
-        lanes: usize,
-    ) -> Vec<Bytes> {
-        if !self.wide.has_room() {
-            return Vec::new();
-        }
-        let narrow =
-            transcripts.iter().zip(tables).filter(|it| matches!(it.1, Some(Table::Narrow(_))));
-        let mut busy =
-            Vec::from_iter(narrow.map(|it| *it.0.key).filter(|key| self.narrow.is_busy(key)));
-        busy.sort_unstable();
-        busy.dedup();
-        busy.truncate(if busy.len() < lanes { 0 } else { lanes });
-        // No other thread builds them too, and a key that loses its wide table must earn it again.
-        busy.iter().for_each(|key| self.narrow.forget_uses(key));
-        busy
-    }
+    cache: RwLock<Cache>,
+    base: Base,
+    signatures: AtomicU64,
+    is_load_heavy: AtomicBool,
 }
 
 impl Default for BulkVerifier {
@@ -89,7 +62,7 @@ impl Default for BulkVerifier {
 }
 
 impl BulkVerifier {
-    /// Enough for 80,000 keys, or without IFMA for 40,000 and wide tables for 10,000 of them.
+    /// Enough for 70,000 keys, and wide tables for 1,300 of them.
     pub const DEFAULT_CACHE_BYTES: usize = 512 << 20;
 
     /// A verifier on [`Engine::chosen`]. Its tables grow with the keys it meets, to `cache_bytes`.
@@ -98,10 +71,24 @@ impl BulkVerifier {
     }
 
     pub fn on(engine: Engine, cache_bytes: usize) -> Self {
-        // Eight lanes already take rows as fast as memory gives them.
-        let wide_bytes = if engine.0.lanes() < 8 { cache_bytes / 2 } else { 0 };
-        let (narrow, wide) = (Cache::new(cache_bytes - wide_bytes), Cache::new(wide_bytes));
-        Self { engine, cache: RwLock::new(Tables { narrow, wide }) }
+        let wide_bytes = cache_bytes / WIDE_SHARE;
+        let cache = RwLock::new(Cache::new(cache_bytes - wide_bytes, wide_bytes));
+        let (base, signatures, is_load_heavy) = Default::default();
+        Self { engine, cache, base, signatures, is_load_heavy }
+    }
+
+    /// Under a heavy load the busiest keys get larger tables, and so does the base point. That one
+    /// is built in the first such call, which takes tens of milliseconds but holds up no other.
+    pub fn set_heavy_load(&self, is_heavy: bool) {
+        if is_heavy {
+            self.base.enlarge(self.engine);
+        }
+        self.is_load_heavy.store(is_heavy, Relaxed);
+    }
+
+    /// How many signatures were judged with tables so far.
+    pub fn signatures(&self) -> u64 {
+        self.signatures.load(Relaxed)
     }
 
     /// One verdict per claim, each equal to that of [`PublicKey::verify`].
@@ -122,13 +109,12 @@ impl BulkVerifier {
 
     /// How many keys have a table.
     pub fn cached_keys(&self) -> usize {
-        self.read().narrow.len()
+        self.read().len()
     }
 
     /// The memory of those tables.
     pub fn cached_bytes(&self) -> usize {
-        let tables = self.read();
-        tables.narrow.bytes() + tables.wide.bytes()
+        self.read().bytes()
     }
 
     /// `None` leaves a claim to the reference.
@@ -136,43 +122,52 @@ impl BulkVerifier {
         let (places, transcripts): (Vec<_>, Vec<_>) = (claims.iter().enumerate())
             .filter_map(|(place, claim)| Some((place, ordinary(claim)?)))
             .unzip();
-        let mut cache = self.read();
-        for Transcript { key, .. } in &transcripts {
-            cache.narrow.prefetch(key);
-            cache.wide.prefetch(key);
+        if transcripts.is_empty() {
+            return vec![None; claims.len()];
         }
+        let era = Era::after(self.signatures.fetch_add(transcripts.len() as u64, Relaxed));
+        let keys = || transcripts.iter().map(|transcript| transcript.key);
+        let mut cache = self.read();
+        cache.prefetch(keys());
         let challenges = challenges(self.engine, &transcripts);
-        let mut tables = cache.of(&transcripts);
+        let mut owners = Vec::from_iter(keys().map(|key| cache.find(key)));
 
         // Building a table costs little more than one verification without it, so there is no
         // path without it. No lock is held meanwhile.
-        let lacking = transcripts.iter().zip(&tables).filter(|(_, table)| table.is_none());
-        let mut strangers: Vec<_> = lacking.map(|(transcript, _)| *transcript.key).collect();
+        let lacking = keys().zip(&owners).filter(|(_, owner)| owner.is_none());
+        let mut strangers: Vec<_> = lacking.map(|(key, _)| *key).collect();
         strangers.sort_unstable();
         strangers.dedup();
         let mut fresh = Vec::new();
         if !strangers.is_empty() {
             drop(cache);
-            fresh = self.engine.0.prepare(&strangers);
+            fresh = self.engine.0.tabulate(Shape::NARROW, &strangers);
             cache = self.read();
-            tables = cache.of(&transcripts);
+            owners = Vec::from_iter(keys().map(|key| cache.find(key)));
         }
 
-        let busy = cache.busy_keys(&transcripts, &tables, self.engine.0.lanes());
+        owners.iter().flatten().for_each(|owner| owner.count_use(era));
+        let promotions = match self.is_load_heavy.load(Relaxed) {
+            true => cache.promotions(&owners, era, self.engine.0.lanes()),
+            false => Vec::new(),
+        };
         let mut pending = Vec::with_capacity(places.len());
         let mut equations = Vec::with_capacity(places.len());
-        for (((place, transcript), k), table) in
-            places.into_iter().zip(&transcripts).zip(challenges).zip(tables)
+        for (((place, transcript), k), owner) in
+            places.into_iter().zip(&transcripts).zip(challenges).zip(owners)
         {
-            let stranger = strangers.binary_search(transcript.key).ok();
+            let stranger =
+                owner.map_or_else(|| strangers.binary_search(transcript.key).ok(), |_| None);
+            let rows = stranger.and_then(|i| fresh[i].as_deref());
+            let tables = owner.map(|owner| cache.tables(owner));
+            let tables = tables.or(rows.map(|rows| (Table { shape: Shape::NARROW, rows }, None)));
             // No table means a key off the curve, or one evicted a moment ago.
-            let table = stranger.map_or(table, |i| fresh[i].as_deref().map(Table::Narrow));
-            if let Some(key) = table.filter(|_| is_short(&k)) {
-                equations.push(Equation { s: *halves(&claims[place]).1, k, key });
+            if let Some((narrow, wide)) = tables.filter(|_| is_short(&k)) {
+                equations.push(Equation { s: *halves(&claims[place]).1, k, narrow, wide });
                 pending.push((place, transcript.r, stranger));
             }
         }
-        let points = self.engine.0.evaluate(&equations);
+        let points = self.engine.0.evaluate(self.base.table(), &equations);
         drop(cache);
 
         let mut verdicts = vec![None; claims.len()];
@@ -185,18 +180,19 @@ impl BulkVerifier {
                 proven.extend(fresh[i].take().map(|table| (strangers[i], table)));
             }
         }
-        let widened = self.engine.0.prepare_wide(&busy);
-        if !proven.is_empty() || !busy.is_empty() {
+        let hot = Vec::from_iter(promotions.iter().map(|promotion| promotion.key));
+        let widened = self.engine.0.tabulate(Shape::WIDE, &hot);
+        if !proven.is_empty() || !hot.is_empty() {
             let mut cache = self.cache.write().expect("no panic under the lock");
-            proven.into_iter().for_each(|(key, table)| cache.narrow.admit(key, &table));
-            for (key, table) in busy.into_iter().zip(widened) {
-                cache.wide.admit(key, &table.expect("a key with a table is on the curve"));
+            proven.into_iter().for_each(|(key, rows)| cache.admit(key, &rows));
+            for (promotion, rows) in promotions.into_iter().zip(widened) {
+                cache.promote(promotion, &rows.expect("a key with a table is on the curve"));
             }
         }
         verdicts
     }
 
-    fn read(&self) -> std::sync::RwLockReadGuard<'_, Tables> {
+    fn read(&self) -> std::sync::RwLockReadGuard<'_, Cache> {
         self.cache.read().expect("no panic under the lock")
     }
 }
@@ -205,7 +201,9 @@ impl BulkVerifier {
 pub(crate) struct Equation<'a> {
     pub s: Bytes,
     pub k: Bytes,
-    pub key: Table<'a>,
+    /// Both are of A.
+    pub narrow: Table<'a>,
+    pub wide: Option<Table<'a>>,
 }
 
 /// R and S.

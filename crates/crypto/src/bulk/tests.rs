@@ -167,18 +167,54 @@ fn honest_signatures_never_need_the_reference() {
     }
 }
 
-#[test]
-fn busy_keys_get_wide_tables_and_the_same_verdicts() {
-    let mut cases: Vec<_> =
-        (0..20).map(|n| Case::honest(&SecretKey::from_seed([n / 2; 32]), vec![n])).collect();
+/// One case in two is spoilt.
+fn cases_of_keys(keys: Range<u8>) -> Vec<Case> {
+    let sign = |n| [0, 1].map(|it| Case::honest(&SecretKey::from_seed([n; 32]), vec![it]));
+    let mut cases: Vec<_> = keys.flat_map(sign).collect();
     cases.iter_mut().step_by(2).for_each(|case| case.message.push(0));
+    cases
+}
+
+#[test]
+fn hot_keys_get_wide_tables_only_under_a_heavy_load() {
+    let cases = cases_of_keys(0..8);
     let claims: Vec<_> = cases.iter().map(Case::claim).collect();
     for verifier in verifiers(usize::MAX) {
-        for _ in 0..cache::BUSY_USES {
-            assert_eq!(verifier.judge(&claims), [Some(false), Some(true)].repeat(10));
+        for wide in [0, 8] {
+            verifier.set_heavy_load(wide > 0);
+            for _ in 0..cache::HOT {
+                assert_eq!(verifier.judge(&claims), [Some(false), Some(true)].repeat(8));
+            }
+            let bytes = 8 * Shape::NARROW.bytes() + wide * Shape::WIDE.bytes();
+            assert_eq!(verifier.cached_bytes(), bytes, "{}", verifier.engine());
         }
-        let wide = &verifier.read().wide;
-        assert_eq!(wide.len() >= 8, wide.has_room(), "{}", verifier.engine());
+    }
+}
+
+/// There is room for most of the keys, and for wide tables for a few. Keys come in bursts.
+#[test]
+fn threads_that_take_each_others_wide_tables_still_agree() {
+    let rng = &mut StdRng::seed_from_u64(0);
+    let mut cases = cases_of_keys(0..200);
+    cases.extend(odd_cases(rng).into_iter().filter(|case| case.reference()));
+    cases.sort_by_key(|case| case.key);
+    let expected: Vec<_> = cases.iter().map(Case::reference).collect();
+    let claims: Vec<_> = cases.iter().map(Case::claim).collect();
+    for verifier in verifiers(3 * WIDE_SHARE * Shape::WIDE.bytes()) {
+        verifier.set_heavy_load(true);
+        let run = |seed| {
+            let rng = &mut StdRng::seed_from_u64(seed);
+            for _ in 0..8 {
+                let start = rng.random_range(0..claims.len() - 100);
+                let burst = start..start + rng.random_range(30..100);
+                for _ in 0..cache::HOT {
+                    assert!(verifier.verify(&claims[burst.clone()]) == expected[burst.clone()]);
+                }
+                verifier.signatures.fetch_add(8 * cache::SIGNATURES_PER_ERA, Relaxed);
+            }
+        };
+        thread::scope(|scope| (1..3).for_each(|seed| drop(scope.spawn(move || run(seed)))));
+        assert!(verifier.cached_bytes() > verifier.cached_keys() * Shape::NARROW.bytes());
     }
 }
 
@@ -202,34 +238,44 @@ fn extreme_scalar(rng: &mut StdRng) -> Bytes {
     scalar
 }
 
-fn check_curve(Engine(curve): Engine, rng: &mut StdRng) {
+fn check_curve(Engine(curve): Engine, bases: [Table<'_>; 2], rng: &mut StdRng) {
     let keys: Vec<_> = (0..30).map(|_| Forged::draw(rng).bytes).filter(is_ordinary_point).collect();
-    for ((key, table), wide) in keys.iter().zip(curve.prepare(&keys)).zip(curve.prepare_wide(&keys))
-    {
+    let [narrow, wide] = [Shape::NARROW, Shape::WIDE].map(|shape| curve.tabulate(shape, &keys));
+    let mut sound = Vec::new();
+    for ((key, narrow), wide) in keys.iter().zip(&narrow).zip(&wide) {
         let point = CompressedEdwardsY(*key).decompress();
-        assert_eq!(table.is_some(), point.is_some());
-        let Some((point, table)) = point.zip(table) else { continue };
-        assert!(!point.mul_by_cofactor().is_identity());
-        let tables = [Table::Narrow(&table), Table::Wide(wide.as_ref().unwrap())];
-        let equations: Vec<_> = (0..19)
-            .map(|_| Equation {
+        assert_eq!([narrow.is_some(), wide.is_some()], [point.is_some(); 2]);
+        assert!(point.is_none_or(|point| !point.mul_by_cofactor().is_identity()));
+        sound.extend(point.zip(narrow.as_ref().zip(wide.as_ref())));
+    }
+    for _ in 0..20 {
+        let (count, wide_share) = (rng.random_range(1..50), rng.random_range(0..=2));
+        let draw = |_| {
+            let (point, (narrow, wide)) = *sound.choose(rng).unwrap();
+            let equation = Equation {
                 s: extreme_scalar(rng),
                 k: extreme_scalar(rng),
-                key: *tables.choose(rng).unwrap(),
-            })
-            .collect();
-        let expected = equations.iter().map(|equation| {
+                narrow: Table { shape: Shape::NARROW, rows: narrow },
+                wide: rng
+                    .random_ratio(wide_share, 2)
+                    .then_some(Table { shape: Shape::WIDE, rows: wide }),
+            };
             let [s, k] = [equation.s, equation.k].map(Scalar::from_bytes_mod_order);
-            (EdwardsPoint::mul_base(&s) - point * k).compress().0
-        });
-        assert_eq!(curve.evaluate(&equations), expected.collect::<Vec<_>>());
+            (equation, (EdwardsPoint::mul_base(&s) - point * k).compress().0)
+        };
+        let (equations, expected): (Vec<_>, Vec<_>) = (0..count).map(draw).unzip();
+        bases.iter().for_each(|base| assert_eq!(curve.evaluate(*base, &equations), expected));
     }
 }
 
 #[test]
 fn curves_multiply_exactly_by_extreme_scalars() {
-    for seed in seeds() {
-        let rng = &mut StdRng::seed_from_u64(seed);
-        Engine::available().for_each(|engine| check_curve(engine, rng));
+    for engine in Engine::available() {
+        let (small, large) = (Base::default(), Base::default());
+        large.enlarge(engine);
+        assert!(large.table().shape == Shape::LARGE_BASE);
+        for seed in seeds() {
+            check_curve(engine, [small.table(), large.table()], &mut StdRng::seed_from_u64(seed));
+        }
     }
 }

@@ -6,276 +6,194 @@
 //! the columns needs only 20 doublings. A *comb* tabulates that sum for a run of teeth; it keeps the
 //! half where the top sign is plus, since the other half is its negation.
 //!
-//! The base point has one comb of all 12 teeth (192 KiB, shared). A key has two of 6 (6 KiB). An
-//! even scalar is treated as the odd one above it, and P is taken off at the end. So a signature
-//! costs 65 additions and 20 doublings.
-//!
-//! A busy key may have a *wide* table, laid out as 28 teeth of 9 columns: four combs of 7 (24 KiB),
-//! beside two of 14 for the base point (1.5 MiB). That costs 56 additions and 8 doublings.
+//! A table of another [`Shape`] trades memory for additions and doublings. The key and the base
+//! point share their doublings, so the one with fewer columns joins in late. An even scalar is
+//! treated as the odd one above it, and P is taken off at the end.
 
 use super::field::Field;
 use super::lanes::{Lanes, MAX_LANES, Mask, Word, bits_from, in_lane};
 use super::point::{Point, Row};
+use super::prefetch;
+use super::table::{Shape, Table};
 use crate::bulk::{Bytes, Equation};
-use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
-use std::sync::OnceLock;
 
-/// Columns, then the combs of a key, then those of the base point.
-struct Shape<const COLUMNS: usize, const KEY_COMBS: usize, const BASE_COMBS: usize>;
-type Narrow = Shape<21, 2, 1>;
-type Wide = Shape<9, 4, 2>;
+/// How many additions ahead rows are fetched from memory.
+const STEPS_AHEAD: usize = 4;
 
-const BITS: usize = 252;
-const MAX_TEETH: usize = Wide::TEETH;
-
-/// How many columns ahead rows are fetched from memory.
-const PREFETCH_COLUMNS: usize = 2;
-
-/// A narrow table takes one inversion, and larger ones need no more scratch memory than that.
-const ROWS_PER_INVERSION: usize = Narrow::KEY_ROWS;
-
-/// The rows of each comb in turn, and last the point itself.
-pub type KeyTable = [Row; Narrow::KEY_ROWS];
-pub type WideTable = [Row; Wide::KEY_ROWS];
+/// One addition in each lane. They are all known before the first is made, so their rows can be
+/// on their way from memory meanwhile.
+#[derive(Clone, Copy)]
+struct Step<'a> {
+    rows: [&'a Row; MAX_LANES],
+    negative: Mask,
+    before: Before,
+}
 
 #[derive(Clone, Copy)]
-pub enum Table<'a> {
-    Narrow(&'a KeyTable),
-    Wide(&'a WideTable),
+enum Before {
+    Nothing,
+    Double,
+    /// The next group of equations starts from this row.
+    Finish,
 }
 
-impl<'a> Table<'a> {
-    fn rows(self) -> &'a [Row] {
-        match self {
-            Self::Narrow(rows) => rows,
-            Self::Wide(rows) => rows,
-        }
-    }
-}
-
-const fn table_rows(teeth: usize, combs: usize) -> usize {
-    (combs << (teeth / combs - 1)) + 1
-}
-
-/// What one column of one comb asks for, in each lane.
-#[derive(Clone, Copy, Default)]
-struct Pick {
-    row: [u16; MAX_LANES],
+/// The sum so far, which is held negated in the lanes where the last row was. So rows never are.
+struct Sum<F: Field> {
+    point: Point<F>,
     negative: Mask,
 }
 
-/// A scalar in each lane, as the picks that multiply by it.
-struct Recoded<const COLUMNS: usize, const COMBS: usize> {
-    columns: [[Pick; COMBS]; COLUMNS],
-    even: Mask,
-}
+pub fn evaluate<F: Field>(cpu: F, base: Table<'_>, equations: &[Equation<'_>]) -> Vec<Bytes> {
+    // Lanes share their steps, so they need tables of one shape, and do best with scalars of one parity.
+    let mut order = Vec::from_iter(0..equations.len());
+    let kind = |Equation { s, k, wide, .. }: &Equation<'_>| {
+        (wide.is_none(), (k[0] & 1) << 1 | (k[0] ^ s[0]) & 1)
+    };
+    order.sort_by_cached_key(|place| kind(&equations[*place]));
 
-pub fn prepare<F: Field>(cpu: F, keys: &[Bytes]) -> Vec<Option<Box<KeyTable>>> {
-    Narrow::prepare(cpu, keys)
-}
-
-pub fn prepare_wide<F: Field>(cpu: F, keys: &[Bytes]) -> Vec<Option<Box<WideTable>>> {
-    Wide::prepare(cpu, keys)
-}
-
-/// Tables for at most one point in each lane.
-fn tabulate<F: Field>(
-    cpu: F,
-    encodings: &[Bytes],
-    columns: usize,
-    combs: usize,
-) -> Vec<Option<Box<[Row]>>> {
-    let (point, on_curve) = Point::decode(cpu, encodings);
-    let mut teeth = vec![point; BITS / columns];
-    for i in 1..teeth.len() {
-        teeth[i] = teeth[i - 1];
-        for _ in 0..columns {
-            teeth[i].double();
-        }
-    }
-
-    let (rows, teeth_per_comb) = (table_rows(teeth.len(), combs), teeth.len() / combs);
-    let mut tables = vec![vec![Row::default(); rows].into_boxed_slice(); encodings.len()];
-    let (mut places, mut points) = (Vec::new(), Vec::with_capacity(ROWS_PER_INVERSION));
-    let mut write = |place: usize, point: Point<F>| {
-        places.push(place);
-        points.push(point);
-        if points.len() == ROWS_PER_INVERSION || place == rows - 1 {
-            Point::to_rows(cpu, &points, |index, lane, row| {
-                if let Some(table) = tables.get_mut(lane) {
-                    table[places[index]] = row;
+    let mut points = Vec::with_capacity(equations.len().div_ceil(F::LANES));
+    compiled_for!(cpu, {
+        let (mut steps, mut sum) = (Vec::with_capacity(128), None);
+        let mut groups = order.chunks(F::LANES).peekable();
+        while let Some(group) = groups.next() {
+            let lanes = std::array::from_fn(|lane| &equations[*in_lane(group, lane)]);
+            plan(cpu, base, lanes, &mut steps);
+            let due = steps.len() - if groups.peek().is_some() { STEPS_AHEAD } else { 0 };
+            for (index, step) in steps[..due].iter().enumerate() {
+                if let Some(ahead) = steps.get(index + STEPS_AHEAD) {
+                    ahead.prefetch::<F>();
                 }
-            });
-            places.clear();
-            points.clear();
+                step.take(cpu, &mut sum, &mut points);
+            }
+            steps.drain(..due);
         }
-    };
-    for (comb, teeth) in teeth.chunks(teeth_per_comb).enumerate() {
-        for_each_sum(teeth, |row, sum| write(comb << (teeth_per_comb - 1) | row, sum));
+        points.extend(sum.map(Sum::finish));
+    });
+    let mut encodings = vec![Bytes::default(); equations.len()];
+    for (place, encoding) in order.into_iter().zip(Point::encode_all(cpu, &points)) {
+        encodings[place] = encoding;
     }
-    write(rows - 1, point);
-    (0..).zip(tables).map(|(lane, table)| (on_curve >> lane & 1 == 1).then_some(table)).collect()
+    encodings
 }
 
-/// Visits the rows of one comb in Gray-code order, where each differs from the last in one sign.
-fn for_each_sum<F: Field>(teeth: &[Point<F>], mut visit: impl FnMut(usize, Point<F>)) {
-    let (top, lower) = teeth.split_last().expect("a comb has teeth");
-    let mut sum = lower.iter().fold(*top, |sum, tooth| sum.plus(&tooth.negate().addend()));
-    // Turning a tooth's plus into a minus takes it off twice, and the reverse adds it twice.
-    let flip = |&(mut tooth): &Point<F>| {
-        tooth.double();
-        [tooth.negate().addend(), tooth.addend()]
-    };
-    let flips: Vec<_> = lower.iter().map(flip).collect();
-    visit(0, sum);
-    for step in 1..1usize << lower.len() {
-        let (row, tooth) = (step ^ step >> 1, step.trailing_zeros() as usize);
-        sum = sum.plus(&flips[tooth][row >> tooth & 1]);
-        visit(row, sum);
-    }
-}
-
-pub fn evaluate<F: Field>(cpu: F, equations: &[Equation<'_>]) -> Vec<Bytes> {
-    static BASES: [OnceLock<Box<[Row]>>; 2] = [const { OnceLock::new() }; 2];
-    if equations.is_empty() {
-        return Vec::new();
-    }
-    let is_wide = |equation: &&Equation<'_>| matches!(equation.key, Table::Wide(_));
-    let (wide, narrow): (Vec<_>, Vec<_>) = equations.iter().partition(is_wide);
-    let mut points = Vec::with_capacity(equations.len() / F::LANES + 2);
-    Narrow::multiply_all(cpu, &BASES[0], &narrow, &mut points);
-    let first_wide = points.len() * F::LANES;
-    Wide::multiply_all(cpu, &BASES[1], &wide, &mut points);
-    let encodings = Point::encode_all(cpu, &points);
-    let mut places = [0..first_wide, first_wide..encodings.len()];
-    let place = |equation| places[usize::from(is_wide(&equation))].next().expect("one for each");
-    equations.iter().map(place).map(|place| encodings[place]).collect()
-}
-
-impl<const COLUMNS: usize, const KEY_COMBS: usize, const BASE_COMBS: usize>
-    Shape<COLUMNS, KEY_COMBS, BASE_COMBS>
-{
-    const TEETH: usize = {
-        assert!(
-            BITS.is_multiple_of(COLUMNS * KEY_COMBS) && BITS.is_multiple_of(COLUMNS * BASE_COMBS)
-        );
-        BITS / COLUMNS
-    };
-    const KEY_ROWS: usize = table_rows(Self::TEETH, KEY_COMBS);
-
-    fn prepare<F: Field, const ROWS: usize>(
-        cpu: F,
-        keys: &[Bytes],
-    ) -> Vec<Option<Box<[Row; ROWS]>>> {
-        let tables = keys.chunks(F::LANES).flat_map(|keys| tabulate(cpu, keys, COLUMNS, KEY_COMBS));
-        tables.map(|table| Some(table?.try_into().ok().expect("a table of this shape"))).collect()
-    }
-
-    fn multiply_all<F: Field>(
-        cpu: F,
-        base: &OnceLock<Box<[Row]>>,
-        equations: &[&Equation<'_>],
-        points: &mut Vec<Point<F>>,
-    ) {
-        let tabulate_base = || {
-            let mut tables = tabulate(cpu, &[ED25519_BASEPOINT_COMPRESSED.0], COLUMNS, BASE_COMBS);
-            tables.remove(0).expect("B is on the curve")
-        };
-        for group in equations.chunks(F::LANES) {
-            let base = base.get_or_init(tabulate_base);
-            points.push(compiled_for!(cpu, Self::multiply(cpu, base, group)));
-        }
-    }
-
-    /// `[s]B - [k]A` in each lane.
+impl<F: Field> Sum<F> {
     #[inline(always)]
-    fn multiply<F: Field>(cpu: F, base: &[Row], equations: &[&Equation<'_>]) -> Point<F> {
-        let bases = [base; MAX_LANES];
-        let keys = std::array::from_fn(|lane| in_lane(equations, lane).key.rows());
-        let k = recode::<F, COLUMNS, KEY_COMBS>(cpu, cpu.load(|lane| &in_lane(equations, lane).k));
-        let prefetch_column = |column: usize| {
-            k.columns[column].iter().for_each(|pick| prefetch::<F>(rows::<F>(&keys, pick)));
-        };
-        (COLUMNS - PREFETCH_COLUMNS..COLUMNS).rev().for_each(prefetch_column);
-        let s = recode::<F, COLUMNS, BASE_COMBS>(cpu, cpu.load(|lane| &in_lane(equations, lane).s));
-
-        let mut sum = Point::identity(cpu);
-        for column in (0..COLUMNS).rev() {
-            match column.checked_sub(PREFETCH_COLUMNS) {
-                Some(ahead) => prefetch_column(ahead),
-                None => prefetch::<F>(own_rows(keys)),
-            }
-            // A single comb is small enough to stay near.
-            if BASE_COMBS > 1 {
-                s.columns[column].iter().for_each(|pick| prefetch::<F>(rows::<F>(&bases, pick)));
-            }
-            for pick in &k.columns[column] {
-                sum.add_rows(&rows::<F>(&keys, pick), !pick.negative);
-            }
-            for pick in &s.columns[column] {
-                sum.add_rows(&rows::<F>(&bases, pick), pick.negative);
-            }
-            if column > 0 {
-                sum.double();
-            }
-        }
-
-        for (rows, even, negative) in [(own_rows(bases), s.even, !0), (own_rows(keys), k.even, 0)] {
-            let mut corrected = sum;
-            corrected.add_rows(&rows, negative);
-            sum = sum.unless(even, &corrected);
-        }
-        sum
+    fn finish(self) -> Point<F> {
+        self.point.negate(self.negative)
     }
 }
 
-/// With n = 2m + 1, the sign of 2^i is plus where m + 2^251 has bit i set.
+impl Step<'_> {
+    /// A row is 96 bytes aligned to 32, so it lies in two cache lines.
+    #[inline(always)]
+    fn prefetch<L: Lanes>(&self) {
+        for Row([first, _, last]) in &self.rows[..L::LANES] {
+            prefetch(first);
+            prefetch(last);
+        }
+    }
+
+    #[inline(always)]
+    fn take<F: Field>(&self, cpu: F, sum: &mut Option<Sum<F>>, finished: &mut Vec<Point<F>>) {
+        match (self.before, &mut *sum) {
+            (Before::Finish, _) | (_, None) => {
+                let first =
+                    Sum { point: Point::from_rows(cpu, &self.rows), negative: self.negative };
+                finished.extend(sum.replace(first).map(Sum::finish));
+            }
+            (before, Some(Sum { point, negative })) => {
+                if let Before::Double = before {
+                    point.double();
+                }
+                point.add_rows(*negative ^ self.negative, &self.rows);
+                *negative = self.negative;
+            }
+        }
+    }
+}
+
+/// Appends the steps that give `[s]B - [k]A` in each lane.
 #[inline(always)]
-fn recode<L: Lanes, const COLUMNS: usize, const COMBS: usize>(
+fn plan<'a, L: Lanes>(
     cpu: L,
-    mut scalar: [L::Word; 4],
-) -> Recoded<COLUMNS, COMBS> {
-    let one = cpu.splat(1);
-    scalar[3] = scalar[3] | one << (252 - 192);
-    let teeth = &mut [one; MAX_TEETH][..BITS / COLUMNS];
-    for (tooth, signs) in teeth.iter_mut().enumerate() {
-        *signs = bits_from(&scalar, 1 + tooth * COLUMNS);
+    base: Table<'a>,
+    equations: [&Equation<'a>; MAX_LANES],
+    steps: &mut Vec<Step<'a>>,
+) {
+    let is_wide = equations.iter().all(|equation| equation.wide.is_some());
+    let keys = equations.map(|it| it.wide.filter(|_| is_wide).unwrap_or(it.narrow));
+    let terms = [
+        (keys, cpu.load(|lane| &equations[lane].k), Mask::MAX),
+        ([base; MAX_LANES], cpu.load(|lane| &equations[lane].s), 0),
+    ];
+    let shapes = [keys[0].shape, base.shape];
+    let steps_from = |column| {
+        shapes.iter().map(|it| it.combs * it.columns.saturating_sub(column)).sum::<usize>()
+    };
+    let blank = Step { rows: [&Row::IDENTITY; MAX_LANES], negative: 0, before: Before::Nothing };
+    let start = steps.len();
+    steps.resize(start + steps_from(0), blank);
+    // By column, the place of its next step.
+    let mut places = [0; Shape::MAX_COLUMNS];
+    for column in 0..shapes[0].columns.max(shapes[1].columns) {
+        places[column] = start + steps_from(column + 1);
+        steps[places[column]].before = Before::Double;
     }
+    steps[start].before = Before::Finish;
 
-    let mut columns = [[Pick::default(); COMBS]; COLUMNS];
-    for (column, picks) in columns.iter_mut().enumerate() {
-        for (comb, teeth) in teeth.chunks_exact(BITS / COLUMNS / COMBS).enumerate() {
-            let (&top, lower) = teeth.split_last().expect("a comb has teeth");
-            // A row's number is its comb's, then a bit for each sign that is like the top one.
-            let mut row = cpu.splat((((comb as u64) + 1) << lower.len()) - 1);
-            for (i, &tooth) in lower.iter().enumerate() {
-                row = row ^ ((tooth ^ top) >> column & one) << i;
+    for (tables, scalar, negative) in terms {
+        let mut write = |column: usize, rows: L::Word, signs: Mask| {
+            let (step, rows) = (&mut steps[places[column]], rows.to_array());
+            places[column] += 1;
+            step.negative = signs ^ negative;
+            for lane in 0..L::LANES {
+                step.rows[lane] = &tables[lane].rows[rows[lane] as usize];
             }
-            picks[comb] = Pick { row: row.narrow(), negative: !top.has_bit(column) };
+        };
+        // Spelled out, so that the loops of each shape are unrolled.
+        match tables[0].shape {
+            Shape::NARROW => recode(cpu, Shape::NARROW, scalar, &mut write),
+            Shape::WIDE => recode(cpu, Shape::WIDE, scalar, &mut write),
+            Shape::LARGE_BASE => recode(cpu, Shape::LARGE_BASE, scalar, &mut write),
+            shape => recode(cpu, shape, scalar, &mut write),
+        }
+        let odd = scalar[0].has_bit(0);
+        let mut correction = Step { negative: !negative, ..blank };
+        let mut even_lanes = (0..L::LANES).filter(|lane| odd >> lane & 1 == 0).peekable();
+        if even_lanes.peek().is_some() {
+            even_lanes.for_each(|lane| correction.rows[lane] = tables[lane].point());
+            steps.push(correction);
         }
     }
-    Recoded { columns, even: !scalar[0].has_bit(0) }
 }
 
-/// A row is 96 bytes aligned to 32, so it lies in two cache lines.
+/// Hands `write` each column with a row of each comb, and the lanes where that row is taken off.
+///
+/// With n = 2m + 1 and b signs in all, the sign of 2^i is plus where m + 2^(b - 1) has bit i set.
 #[inline(always)]
-fn prefetch<L: Lanes>(rows: [&Row; MAX_LANES]) {
-    for Row([first, _, last]) in &rows[..L::LANES] {
-        super::prefetch(first);
-        super::prefetch(last);
+fn recode<L: Lanes>(
+    cpu: L,
+    shape: Shape,
+    scalar: [L::Word; 4],
+    write: &mut impl FnMut(usize, L::Word, Mask),
+) {
+    let one = cpu.splat(1);
+    let mut signs = unrolled!(4, |i| bits_from(&scalar, 64 * i + 1));
+    signs[3] = signs[3] | one << (shape.signs() - 1 - 192);
+    for comb in 0..shape.combs {
+        let tooth = |i| (comb * shape.teeth + i) * shape.columns;
+        let top = bits_from(&signs, tooth(shape.teeth - 1));
+        let unlike_top = &mut [top; Shape::MAX_TEETH][..shape.teeth - 1];
+        for (i, unlike) in unlike_top.iter_mut().enumerate() {
+            *unlike = bits_from(&signs, tooth(i)) ^ top;
+        }
+        for column in 0..shape.columns {
+            // A row's number is its comb's, then a bit for each sign that is like the top one.
+            let mut row = cpu.splat(((comb as u64 + 1) << unlike_top.len()) - 1);
+            for (i, &unlike) in unlike_top.iter().enumerate() {
+                row = row ^ (unlike >> column & one) << i;
+            }
+            write(column, row, !top.has_bit(column));
+        }
     }
-}
-
-#[inline(always)]
-fn rows<'a, L: Lanes>(tables: &[&'a [Row]; MAX_LANES], pick: &Pick) -> [&'a Row; MAX_LANES] {
-    let mut rows = [&tables[0][0]; MAX_LANES];
-    for lane in 0..L::LANES {
-        rows[lane] = &tables[lane][usize::from(pick.row[lane])];
-    }
-    rows
-}
-
-#[inline(always)]
-fn own_rows(tables: [&[Row]; MAX_LANES]) -> [&Row; MAX_LANES] {
-    tables.map(|table| &table[table.len() - 1])
 }

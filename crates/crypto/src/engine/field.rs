@@ -12,10 +12,12 @@ pub mod tests;
 /// A limb of weight 2^51.
 pub const LIMB: u64 = (1 << 51) - 1;
 
+/// The modulus in such limbs.
+pub const P: [u64; 5] = [LIMB - 18, LIMB, LIMB, LIMB, LIMB];
+
 /// Least significant first.
 pub type Words = [u64; 4];
 
-pub const ZERO: Words = [0; 4];
 pub const ONE: Words = [1, 0, 0, 0];
 pub const HALF: Words = [u64::MAX - 8, u64::MAX, u64::MAX, u64::MAX >> 2];
 /// The curve's d, which is -121665/121666.
@@ -37,6 +39,9 @@ pub trait Field: Lanes {
 
     /// `b` is loose.
     fn difference(self, a: &Self::Limbs, b: &Self::Limbs) -> Self::Limbs;
+
+    /// Tight limbs from tight ones, negated in the lanes of `mask`.
+    fn negate(self, a: &Self::Limbs, mask: Mask) -> Self::Limbs;
 
     /// Tight limbs from a sum or difference of up to three loose ones.
     fn carry(self, limbs: Self::Limbs) -> Self::Limbs;
@@ -121,9 +126,10 @@ impl<F: Field> Tight<F> {
         Self(self.0, limbs)
     }
 
+    /// Negated in the lanes of `mask`.
     #[inline(always)]
-    pub fn negate(&self) -> Self {
-        Self::constant(self.0, ZERO).loose().minus(&self.loose())
+    pub fn negate(&self, mask: Mask) -> Self {
+        Self(self.0, self.0.negate(&self.1, mask))
     }
 
     #[inline(always)]
@@ -210,8 +216,8 @@ impl<F: Field> Loose<F> {
     }
 }
 
-/// The part of a [`Field`] that follows from five unsigned limbs of weight 2^51, loose below
-/// 2^61 - 19 * 2^10.
+/// The part of a [`Field`] that follows from five unsigned limbs of weight 2^51. Tight ones are
+/// at most those of 2p, and loose ones at most those of 2^10 p.
 macro_rules! limbs_of_51_bits {
     () => {
         type Limbs = [Self::Word; 5];
@@ -231,10 +237,15 @@ macro_rules! limbs_of_51_bits {
             unrolled!(5, |i| a[i] + b[i])
         }
 
-        /// Adds 2^10 p, whose limbs are above any loose one.
         #[inline(always)]
         fn difference(self, a: &Self::Limbs, b: &Self::Limbs) -> Self::Limbs {
-            unrolled!(5, |i| a[i] + self.splat((LIMB - if i == 0 { 18 } else { 0 }) << 10) - b[i])
+            unrolled!(5, |i| a[i] + self.splat(super::field::P[i] << 10) - b[i])
+        }
+
+        #[inline(always)]
+        fn negate(self, a: &Self::Limbs, mask: super::lanes::Mask) -> Self::Limbs {
+            use super::lanes::Word;
+            unrolled!(5, |i| a[i].unless(mask, self.splat(2 * super::field::P[i]) - a[i]))
         }
     };
 }

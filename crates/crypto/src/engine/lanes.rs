@@ -42,8 +42,7 @@ pub trait Word:
 
     fn swap_bytes(self) -> Self;
 
-    /// The low 16 bits of each lane.
-    fn narrow(self) -> [u16; MAX_LANES];
+    fn to_array(self) -> [u64; MAX_LANES];
 
     /// The lanes where bit `bit` is set.
     fn has_bit(self, bit: usize) -> Mask;

@@ -4,7 +4,7 @@
 //! it only ever sees public values.
 //!
 //! The logic is written once. From the bottom up: `lanes` is what it asks of registers, `field` and
-//! `point` are the arithmetic, `comb` is the table of a key and the multiplication by it, and
+//! `point` are the arithmetic, `table` the multiples of a key, `comb` the multiplication by them, and
 //! `sha512` the hash. `ifma`, `avx2` and `portable` each supply registers and a field product.
 //!
 //! Apart from [`prefetch`], the only `unsafe` is in the `registers` of `ifma` and `avx2`. It wraps
@@ -22,12 +22,14 @@ mod ifma;
 mod point;
 mod portable;
 mod sha512;
+mod table;
 
 use crate::bulk::{Bytes, Equation};
 use crate::challenge::Transcript;
-pub(crate) use comb::{KeyTable, Table, WideTable};
 use field::Field;
+pub(crate) use point::Row;
 use std::sync::LazyLock;
+pub(crate) use table::{Shape, Table};
 
 const OVERRIDE: &str = "QUORATE_VERIFIER";
 
@@ -86,12 +88,10 @@ pub(crate) trait Curve: Send + Sync {
     fn digests(&self, transcripts: &[Transcript<'_>]) -> Vec<[u8; 64]>;
 
     /// A table for each key, or `None` if it is off the curve. No key has y >= p or x = 0.
-    fn prepare(&self, keys: &[Bytes]) -> Vec<Option<Box<KeyTable>>>;
-
-    fn prepare_wide(&self, keys: &[Bytes]) -> Vec<Option<Box<WideTable>>>;
+    fn tabulate(&self, shape: Shape, keys: &[Bytes]) -> Vec<Option<Vec<Row>>>;
 
     /// The encoding of `[s]B - [k]A` for each equation.
-    fn evaluate(&self, equations: &[Equation<'_>]) -> Vec<Bytes>;
+    fn evaluate(&self, base: Table<'_>, equations: &[Equation<'_>]) -> Vec<Bytes>;
 }
 
 impl<F: Field> Curve for F {
@@ -110,31 +110,27 @@ impl<F: Field> Curve for F {
         compiled_for!(self, sha512::digests(*self, transcripts))
     }
 
-    fn prepare(&self, keys: &[Bytes]) -> Vec<Option<Box<KeyTable>>> {
-        comb::prepare(*self, keys)
+    fn tabulate(&self, shape: Shape, keys: &[Bytes]) -> Vec<Option<Vec<Row>>> {
+        keys.chunks(F::LANES).flat_map(|keys| table::tabulate(*self, shape, keys)).collect()
     }
 
-    fn prepare_wide(&self, keys: &[Bytes]) -> Vec<Option<Box<WideTable>>> {
-        comb::prepare_wide(*self, keys)
-    }
-
-    fn evaluate(&self, equations: &[Equation<'_>]) -> Vec<Bytes> {
-        comb::evaluate(*self, equations)
+    fn evaluate(&self, base: Table<'_>, equations: &[Equation<'_>]) -> Vec<Bytes> {
+        comb::evaluate(*self, base, equations)
     }
 }
 
-/// Starts to bring `bytes` into the CPU's cache, where stable Rust has a way to ask.
+/// Starts to bring the start of `value` into the CPU's cache, where stable Rust has a way to ask.
 #[inline(always)]
 #[allow(unsafe_code)]
-pub(crate) fn prefetch(bytes: &Bytes) {
+pub(crate) fn prefetch<T>(value: &T) {
     cfg_select! {
         target_arch = "x86_64" => {
             use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
             // SAFETY: every x86-64 CPU has SSE, and a prefetch changes nothing.
-            unsafe { _mm_prefetch::<_MM_HINT_T0>(bytes.as_ptr().cast()) }
+            unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast()) }
         }
         _ => {
-            let _ = bytes;
+            let _ = value;
         }
     }
 }

@@ -3,7 +3,7 @@
 //! The formulas are complete: they hold for any two points of the curve, equal, opposite or of
 //! small order, and never make Z zero.
 
-use super::field::{D, Field, HALF, Loose, ONE, SQRT_MINUS_ONE, Tight, Words, ZERO};
+use super::field::{D, Field, HALF, Loose, ONE, SQRT_MINUS_ONE, Tight, Words};
 use super::lanes::{MAX_LANES, Mask, Word, in_lane};
 use crate::bulk::Bytes;
 
@@ -17,24 +17,25 @@ pub struct Point<F: Field> {
     h: Tight<F>,
 }
 
-/// x = X/Z, y = Y/Z and xy = T/Z, in the form that the left side of an addition wants.
-struct Extended<F: Field> {
-    y_plus_x: Tight<F>,
-    y_minus_x: Tight<F>,
-    t: Tight<F>,
-    z: Loose<F>,
-}
-
 /// One point as a table holds it: (y + x)/2, (y - x)/2 and dxy. The halves spare a doubling of Z.
-#[derive(Clone, Copy, Default, bytemuck::Pod, bytemuck::Zeroable)]
+#[derive(Clone, Copy, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C, align(32))]
 pub struct Row(pub [Bytes; 3]);
 
+impl Row {
+    pub const IDENTITY: Self = {
+        let [a, b, c, d] = HALF;
+        let half = bytemuck::must_cast([a.to_le(), b.to_le(), c.to_le(), d.to_le()]);
+        Self([half, half, [0; 32]])
+    };
+}
+
 impl<F: Field> Point<F> {
     #[inline(always)]
-    pub fn identity(cpu: F) -> Self {
+    pub fn from_rows(cpu: F, rows: &[&Row; MAX_LANES]) -> Self {
+        let (plus, minus) = (field(cpu, rows, 0).loose(), field(cpu, rows, 1).loose());
         let one = Tight::constant(cpu, ONE);
-        Self { e: Tight::constant(cpu, ZERO), f: one, g: one, h: one }
+        Self { e: plus.minus(&minus), f: one, g: one, h: plus.plus(&minus) }
     }
 
     /// Decodes by RFC 8032 section 5.1.3, and says which lanes are on the curve. The caller has
@@ -52,7 +53,7 @@ impl<F: Field> Point<F> {
             let (direct, turned) =
                 (vxx.minus(&u.loose()).is_zero(), vxx.plus(&u.loose()).is_zero());
             let x = x.unless(turned, &x.times(&Tight::constant(cpu, SQRT_MINUS_ONE)));
-            let x = x.unless(x.is_odd() ^ words[3].has_bit(63), &x.negate());
+            let x = x.negate(x.is_odd() ^ words[3].has_bit(63));
             (Self { e: x, f: one, g: one, h: y }, direct | turned)
         })
     }
@@ -106,19 +107,9 @@ impl<F: Field> Point<F> {
         (self.e.times(&self.f).mul(inverse), self.g.times(&self.h).mul(inverse))
     }
 
-    pub fn negate(&self) -> Self {
-        compiled_for!(self.e.cpu(), Self { e: self.e.negate(), ..*self })
-    }
-
-    /// `other` in the lanes of `mask`, and `self` in the rest.
-    #[inline(always)]
-    pub fn unless(&self, mask: Mask, other: &Self) -> Self {
-        Self {
-            e: self.e.unless(mask, &other.e),
-            f: self.f.unless(mask, &other.f),
-            g: self.g.unless(mask, &other.g),
-            h: self.h.unless(mask, &other.h),
-        }
+    /// Negated in the lanes of `mask`.
+    pub fn negate(&self, mask: Mask) -> Self {
+        compiled_for!(self.e.cpu(), Self { e: self.e.negate(mask), ..*self })
     }
 
     pub fn double(&mut self) {
@@ -132,46 +123,51 @@ impl<F: Field> Point<F> {
         })
     }
 
-    #[inline(always)]
-    fn extend(&self) -> Extended<F> {
-        let (x, y) = (self.e.mul(&self.f), self.g.mul(&self.h));
-        let (t, z) = (self.e.times(&self.h), self.g.mul(&self.f));
-        Extended { y_plus_x: y.plus(&x), y_minus_x: y.minus(&x), t, z }
-    }
-
-    /// Adds each lane's row, or subtracts it in the lanes of `negative`.
-    pub fn add_rows(&mut self, rows: &[&Row; MAX_LANES], negative: Mask) {
+    /// Negates `self` in the lanes of `negative`, and adds each lane's row.
+    pub fn add_rows(&mut self, negative: Mask, rows: &[&Row; MAX_LANES]) {
         compiled_for!(self.e.cpu(), {
-            let cpu = self.e.cpu();
-            let (plus, minus, left) = (field(cpu, rows, 0), field(cpu, rows, 1), self.extend());
-            // Negating x swaps the row's first two fields, and negates the third.
-            let a = left.y_minus_x.mul(&minus.unless(negative, &plus));
-            let b = left.y_plus_x.mul(&plus.unless(negative, &minus));
-            let Self { e, f, g, h } = Self::sum(&a, &b, &left.t.mul(&field(cpu, rows, 2)), &left.z);
-            *self = Self { e, f: f.unless(negative, &g), g: g.unless(negative, &f), h };
+            let (cpu, z) = (self.e.cpu(), self.g.mul(&self.f));
+            self.e = self.e.negate(negative);
+            self.add(
+                &z,
+                #[inline(always)]
+                |index| field(cpu, rows, index),
+            );
         })
     }
 
     pub fn plus(&self, right: &Addend<F>) -> Self {
         compiled_for!(self.e.cpu(), {
-            let left = self.extend();
-            let (a, b) = (left.y_minus_x.mul(&right.y_minus_x), left.y_plus_x.mul(&right.y_plus_x));
-            Self::sum(&a, &b, &left.t.mul(&right.two_d_t), &left.z.tight().mul(&right.two_z))
+            let mut sum = *self;
+            sum.add(
+                &self.g.times(&self.f).mul(&right.two_z),
+                #[inline(always)]
+                |index| right.fields[index],
+            );
+            sum
         })
     }
 
     pub fn addend(&self) -> Addend<F> {
         compiled_for!(self.e.cpu(), {
-            let Extended { y_plus_x, y_minus_x, t, z } = self.extend();
-            let dt = t.mul(&Tight::constant(t.cpu(), D));
-            Addend { y_plus_x, y_minus_x, two_d_t: dt.plus(&dt), two_z: z.plus(&z) }
+            let (x, y, z) = (self.e.mul(&self.f), self.g.mul(&self.h), self.g.mul(&self.f));
+            let dt = self.e.times(&self.h).mul(&Tight::constant(self.e.cpu(), D));
+            Addend { fields: [y.plus(&x), y.minus(&x), dt.plus(&dt)], two_z: z.plus(&z) }
         })
     }
 
-    /// The end of an addition, from the paper's A, B, C and D.
+    /// From the paper's D, and the fields of the right side. In this order no product waits for the
+    /// one just before it.
     #[inline(always)]
-    fn sum(a: &Loose<F>, b: &Loose<F>, c: &Loose<F>, d: &Loose<F>) -> Self {
-        Self { e: b.minus(a), f: d.minus(c), g: d.plus(c), h: b.plus(a) }
+    fn add(&mut self, d: &Loose<F>, right: impl Fn(usize) -> Tight<F>) {
+        let (t, x) = (self.e.mul(&self.h), self.e.mul(&self.f));
+        let (t, y) = (t.tight(), self.g.mul(&self.h));
+        let c = t.mul(&right(2));
+        let (y_plus_x, y_minus_x) = (y.plus(&x), y.minus(&x));
+        let a = y_minus_x.mul(&right(1));
+        (self.f, self.g) = (d.minus(&c), d.plus(&c));
+        let b = y_plus_x.mul(&right(0));
+        (self.e, self.h) = (b.minus(&a), b.plus(&a));
     }
 }
 
@@ -182,8 +178,7 @@ fn field<F: Field>(cpu: F, rows: &[&Row; MAX_LANES], index: usize) -> Tight<F> {
 
 /// A point in the form that the right side of an addition wants.
 pub struct Addend<F: Field> {
-    y_plus_x: Tight<F>,
-    y_minus_x: Tight<F>,
-    two_d_t: Tight<F>,
+    /// Y + X, Y - X and 2dT.
+    fields: [Tight<F>; 3],
     two_z: Tight<F>,
 }

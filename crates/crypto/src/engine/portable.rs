@@ -49,8 +49,8 @@ impl Word for u64 {
     }
 
     #[inline(always)]
-    fn narrow(self) -> [u16; MAX_LANES] {
-        [self as u16; MAX_LANES]
+    fn to_array(self) -> [u64; MAX_LANES] {
+        [self; MAX_LANES]
     }
 
     #[inline(always)]

@@ -5,7 +5,7 @@
 
 use crate::bulk::Bytes;
 use crate::engine::lanes::{Lanes, MAX_LANES, Mask, Word};
-use std::arch::{asm, x86_64::*};
+use std::arch::x86_64::*;
 use std::mem::transmute;
 
 #[derive(Clone, Copy)]
@@ -13,7 +13,7 @@ pub struct Avx2(());
 
 #[derive(Clone, Copy)]
 #[repr(transparent)]
-pub struct Ymm(__m256i);
+pub struct Ymm(pub(super) __m256i);
 
 impl Avx2 {
     pub fn detect() -> Option<Self> {
@@ -82,10 +82,10 @@ impl Word for Ymm {
     }
 
     #[inline(always)]
-    fn narrow(self) -> [u16; MAX_LANES] {
+    fn to_array(self) -> [u64; MAX_LANES] {
         // SAFETY: the sizes are equal, and any bits are valid integers.
         let [a, b, c, d]: [u64; 4] = unsafe { transmute(self.0) };
-        [a as u16, b as u16, c as u16, d as u16, 0, 0, 0, 0]
+        [a, b, c, d, 0, 0, 0, 0]
     }
 
     #[inline(always)]
@@ -111,42 +111,9 @@ macro_rules! float_methods {
     };
 }
 
-impl Ymm {
-    /// `self * b + c` as an `f64`, and what rounding took from it, provided that the first differs
-    /// from `c` by an `f64`.
-    ///
-    /// This is assembly to keep its place in the program. Left alone, the compiler puts off the second
-    /// halves of all products, and spills what they need to memory.
-    #[inline(always)]
-    pub fn mul_add_exactly(self, b: Self, c: Self) -> (Self, Self) {
-        #[inline]
-        #[target_feature(enable = "avx2,fma")]
-        fn enabled(a: Ymm, b: Ymm, Ymm(mut rest): Ymm) -> (Ymm, Ymm) {
-            let rounded;
-            // SAFETY: it touches only its operands.
-            unsafe {
-                asm!(
-                    "vmovapd {rounded}, {rest}",
-                    "vfmadd231pd {rounded}, {a}, {b}",
-                    "vsubpd {rest}, {rest}, {rounded}",
-                    "vfmadd231pd {rest}, {a}, {b}",
-                    a = in(ymm_reg) a.0,
-                    b = in(ymm_reg) b.0,
-                    rounded = out(ymm_reg) rounded,
-                    rest = inout(ymm_reg) rest,
-                    options(nomem, nostack, preserves_flags),
-                );
-            }
-            (Ymm(rounded), Ymm(rest))
-        }
-        // SAFETY: `self` is the proof.
-        unsafe { enabled(self, b, c) }
-    }
-}
-
 float_methods! {
-    plus(b) _mm256_add_pd, minus(b) _mm256_sub_pd, times(b) _mm256_mul_pd,
-    mul_add(b, c) _mm256_fmadd_pd, mul_sub(b, c) _mm256_fmsub_pd
+    plus(b) _mm256_add_pd, minus(b) _mm256_sub_pd,
+    mul_add(b, c) _mm256_fmadd_pd
 }
 
 #[inline(always)]

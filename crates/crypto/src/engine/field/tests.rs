@@ -16,7 +16,8 @@ pub struct Limbs<'a> {
 
 impl Limbs<'_> {
     pub fn of_51_bits(loose: i64) -> Self {
-        Self { widths: &[51; 5], tight: &[1 << 52; 5], loose, are_floats: false }
+        const TIGHT: [i64; 5] = unrolled!(5, |i| 2 * P[i] as i64 + 1);
+        Self { widths: &[51; 5], tight: &TIGHT, loose, are_floats: false }
     }
 }
 
@@ -45,6 +46,8 @@ impl<F: Field> Checker<'_, F> {
         let ((x, a), (y, b)) = (self.draw(rng, self.tight), self.draw(rng, self.tight));
         let (x, y) = (Tight(self.cpu, x), Tight(self.cpu, y));
         self.expect(x, a.clone());
+        self.expect(x.negate(0), a.clone());
+        self.expect(x.negate(1), -&a);
         self.expect(x.times(&y), &a * b);
         self.expect(x.square().tight(), &a * &a);
         assert!(self.within(x.mul(&y).1, self.loose) && self.within(x.square().1, self.loose));
@@ -61,7 +64,7 @@ impl<F: Field> Checker<'_, F> {
     /// Limbs, and their value.
     fn draw(&self, rng: &mut StdRng, bounds: &[i64]) -> (F::Limbs, BigInt) {
         let (style, shared_edge) = (rng.random_range(0..4), rng.random_range(0..13));
-        let mut limbs = Tight::constant(self.cpu, ZERO).1;
+        let mut limbs = Tight::constant(self.cpu, ONE).1;
         let mut value = BigInt::ZERO;
         // All alike and alternating signs make the largest columns.
         let signs = *[0, !0, 0x55, 0xaa, rng.random::<u8>()].choose(rng).unwrap();

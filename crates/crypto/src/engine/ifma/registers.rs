@@ -86,9 +86,9 @@ impl Word for Zmm {
     }
 
     #[inline(always)]
-    fn narrow(self) -> [u16; MAX_LANES] {
-        // SAFETY: `self` is the proof. The sizes are equal, and any bits are valid integers.
-        unsafe { transmute(_mm512_cvtepi64_epi16(self.0)) }
+    fn to_array(self) -> [u64; MAX_LANES] {
+        // SAFETY: the sizes are equal, and any bits are valid integers.
+        unsafe { transmute(self.0) }
     }
 
     #[inline(always)]
