@@ -1,6 +1,7 @@
 //! The decisions that are open, or whose ending waits for the witnesses.
 //!
 //! They lie side by side in no order, so memory follows their number and not the age of the oldest.
+//! A new one takes the place of the last that ended, which is likely still in the cache.
 //! The log names one by its serial, which a ring turns into its place. Only a leader hears of ids and
 //! lists a committee's decisions, so only a leader pays for those indexes.
 
@@ -10,6 +11,7 @@ use super::listing::Listing;
 use super::{Serial, Slot};
 use foldhash::HashMap;
 use quorate_protocol::Id;
+use slab::Slab;
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
@@ -17,7 +19,7 @@ use std::ops::{Index, IndexMut};
 const RING_AT_LEAST: usize = 1 << 14;
 const RING_PER_DECISION: usize = 16;
 
-/// Where a decision lies, until any is removed.
+/// Where a decision lies, until the arena shrinks.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Place(u32);
 
@@ -27,7 +29,7 @@ impl Place {
 
 #[derive(Default)]
 pub(super) struct Arena {
-    decisions: Vec<Decision>,
+    decisions: Slab<Decision>,
     /// The places of the serials from `ring_start` on.
     ring: VecDeque<Place>,
     ring_start: Serial,
@@ -47,11 +49,18 @@ impl Arena {
     /// `next` is the serial that the next decision will have.
     pub fn holding(decisions: Vec<Decision>, next: Serial) -> Self {
         let stragglers = decisions.iter().zip(0..).map(|(it, at)| (it.serial, Place(at))).collect();
+        let decisions = Slab::from_iter(decisions.into_iter().enumerate());
         Self { decisions, ring_start: next, stragglers, ..Self::default() }
     }
 
-    pub fn all(&self) -> &[Decision] {
-        &self.decisions
+    /// In no order.
+    pub fn all(&self) -> impl ExactSizeIterator<Item = &Decision> {
+        self.decisions.iter().map(|(_, decision)| decision)
+    }
+
+    /// The last that opened, unless it has left.
+    pub fn newest(&self) -> Option<&Decision> {
+        Some(&self[self.find(Serial(self.next_serial().0.checked_sub(1)?))?])
     }
 
     pub fn len(&self) -> usize {
@@ -64,7 +73,7 @@ impl Arena {
 
     /// In the order they opened.
     pub fn serials_where(&self, mut is_wanted: impl FnMut(&Decision) -> bool) -> Vec<Serial> {
-        let wanted = self.decisions.iter().filter(|it| is_wanted(it));
+        let wanted = self.all().filter(|it| is_wanted(it));
         let mut serials = Vec::from_iter(wanted.map(|it| it.serial));
         serials.sort_unstable();
         serials
@@ -80,8 +89,7 @@ impl Arena {
     /// The decision must have [`Arena::next_serial`].
     pub fn push(&mut self, decision: Decision) {
         assert_eq!(decision.serial, self.next_serial(), "serials are dense");
-        let place = Place(self.decisions.len() as u32);
-        self.decisions.push(decision);
+        let place = Place(self.decisions.insert(decision) as u32);
         self.ring.push_back(place);
         self.index(place);
         let longest = RING_AT_LEAST + RING_PER_DECISION * self.decisions.len();
@@ -95,34 +103,23 @@ impl Arena {
     }
 
     pub fn remove(&mut self, place: Place) -> Decision {
-        let removed = self.decisions.swap_remove(place.0 as usize);
-        let last = Place(self.decisions.len() as u32);
-        self.point(removed.serial, Place::VACANT);
-        let moved = self.decisions.get(place.0 as usize);
+        let removed = self.decisions.remove(place.0 as usize);
+        match removed.serial.0.checked_sub(self.ring_start.0) {
+            Some(at) => self.ring[at as usize] = Place::VACANT,
+            None => drop(self.stragglers.remove(&removed.serial)),
+        }
         if let Some(Indexes { by_id, by_committee }) = &mut self.indexes {
             by_committee[removed.slot.0 as usize].remove(removed.serial, &removed.id);
             by_id.remove(&removed.id, place);
-            moved.inspect(|moved| by_id.replace(&moved.id, last, place));
-        }
-        if let Some(moved) = moved {
-            self.point(moved.serial, place);
         }
         removed
-    }
-
-    fn point(&mut self, serial: Serial, place: Place) {
-        match serial.0.checked_sub(self.ring_start.0) {
-            Some(at) => self.ring[at as usize] = place,
-            None if place == Place::VACANT => drop(self.stragglers.remove(&serial)),
-            None => drop(self.stragglers.insert(serial, place)),
-        }
     }
 
     /// Gives back the memory of a load that has ended.
     pub fn shrink(&mut self) {
         if self.decisions.len() < self.decisions.capacity() / 8 {
             let is_indexed = self.is_indexed();
-            *self = Self::holding(self.decisions.clone(), self.next_serial());
+            *self = Self::holding(self.all().cloned().collect(), self.next_serial());
             self.set_indexed(is_indexed);
         }
     }

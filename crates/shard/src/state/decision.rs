@@ -36,7 +36,7 @@ pub(super) struct Decision {
     pub deadline_ms: Millis,
 }
 
-const _: () = assert!(size_of::<Decision>() == 192);
+const _: () = assert!(size_of::<Result<Decision, usize>>() == 192, "also as a slab's entry");
 
 impl Decision {
     pub fn tally(&self) -> Tally {
@@ -206,7 +206,7 @@ impl ShardState {
 
     /// The answer to the open that was applied last.
     pub(super) fn answer_opened(&self) -> Gated {
-        let decision = self.decisions.all().last().expect("one has just opened");
+        let decision = self.decisions.newest().expect("one has just opened");
         let opened =
             Opened { epoch_hash: self.captured_by(decision).hash(), tally: decision.tally() };
         self.gated_by(Ok(Reply::Opened(opened)), decision.ledger_position)

@@ -71,7 +71,10 @@ impl EventRing {
         let kept = LEAST_KEPT.max(recent as usize);
         let old = self.records.drain(..self.records.len().saturating_sub(kept));
         self.epoch_bytes -= old.map(|record| record.epoch_bytes()).sum::<u64>();
-        self.records.shrink_to(2 * kept);
+        // A ring that shrank at every checkpoint would fault its pages in again each time.
+        if self.records.capacity() > 4 * kept {
+            self.records.shrink_to(2 * kept);
+        }
         let dropped = events - self.records.len() as u64;
         self.freed_epochs.retain(|_, (last_event, _)| *last_event > dropped);
     }

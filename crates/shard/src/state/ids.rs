@@ -79,18 +79,10 @@ impl<P: Copy + PartialEq> IdIndex<P> {
         self.len += 1;
     }
 
-    fn slot_of(&self, id: &Id, place: P) -> usize {
-        self.run(self.hash(id)).find(|(_, entry)| entry.1 == place).expect("it was inserted").0
-    }
-
-    pub fn replace(&mut self, id: &Id, old: P, new: P) {
-        let at = self.slot_of(id, old);
-        self.slots[at] = self.slots[at].map(|(hash, _)| (hash, new));
-    }
-
     /// Later entries of the run move back into the hole, unless that would put them before their home.
     pub fn remove(&mut self, id: &Id, place: P) {
-        let mut hole = self.slot_of(id, place);
+        let found = self.run(self.hash(id)).find(|(_, entry)| entry.1 == place);
+        let (mut hole, _) = found.expect("it was inserted");
         let mut next = self.wrap(hole + 1);
         while let Some((hash, _)) = self.slots[next] {
             let from_home = self.wrap(next.wrapping_sub(hash.0.get() as usize));

@@ -240,7 +240,7 @@ impl ShardState {
         let ended = ended.filter(|(number, _)| *number > self.ended.archived());
         let ended =
             ended.map(|(_, row)| row.decode().expect("it was encoded or checked here").opened_ms);
-        let decisions = self.decisions.all().iter().map(|decision| decision.opened_ms).chain(ended);
+        let decisions = self.decisions.all().map(|decision| decision.opened_ms).chain(ended);
         let proposals = self.saved.proposals.values().map(|rotation| rotation.id.submit_by_ms());
         let proposals = proposals.map(|submit_by| submit_by.saturating_sub(MAX_SUBMIT_WINDOW_MS));
         decisions.chain(proposals).min().unwrap_or(Millis::MAX)

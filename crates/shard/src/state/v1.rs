@@ -69,7 +69,7 @@ impl ShardState {
     /// Checkpoints of version 1 have no spent ids, but hold every decision that one stands for.
     pub(super) fn collect_spent(&mut self) {
         let mut spent = Spent::default();
-        for decision in self.decisions.all().iter().filter(|it| self.could_be_accepted(&it.id)) {
+        for decision in self.decisions.all().filter(|it| self.could_be_accepted(&it.id)) {
             spent.insert(&decision.id);
         }
         self.spent = spent;
