@@ -79,8 +79,7 @@ impl ShardState {
     }
 
     pub(super) fn collect_deadlines(&mut self) {
-        let decisions =
-            self.decisions.all().map(|it| (it.outcome, it.deadline_ms, it.serial));
+        let decisions = self.decisions.all().map(|it| (it.outcome, it.deadline_ms, it.serial));
         let proposals = self.saved.proposals.iter();
         let proposals = proposals.map(|(serial, it)| (it.outcome, it.deadline_ms(), *serial));
         let open = decisions.chain(proposals).filter(|(outcome, ..)| *outcome == Outcome::Open);
