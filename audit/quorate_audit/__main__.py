@@ -10,7 +10,7 @@ import tempfile
 from multiprocessing import get_context
 from pathlib import Path
 
-from . import checks, report, trial
+from . import checks, outside, report, trial
 from .checks.rules import Findings, Rule
 from .cluster import Shape
 from .faults import Fault
@@ -30,6 +30,15 @@ def main() -> int:
     parser.add_argument(
         "--only", nargs="+", choices=names, metavar="FAULT", help=f"some of: {', '.join(names)}"
     )
+    parser.add_argument(
+        "--cluster",
+        type=Path,
+        metavar="FILE",
+        help="check this new, running fleet while you upset it",
+    )
+    parser.add_argument(
+        "--outages", type=int, default=3, help="with --cluster: how many to await [3]"
+    )
     options = parser.parse_args()
 
     out = options.recheck or Path(tempfile.mkdtemp(prefix=f"quorate-audit-seed-{options.seed}-"))
@@ -40,7 +49,7 @@ def main() -> int:
         except (KeyboardInterrupt, asyncio.CancelledError):
             shutil.rmtree(out)
             return 130
-    held = _judge(out, partial=bool(options.only))
+    held = _judge(out, partial=bool(options.only or options.cluster))
     if held and not (options.keep or options.recheck):
         shutil.rmtree(out)
     return 0 if held else 1
@@ -54,7 +63,9 @@ async def _run_trials(options: argparse.Namespace, names: list[str], out: Path) 
     async def run(shape: Shape, chosen: list[Fault], seed: int) -> None:
         arguments = options.binary.resolve(), shape, chosen, seed, out / f"{shape.name}-{seed}"
         async with slots:
-            process = get_context("spawn").Process(target=trial.run_alone, args=arguments)
+            process = get_context("spawn").Process(
+                target=trial.run_alone, args=(*arguments, options.cluster)
+            )
             process.start()
             try:
                 while process.is_alive():
@@ -67,7 +78,11 @@ async def _run_trials(options: argparse.Namespace, names: list[str], out: Path) 
 
     crashed: list[str] = []
     async with asyncio.TaskGroup() as trials:
-        for seed in range(options.seed, options.seed + options.rounds):
+        if options.cluster:
+            trials.create_task(
+                run(Shape("given", 0), [outside.outage] * options.outages, options.seed)
+            )
+        for seed in [] if options.cluster else range(options.seed, options.seed + options.rounds):
             for shape, plan in PLANS.items():
                 if chosen := [fault for fault in plan if fault.__name__ in names]:
                     trials.create_task(run(shape, chosen, seed))

@@ -2,7 +2,8 @@
 
 import asyncio
 from collections.abc import Coroutine
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, replace
 from random import Random
 from typing import Any, TypeVar
 
@@ -26,6 +27,8 @@ class Request:
     """The body of a write, or the parameters of a read."""
     token: str | None = None
     """To present in place of the valid one."""
+    credential: str = ""
+    reader: str = ""
 
 
 class Client:
@@ -66,19 +69,44 @@ class Client:
         if self._crash:
             raise self._crash
 
-    async def attempt(self, request: Request, node: int, surface: str | None = None) -> Call:
+    async def attempt(
+        self,
+        request: Request,
+        node: int,
+        surface: str | None = None,
+        patience_s: float | None = None,
+    ) -> Call:
         """Sends once. Even a cancelled attempt is recorded, since it may have had an effect."""
-        call = Call(request.kind, request.committee, request.item, request.content, node, now())
-        call.surface = surface or self._rng.choice(surfaces_for(request.kind))
-        call.token = request.token
+        call = self._call(request, node, surface)
         try:
             if node in self.urls and not (node in self.read_only and request.kind in WRITES):
-                await self._surfaces.exchange(call)
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(patience_s):
+                        await self._surfaces.exchange(call)
         finally:
             call.received = now()
             self._recorder.add(call)
         if call.settled:
             self._troubled.discard(node)
+        return call
+
+    async def follow(
+        self, request: Request, node: int, seconds: float | None, surface: str | None = None
+    ) -> None:
+        """Holds an inbox stream open. Each batch is recorded as a call that was sent with it."""
+        call = self._call(request, node, surface)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                async for notices in self._surfaces.notices(call):
+                    batch = replace(call, received=now(), status=200, reply={"notices": notices})
+                    self._recorder.add(batch)
+        if call.status:
+            self._recorder.add(replace(call, received=now()))
+
+    def _call(self, request: Request, node: int, surface: str | None) -> Call:
+        call = Call(request.kind, request.committee, request.item, request.content, node, now())
+        call.surface = surface or self._rng.choice(surfaces_for(request.kind))
+        call.token, call.credential, call.reader = request.token, request.credential, request.reader
         return call
 
     async def settle(self, request: Request) -> Call:
@@ -89,7 +117,7 @@ class Client:
         if request.kind in WRITES and self._rng.random() < self.late_copy_share:
             self.spawn(self._send_late(request))
         while True:
-            node = self._pick_node()
+            node = self.pick_node()
             attempt = self.spawn(self.attempt(request, node))
             await asyncio.wait([attempt], timeout=HEDGE_AFTER_S)
             if attempt.done() and attempt.result().settled:
@@ -101,9 +129,9 @@ class Client:
 
     async def _send_late(self, request: Request) -> None:
         await asyncio.sleep(self._rng.expovariate(1 / LATE_COPY_MEAN_S))
-        await self.attempt(request, self._pick_node())
+        await self.attempt(request, self.pick_node())
 
-    def _pick_node(self) -> int:
+    def pick_node(self) -> int:
         """Mostly a node that answers, to keep up the load; sometimes any, to catch one out."""
         answering = [node for node in self.urls if node not in self._troubled]
         if answering and self._rng.random() < 0.95:

@@ -23,6 +23,10 @@ from .wire import Json
 
 Nodes = Collection[int]
 FLIPPED_BYTES = 8
+_FOR_TENANTS = [
+    'credentials_file = "../../credentials.toml"',
+    "limits = { connections = 400, in_flight = 4096, waiting = 4096, body_bytes = 16777216 }",
+]
 
 
 @dataclass(frozen=True)
@@ -34,6 +38,8 @@ class Shape:
     tls: bool = False
     clocks: bool = False
     """Whether nodes run under libfaketime, so that their clocks can be set."""
+    tenants: bool = False
+    """Whether nodes have a credentials file, and limits of the front that are quickly reached."""
 
 
 class CommandFailed(Exception):
@@ -49,6 +55,8 @@ class Cluster:
         self.killed: set[int] = set()
         """Since the fleet was last whole."""
         self.last_kill = 0.0
+        self.last_whole = 0.0
+        """If known, a time before all that is in `killed`."""
         self._shape = shape
         self.urls: dict[int, str] = {}
         """The nodes that are meant to serve, whether or not they are up just now."""
@@ -68,6 +76,9 @@ class Cluster:
         messages = Messages(self.urls[0].removeprefix("http://"))
         await self.manage("down")
         credentials = self._require_credentials() if shape.tls else []
+        if shape.tenants:
+            credentials += _FOR_TENANTS
+            self.name_credentials({"nobody": {}})
         for source, node in self._nodes().items():
             lines = ["", f'heal_after = "{shape.heal_after_s}s"', *credentials, "[dial]"]
             for target, peer in self._nodes().items():
@@ -137,6 +148,8 @@ class Cluster:
             command = (*linger, "cluster", "start", "--dir", self._directory)
             await asyncio.gather(*(self.run(*command, n, **self._faked_clock(n)) for n in nodes))
             await self.refresh()
+            if unloaded := list(filter(self._missed_its_semaphore, nodes)):
+                await self.start(unloaded)
         else:
             await self.manage("start", *nodes)
 
@@ -151,6 +164,33 @@ class Cluster:
         """Clients present the first."""
         (self._directory / "client.token").write_text("\n".join(tokens))
         self.signal(self.urls, signal.SIGHUP)
+
+    def name_credentials(self, named: Json) -> None:
+        """Writes the credentials file and has it read. A name keeps its token."""
+        lines = []
+        for name, fields in named.items():
+            token = self.access.named.setdefault(name, secrets.token_hex(16))
+            lines += [f"[{name}]", f'tokens = ["{token}"]']
+            for field, value in fields.items():
+                parts = value.items() if field == "quota" else []
+                lines += [f"quota.{part} = {size}" for part, size in parts]
+                lines += [] if parts else [f"{field} = {json.dumps(value)}"]
+        (self._directory / "credentials.toml").write_text("\n".join(lines))
+        self.signal(self.urls, signal.SIGHUP)
+
+    async def restore(self, backup: Path, given: Path, proved: Path) -> None:
+        """Stops the fleet, and starts one from the backup. Clients meet it at the next refresh."""
+        await self.kill(list(self.urls))
+        old, self._directory = self._directory, self._directory.with_name("restored")
+        self.file, place = self._directory / "cluster.toml", ("--dir", self._directory)
+        await self.quorate("cluster", "restore", "--from", backup, "--chain", given, *place)
+        old.rename(self._directory / "old")  # For its logs.
+        await self.quorate("cluster", "up", *place)
+        await self.quorate("committee", "prove", proved, "--cluster", self.file)
+
+    def beside(self, name: str) -> Path:
+        """A place for a file that goes when the cluster does."""
+        return self._directory.with_name(name)
 
     async def wipe(self, nodes: Nodes) -> None:
         for node in nodes:
@@ -190,8 +230,9 @@ class Cluster:
         if (self.file).exists():
             await self.refresh()
             await self.kill(list(self.urls))
-        for log in self._directory.glob("*/*/node.log"):
-            shutil.copy(log, keep_logs_in / f"node-{log.parent.name}.log")
+        for log in self._directory.rglob("node.log"):
+            name = "-".join(log.parent.relative_to(self._directory).parts)
+            shutil.copy(log, keep_logs_in / f"{name}.log")
 
     def _nodes(self) -> dict[int, Json]:
         return {node["id"]: node for node in self._status["nodes"] if node["id"] not in self._gone}
@@ -204,6 +245,11 @@ class Cluster:
 
     def _clock(self, node: int) -> Path:
         return self._data(node).with_name("clock")
+
+    def _missed_its_semaphore(self, node: int) -> bool:
+        """Whether libfaketime ended the process before any of the node's own code ran."""
+        last_lines = self._data(node).with_name("node.log").read_text().splitlines()[-1:]
+        return not self._nodes()[node]["up"] and "libfaketime:" in "".join(last_lines)
 
     def _faked_clock(self, node: int) -> dict[str, str]:
         return {

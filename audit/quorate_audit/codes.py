@@ -20,6 +20,7 @@ CODES = {
     "bad_signature": Code(400, "INVALID_ARGUMENT"),
     "too_far_ahead": Code(400, "INVALID_ARGUMENT", can_clear=True),
     "unauthenticated": Code(401, "UNAUTHENTICATED", can_clear=True),
+    "forbidden": Code(403, "PERMISSION_DENIED", can_clear=True),
     "not_an_opener": Code(403, "PERMISSION_DENIED", can_clear=True),
     "not_a_voter": Code(403, "PERMISSION_DENIED"),
     "not_the_author": Code(403, "PERMISSION_DENIED"),
@@ -38,4 +39,5 @@ CODES = {
     "interrupted": Code(410, "OUT_OF_RANGE"),
     "cursor_expired": Code(410, "OUT_OF_RANGE"),
     "past_retention": Code(410, "OUT_OF_RANGE", can_clear=True),
+    "limit_reached": Code(429, "RESOURCE_EXHAUSTED", can_clear=True),
 } | dict.fromkeys(_UNKNOWNS.split(), Code(503, "UNAVAILABLE"))

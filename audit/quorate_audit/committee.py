@@ -88,6 +88,25 @@ class Committee:
         signed = self._keys.open(self.live, opener, self._generation, life_ms)
         return Request("open", self.name, wire.decision_id(signed["body"]), signed)
 
+    def sign_proposal(self, parent: Json, life_ms: int = LONG_LIFE_MS) -> Request:
+        frozen = self._rng.random() < self.freeze_share
+        proposed = configs.successor(parent, self._keys, self._rng, frozen)
+        self._epochs[wire.epoch_hash(proposed)] = proposed
+        signed = self._keys.propose(
+            proposed, self._rng.choice(_voters(parent)), self._generation, life_ms
+        )
+        return Request("propose", self.name, wire.proposal_id(signed["body"]), signed)
+
+    def sign_approval(self, pending: Pending) -> Request:
+        item, voter = pending.request.item, self._rng.choice(pending.voters)
+        vote = self._keys.vote(pending.judge, pending.subject, item, voter, "approve")
+        return Request("vote", self.name, item, vote)
+
+    def some_keys(self) -> list[str]:
+        """Members of today, of the past and, if their proposals win, of the future."""
+        members = self._rng.sample(list(wire.weights(self.live)), self._rng.randint(1, 2))
+        return list({*members, *self._removed[-1:], *self._keys.next_keys(6)[1::2]})
+
     async def open_one(self, life_ms: int) -> Pending:
         """Opens a decision on which nobody votes until `end`."""
         while True:
@@ -144,13 +163,7 @@ class Committee:
             await self.end(Pending(request, parent), ending)
 
     async def _propose(self, parent: Json, life_ms: int = LONG_LIFE_MS) -> tuple[Request, Call]:
-        frozen = self._rng.random() < self.freeze_share
-        proposed = configs.successor(parent, self._keys, self._rng, frozen)
-        self._epochs[wire.epoch_hash(proposed)] = proposed
-        signed = self._keys.propose(
-            proposed, self._rng.choice(_voters(parent)), self._generation, life_ms
-        )
-        request = Request("propose", self.name, wire.proposal_id(signed["body"]), signed)
+        request = self.sign_proposal(parent, life_ms)
         self.submitted.append(request)
         return request, await self._client.settle(request)
 

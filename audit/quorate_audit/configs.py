@@ -21,19 +21,21 @@ def genesis(network: str, committee: str, keys: Keyring, rng: Random) -> Json:
     }
 
 
-def locked(network: str, committee: str, keys: Keyring, delay_ms: int) -> Json:
-    """A genesis of four equal members, with a time lock and two guardians."""
+def of_equals(network: str, committee: str, keys: Keyring) -> Json:
+    """A genesis of four members, of whom two decide and three rotate."""
     epoch = genesis(network, committee, keys, Random(committee))
     members = [member | {"weight": 1} for member in epoch["config"]["members"]]
+    epoch["config"] |= {"members": members, "threshold": 2, "rotation_threshold": 3}
+    return epoch
+
+
+def locked(network: str, committee: str, keys: Keyring, delay_ms: int) -> Json:
+    """A genesis of four equal members, with a time lock and two guardians."""
+    epoch = of_equals(network, committee, keys)
     guardians = [{"name": f"guardian{number}", "key": keys.new_key()} for number in range(2)]
     recovery = {"guardians": guardians, "threshold": 2, "delay_ms": delay_ms + 1000}
     safeguards = {"rotation_delay_ms": delay_ms, "veto_threshold": 2, "recovery": recovery}
-    epoch["config"] |= {
-        "members": members,
-        "threshold": 2,
-        "rotation_threshold": 3,
-        "safeguards": safeguards,
-    }
+    epoch["config"]["safeguards"] = safeguards
     return epoch
 
 
@@ -45,11 +47,20 @@ def successor(parent: Json, keys: Keyring, rng: Random, frozen: bool) -> Json:
     members += [_newcomer(keys, rng) for _ in range(max(1, rng.randint(3, 5) - len(members)))]
     if rng.random() < 0.3:
         members[0] |= rng.choice([{"weight": 0}, {"may_open": False}])
+    return _child(parent, _config(members, rng, frozen))
+
+
+def without(parent: Json, key: str) -> Json:
+    members = [member for member in parent["config"]["members"] if member["key"] != key]
+    return _child(parent, parent["config"] | {"members": members})
+
+
+def _child(parent: Json, config: Json) -> Json:
     return parent | {
         "genesis": wire.genesis_hash(parent),
         "number": parent["number"] + 1,
         "parent": wire.epoch_hash(parent),
-        "config": _config(members, rng, frozen),
+        "config": config,
     }
 
 

@@ -94,7 +94,7 @@ async def trick_shipped_clients(stage: Stage) -> None:
 async def _run_errand(stage: Stage, client: str, plot: str, bar: str) -> None:
     cluster, start, trap = stage.cluster, now(), _Trap(plot)
     name = f"errand-{client}-{plot}-{bar}"
-    folder = cluster.file.parent.with_name(name)
+    folder = cluster.beside(name)
     folder.mkdir()
     quorate = partial(cluster.quorate, QUORATE_HOME=str(folder))
     options = ("--cluster", cluster.file, "--yes", "--json")
@@ -141,7 +141,7 @@ async def _run_errand(stage: Stage, client: str, plot: str, bar: str) -> None:
 async def watch_through_restarts(stage: Stage) -> None:
     """Stop `quorate watch`, restart every node twice, and let it resume from its saved state."""
     cluster, committee = stage.cluster, stage.any_committee()
-    state = cluster.file.parent.with_name("watch.json")
+    state = cluster.beside("watch.json")
     events: list[Json] = []
 
     async def catch_up() -> None:

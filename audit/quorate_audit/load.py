@@ -8,6 +8,7 @@ from random import Random
 from . import wire
 from .client import Client, Request
 from .committee import Committee
+from .readers import Readers
 from .record import Call
 
 PAGE = 1000
@@ -29,6 +30,7 @@ class Load:
         self.committees = committees
         self._client = client
         self._rng = rng
+        self.readers = Readers(committees, shards, client, rng)
         self._revisited = dict.fromkeys(committees, 0)
 
     async def start(self) -> None:
@@ -40,6 +42,7 @@ class Load:
                 self._client.spawn(self._keep_watching(committee.name))
             self._client.spawn(self._keep_watching_inboxes(committee))
         self._client.spawn(self._keep_reading())
+        self.readers.start()
 
     @asynccontextmanager
     async def without_rotations(self, but: Collection[Committee] = ()) -> AsyncIterator[None]:
@@ -55,19 +58,23 @@ class Load:
         for committee, count in self._revisited.items():
             requests += map(_read_of, committee.submitted[max(0, count - IN_FLIGHT_OVERLAP) :])
             self._revisited[committee] = len(committee.submitted)
-        await self._settle_all(requests)
+        await self.settle_all(requests)
 
-    async def revisit_all(self) -> None:
-        """Sends every open and proposal again, and fetches every certificate, history and chain."""
+    def everything_again(self) -> list[Request]:
+        """Every open and proposal, and a read of every certificate."""
         requests = [request for committee in self.committees for request in committee.submitted]
         opens = [request for request in requests if request.kind == "open"]
         proofs = [Request("certificate", request.committee, request.item) for request in opens]
-        await self._settle_all(requests + proofs)
+        return requests + proofs
+
+    async def read_from_the_start(self) -> None:
+        """Fetches every history, chain and feed."""
+        await self.readers.catch_up()
         for committee in self.committees:
             await self._read_history(committee.name)
             await self._read_chain(committee.name)
 
-    async def _settle_all(self, requests: list[Request]) -> None:
+    async def settle_all(self, requests: list[Request]) -> None:
         queue = iter(requests)
 
         async def drain() -> None:

@@ -1,6 +1,6 @@
 """The faults for each shape of cluster, in order."""
 
-from . import clocks, errands, faults, locks, rollbacks
+from . import backups, clocks, errands, faults, locks, programs, rollbacks, tenants
 from .cluster import Shape
 
 PLANS: dict[Shape, list[faults.Fault]] = {
@@ -13,6 +13,7 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         faults.kill_majority,
         faults.kill_all,
         faults.kill_under_ballast,
+        programs.export_after_crashes,
         faults.spoil_minority,
         faults.forgetful_majority,
         faults.power_cut_with_lost_disks,
@@ -29,6 +30,7 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         faults.kill_all,
         faults.wipe_shard,
         faults.wipe_shard_majority,
+        programs.wipe_shard_before_the_executor,
         faults.power_cut_with_lost_shard,
         faults.destroy_shard,
     ],
@@ -54,6 +56,12 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         faults.rolling_restart,
         rollbacks.restore_stopped_fleet,
         rollbacks.restore_fleet_past_rotations,
+    ],
+    Shape("backups", nodes=5): [programs.kill_the_executor, backups.restore_a_backup],
+    Shape("tenants", nodes=5, tls=True, tenants=True): [
+        tenants.change_scopes,
+        tenants.exceed_quotas,
+        tenants.crowd_a_shard,
     ],
     Shape("wipe", nodes=5): [rollbacks.wipe_fleet],
     Shape("locks", nodes=5, clocks=True): [

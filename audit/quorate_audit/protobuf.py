@@ -19,16 +19,27 @@ Message = Any
 Field = Any
 
 _KEY_FIELDS = ("key", "voter", "opener", "proposer")
+_MESSAGES = ("Request", "RequestBatch", "Response", "ResponseBatch", "InboxQuery", "NoticeBatch")
 _ALGORITHMS = {32: "ed25519:", 33: "p256:"}
 
 
 class Messages:
-    def __init__(self, address: str) -> None:
-        with grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0)]) as channel:
+    def __init__(
+        self, address: str, authority: str | None = None, token: str | None = None
+    ) -> None:
+        options = [("grpc.enable_http_proxy", 0)]
+        if authority and token:
+            trust = grpc.ssl_channel_credentials(authority.encode())
+            bearer = grpc.access_token_call_credentials(token)
+            both = grpc.composite_channel_credentials(trust, bearer)
+            channel = grpc.secure_channel(address, both, options)
+        else:
+            channel = grpc.insecure_channel(address, options)
+        with channel:
             pool = DescriptorPool(ProtoReflectionDescriptorDatabase(channel))
             self._types = {
                 name: GetMessageClass(pool.FindMessageTypeByName(f"quorate.v1.{name}"))
-                for name in ("Request", "RequestBatch", "Response", "ResponseBatch")
+                for name in _MESSAGES
             }
 
     def request(self, call: Call) -> bytes:
@@ -44,6 +55,12 @@ class Messages:
     def responses(self, encoded: bytes) -> Iterator[Json]:
         batch: Message = self._types["ResponseBatch"].FromString(encoded)
         return map(_response, batch.responses)
+
+    def inbox_query(self, call: Call) -> bytes:
+        return self._encode("InboxQuery", call.request)
+
+    def notices(self, encoded: bytes) -> list[Json]:
+        return list(_json(self._types["NoticeBatch"].FromString(encoded))["notices"])
 
     def _encode(self, name: str, value: Json) -> bytes:
         kind = self._types[name]
@@ -68,6 +85,9 @@ def _request(call: Call) -> Json:
             return {"item": named | given | {"subject": call.kind, "id": call.item}}
         case "certificate":
             return {"certificate": named | {"id": call.item}}
+        case "outcomes":
+            chosen = {k: given.pop(k) for k in ("committee", "prefix", "proofs") if k in given}
+            return {"outcomes": given | {"selection": chosen}}
         case "pending" | "inbox":
             return {"pending": given | {"topic": topic}}
         case _:

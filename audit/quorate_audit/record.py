@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import lzma
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -9,12 +10,14 @@ from typing import Literal, get_args
 
 from .wire import Json
 
-VERSION = 2
+VERSION = 3
 WRITES = ("found", "open", "propose", "vote")
 NAME_PREFIX = "audit-"
 """Tells the recorded committees from the fleet's and the bench's, and sorts before both."""
 LOCKED_PREFIX = "locked-"
 """Of the committees with time locks, which only L judges."""
+TENANT_PREFIX = "tenant-"
+"""Of the committees that named credentials found, which only I and the rules of access judge."""
 _WALL_AT_ZERO = time.time() - time.monotonic()
 
 
@@ -45,6 +48,10 @@ class Call:
     grpc_status: str | None = None
     token: str | None = None
     """What was presented in place of the valid token, if anything was. Empty for no token."""
+    credential: str = ""
+    """The name of the credential that was presented, unless it was the load's own."""
+    reader: str = ""
+    """The same for all pages of one reader of the feed, and all batches of one inbox stream."""
 
     @property
     def done(self) -> bool:
@@ -136,7 +143,73 @@ class Watch:
     events: list[Json]
 
 
-Entry = Call | Trust | Fault | Upset | Wait | Retention | Errand | Watch
+@dataclass(slots=True)
+class Execution:
+    """One life of `quorate executor`. All lives with one `state` come in order."""
+
+    state: str
+    start: float
+    long_lived: bool
+    exit_code: int | None
+    """`None` if it was killed. Otherwise it ran with `--once`."""
+    lines: list[Json]
+    """What its program was given."""
+
+
+@dataclass(slots=True)
+class Export:
+    """What `quorate audit export` wrote, and `quorate verify` accepted."""
+
+    committee: str
+    start: float
+    lines: list[Json]
+
+
+@dataclass(slots=True)
+class Credentials:
+    """The content of the credentials file, less its tokens, from `start` on."""
+
+    start: float
+    named: Json
+
+
+@dataclass(slots=True)
+class Crowding:
+    """Under these limits, one credential took all that it could get."""
+
+    start: float
+    end: float
+    limits: dict[str, int]
+    hostile: list[str]
+    """The keys that signed its excesses."""
+
+
+@dataclass(slots=True)
+class Backup:
+    """It was made from `start` to `end`. Clients met the restored fleet from `restored` on."""
+
+    start: float
+    end: float
+    restored: float
+    proved: dict[str, int]
+    """By committee, the last epoch of the chain that the restored fleet was shown."""
+
+
+Entry = (
+    Call
+    | Trust
+    | Fault
+    | Upset
+    | Wait
+    | Retention
+    | Errand
+    | Watch
+    | Execution
+    | Export
+    | Credentials
+    | Crowding
+    | Backup
+)
 _ENTRY_TYPES = {kind.__name__: kind for kind in get_args(Entry)}
 
 
@@ -166,10 +239,15 @@ class Record:
     watches: list[Watch] = field(default_factory=list)
     errands: list[Errand] = field(default_factory=list)
     waits: list[Wait] = field(default_factory=list)
+    executions: list[Execution] = field(default_factory=list)
+    exports: list[Export] = field(default_factory=list)
+    credentials: list[Credentials] = field(default_factory=list)
+    crowdings: list[Crowding] = field(default_factory=list)
+    backups: list[Backup] = field(default_factory=list)
 
     @staticmethod
     def load(path: Path) -> "Record":
-        with gzip.open(path, "rt") as file:
+        with (lzma if path.suffix == ".xz" else gzip).open(path, "rt") as file:
             if json.loads(next(file)) != {"version": VERSION}:
                 raise ValueError(f"{path} is not a record of version {VERSION}")
             entries = [_ENTRY_TYPES[kind](**fields) for kind, fields in map(json.loads, file)]
@@ -182,4 +260,9 @@ class Record:
             watches=[entry for entry in entries if isinstance(entry, Watch)],
             errands=[entry for entry in entries if isinstance(entry, Errand)],
             waits=[entry for entry in entries if isinstance(entry, Wait)],
+            executions=[entry for entry in entries if isinstance(entry, Execution)],
+            exports=[entry for entry in entries if isinstance(entry, Export)],
+            credentials=[entry for entry in entries if isinstance(entry, Credentials)],
+            crowdings=[entry for entry in entries if isinstance(entry, Crowding)],
+            backups=[entry for entry in entries if isinstance(entry, Backup)],
         )

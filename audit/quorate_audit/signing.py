@@ -31,8 +31,17 @@ class Keyring:
     def __init__(self, rng: Random) -> None:
         self._rng = rng
         self._secrets: dict[str, Ed25519PrivateKey | ec.EllipticCurvePrivateKey] = {}
+        self._promised: list[str] = []
 
     def new_key(self) -> str:
+        return self._promised.pop(0) if self._promised else self._generate()
+
+    def next_keys(self, count: int) -> list[str]:
+        """What `new_key` will return."""
+        self._promised += [self._generate() for _ in range(count - len(self._promised))]
+        return self._promised[:count]
+
+    def _generate(self) -> str:
         if self._rng.random() < P256_SHARE:
             scalar = ec.derive_private_key(self._rng.getrandbits(255) + 1, ec.SECP256R1())
             point = scalar.public_key().public_bytes(Encoding.X962, PublicFormat.CompressedPoint)
@@ -51,19 +60,28 @@ class Keyring:
         founders = [self.endorse(key, message) for key in wire.holders(epoch)]
         return {"genesis": {"epoch": epoch, "founders": founders}}
 
-    def open(self, epoch: Json, opener: str, generation: int, life_ms: int = LONG_LIFE_MS) -> Json:
+    def open(
+        self,
+        epoch: Json,
+        opener: str,
+        generation: int,
+        life_ms: int = LONG_LIFE_MS,
+        window_ms: int = 0,
+    ) -> Json:
         body = {
             "committee": epoch["committee"],
             "genesis": wire.genesis_hash(epoch),
             "opener": opener,
-            "terms": self._terms(generation, life_ms),
+            "terms": self._terms(generation, life_ms, window_ms),
             "payload": self._rng.randbytes(16).hex(),
         }
         message = wire.message("open", wire.decision_id(body))
         return {"body": body, "signature": self._sign(opener, message)}
 
-    def propose(self, proposed: Json, proposer: str, generation: int, life_ms: int) -> Json:
-        terms = self._terms(generation, life_ms)
+    def propose(
+        self, proposed: Json, proposer: str, generation: int, life_ms: int, window_ms: int = 0
+    ) -> Json:
+        terms = self._terms(generation, life_ms, window_ms)
         body = {"next": proposed, "proposer": proposer, "terms": terms}
         message = wire.message("propose", wire.proposal_id(body))
         return {"body": body, "signature": self._sign(proposer, message)}
@@ -87,9 +105,9 @@ class Keyring:
         r, s = decode_dss_signature(secret.sign(message, _ECDSA))
         return f"{r:064x}{s:064x}"
 
-    def _terms(self, generation: int, life_ms: int) -> Json:
+    def _terms(self, generation: int, life_ms: int, window_ms: int) -> Json:
         now_ms = time.time_ns() // 1_000_000
-        window_ms = min(life_ms, self._rng.choice([SHORT_WINDOW_MS, LONG_LIFE_MS]))
+        window_ms = min(life_ms, window_ms or self._rng.choice([SHORT_WINDOW_MS, LONG_LIFE_MS]))
         nonce = self._rng.randbytes(16).hex()
         return {
             "generation": generation,

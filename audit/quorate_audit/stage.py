@@ -111,7 +111,9 @@ class Stage:
             killed, self.cluster.killed = self.cluster.killed, set()
             placed = (before or self.placement).items()
             if shards := [shard for shard, held in placed if _holds_most(killed, held)]:
-                self.recorder.add(Upset("restart", shards, start, now()))
+                self.recorder.add(
+                    Upset("restart", shards, max(start, self.cluster.last_whole), now())
+                )
 
     async def expect(self, what: str, happening: Awaitable[T]) -> T:
         start = now()

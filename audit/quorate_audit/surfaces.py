@@ -3,8 +3,9 @@
 import asyncio
 import json
 import ssl
-from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import suppress
+from dataclasses import dataclass, field
 from typing import Any
 
 import aiohttp
@@ -13,6 +14,7 @@ import grpc
 from .codes import CODES
 from .protobuf import Messages
 from .record import WRITES, Call
+from .wire import Json
 
 ANSWER_TIMEOUT_S = 15.0
 """Outlasts a pause, so that what a node says on waking is recorded."""
@@ -32,7 +34,11 @@ _READS = {
     "events": "committees/{committee}/events",
     "inbox": "inbox/{key}/{shard}",
     "inbox_events": "inbox/{key}/{shard}/events",
+    "outcomes": "outcomes/{shard}",
     "fleet": "fleet",
+    "network": "network",
+    "roster": "roster",
+    "metrics": "../metrics",
 }
 _CHANNEL_OPTIONS = [
     ("grpc.enable_http_proxy", 0),
@@ -40,6 +46,7 @@ _CHANNEL_OPTIONS = [
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 300),
     ("grpc.max_receive_message_length", -1),
+    ("grpc.use_local_subchannel_pool", 1),
 ]
 
 
@@ -50,11 +57,15 @@ class Access:
     network: str
     authority: str | None = None
     token: str | None = None
+    named: dict[str, str] = field(default_factory=dict)
+    """The tokens of other credentials."""
 
 
 def surfaces_for(kind: str) -> list[str]:
-    if kind == "fleet":
+    if kind in ("fleet", "network", "roster", "metrics"):
         return ["http"]
+    if kind == "notices":
+        return ["http", "grpc"]
     return ["http", "grpc", "stream", *(["batch"] if kind in WRITES else [])]
 
 
@@ -63,17 +74,15 @@ class Surfaces:
         self._access = access
         self._urls = urls
         self._messages = messages
-        self._channels: dict[int, grpc.aio.Channel] = {}
-        self._gathering: dict[tuple[int, str], tuple[list[Call], asyncio.Task[None]]] = {}
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(
-                limit=0, ssl=ssl.create_default_context(cadata=access.authority)
-            ),
-            timeout=aiohttp.ClientTimeout(total=ANSWER_TIMEOUT_S),
-        )
+        self._channels: dict[str, grpc.aio.Channel] = {}
+        self._gathering: dict[tuple[int, str, str], tuple[list[Call], asyncio.Task[None]]] = {}
+        self._sessions: dict[str, aiohttp.ClientSession] = {}
+        self._closed = False
 
     async def close(self) -> None:
-        await self._session.close()
+        self._closed = True
+        for session in self._sessions.values():
+            await session.close()
         for channel in self._channels.values():
             await channel.close()
 
@@ -86,13 +95,46 @@ class Surfaces:
         else:
             await _unless_cut((self._http if call.surface == "http" else self._grpc)(call))
 
+    async def notices(self, call: Call) -> AsyncIterator[list[Json]]:
+        """Yields each batch of an inbox stream. A refusal of the stream is written into `call`."""
+        with suppress(aiohttp.ClientError, TimeoutError, grpc.aio.AioRpcError):
+            async for batch in (self._events if call.surface == "http" else self._inbox)(call):
+                if batch:
+                    yield batch
+
+    async def _events(self, call: Call) -> AsyncIterator[list[Json]]:
+        url, keys = f"{self._urls[call.node]}/v1/inbox", {"keys": ",".join(call.request["keys"])}
+        async with self._session(call).get(
+            url, params=keys, headers=self._headers(call), timeout=aiohttp.ClientTimeout()
+        ) as response:
+            if response.status != 200:
+                if response.status != WRONG_NETWORK:
+                    call.status, call.reply = response.status, await response.json()
+                return
+            async for line in response.content:
+                if line.startswith(b"event: failure"):
+                    return
+                if line.startswith(b"data:") and line.endswith(b"\n"):
+                    yield [json.loads(line.removeprefix(b"data:"))]
+
+    async def _inbox(self, call: Call) -> AsyncIterator[list[Json]]:
+        method: Any = self._channel(call).unary_stream("/quorate.v1.Quorate/Inbox")
+        stream = method(
+            self._messages.inbox_query(call), metadata=tuple(self._headers(call).items())
+        )
+        try:
+            async for batch in stream:
+                yield self._messages.notices(batch)
+        finally:
+            stream.cancel()
+
     async def _with_others(self, call: Call, send: Callable[[list[Call]], Awaitable[None]]) -> None:
-        way = call.node, call.surface
+        way = call.node, call.surface, call.credential
 
         async def depart() -> None:
             await asyncio.sleep(GATHER_S)
             calls, _ = self._gathering.pop(way)
-            if call.node in self._urls and not self._session.closed:
+            if call.node in self._urls and not self._closed:
                 await _unless_cut(send(calls))
 
         if way not in self._gathering:
@@ -102,7 +144,8 @@ class Surfaces:
         await asyncio.shield(departure)
 
     def _headers(self, call: Call) -> dict[str, str]:
-        token = self._access.token if call.token is None else call.token
+        valid = self._access.named.get(call.credential, self._access.token)
+        token = valid if call.token is None else call.token
         bearer = {"authorization": f"Bearer {token}"} if token else {}
         return {"quorate-network": self._access.network} | bearer
 
@@ -110,14 +153,15 @@ class Surfaces:
         if call.kind in WRITES:
             await self._fetch(call, "POST", _WRITES[call.kind], json=call.request)
         else:
-            given = dict(call.request or {})
+            asked = (call.request or {}).items()
+            given = {name: "true" if value is True else value for name, value in asked}
             inbox = {name: given.pop(name, None) for name in ("key", "shard")}
             path = _READS[call.kind].format(committee=call.committee, item=call.item, **inbox)
             await self._fetch(call, "GET", path, params=given)
 
     async def _fetch(self, call: Call, method: str, path: str, **content: Any) -> None:  # noqa: ANN401
         url, headers = f"{self._urls[call.node]}/v1/{path}", self._headers(call)
-        async with self._session.request(method, url, headers=headers, **content) as response:
+        async with self._session(call).request(method, url, headers=headers, **content) as response:
             text = await response.text()
         if response.status == WRONG_NETWORK:
             return
@@ -128,6 +172,7 @@ class Surfaces:
 
     async def _batch(self, calls: list[Call]) -> None:
         whole = Call("batch", "", "", None, calls[0].node, 0, token=calls[0].token)
+        whole.credential = calls[0].credential
         await self._fetch(whole, "POST", "batch", json=[{c.kind: c.request} for c in calls])
         answers = whole.reply if whole.done else [whole.reply] * len(calls)
         for call, answer in zip(calls, answers, strict=True):
@@ -139,7 +184,7 @@ class Surfaces:
                 call.status, call.reply = _status_of(answer["code"]), answer
 
     async def _grpc(self, call: Call) -> None:
-        method: Any = self._channel(call.node).unary_unary("/quorate.v1.Quorate/Call")
+        method: Any = self._channel(call).unary_unary("/quorate.v1.Quorate/Call")
         try:
             response = await method(self._messages.request(call), **self._options(call))
         except grpc.aio.AioRpcError as error:
@@ -151,7 +196,7 @@ class Surfaces:
         self._note(call, self._messages.response(response))
 
     async def _stream(self, calls: list[Call]) -> None:
-        method: Any = self._channel(calls[0].node).stream_stream("/quorate.v1.Quorate/Exchange")
+        method: Any = self._channel(calls[0]).stream_stream("/quorate.v1.Quorate/Exchange")
         stream = method(iter([self._messages.batch(calls)]), **self._options(calls[0]))
         unanswered = dict(enumerate(calls))
         try:
@@ -168,15 +213,32 @@ class Surfaces:
     def _options(self, call: Call) -> dict[str, object]:
         return {"metadata": tuple(self._headers(call).items()), "timeout": ANSWER_TIMEOUT_S}
 
-    def _channel(self, node: int) -> grpc.aio.Channel:
-        if node not in self._channels:
-            address = self._urls[node].split("//")[1]
-            if authority := self._access.authority:
-                trust = grpc.ssl_channel_credentials(authority.encode())
-                self._channels[node] = grpc.aio.secure_channel(address, trust, _CHANNEL_OPTIONS)
-            else:
-                self._channels[node] = grpc.aio.insecure_channel(address, _CHANNEL_OPTIONS)
-        return self._channels[node]
+    def _session(self, call: Call) -> aiohttp.ClientSession:
+        """Each credential has connections of its own, as separate clients would."""
+        if call.credential not in self._sessions:
+            self._sessions[call.credential] = open_session(self._access)
+        return self._sessions[call.credential]
+
+    def _channel(self, call: Call) -> grpc.aio.Channel:
+        address = self._urls[call.node].split("//")[1]
+        if (way := f"{call.credential}@{address}") not in self._channels:
+            self._channels[way] = _open_channel(address, self._access)
+        return self._channels[way]
+
+
+def open_session(access: Access) -> aiohttp.ClientSession:
+    trust = ssl.create_default_context(cadata=access.authority)
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0, ssl=trust),
+        timeout=aiohttp.ClientTimeout(total=ANSWER_TIMEOUT_S),
+    )
+
+
+def _open_channel(address: str, access: Access) -> grpc.aio.Channel:
+    if access.authority:
+        trust = grpc.ssl_channel_credentials(access.authority.encode())
+        return grpc.aio.secure_channel(address, trust, _CHANNEL_OPTIONS)
+    return grpc.aio.insecure_channel(address, _CHANNEL_OPTIONS)
 
 
 async def _unless_cut(exchange: Awaitable[None]) -> None:

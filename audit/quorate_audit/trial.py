@@ -16,6 +16,7 @@ from .committee import Committee
 from .faults import Fault as Script
 from .faults import name_of
 from .load import Load
+from .outside import GivenCluster
 from .proxy import Network
 from .record import NAME_PREFIX, Fault, Recorder, now
 from .stage import Stage, Stuck
@@ -23,6 +24,8 @@ from .surfaces import Surfaces
 
 RECORD_FILE = "record.jsonl.gz"
 COMMITTEES = 6
+SENT_AGAIN = "items are sent again and read"
+SENT_AGAIN_PER_WAIT = 2000
 
 
 def cancel_on_signals() -> None:
@@ -37,12 +40,14 @@ def cancel_on_signals() -> None:
         asyncio.get_running_loop().add_signal_handler(ending, cancel_once)
 
 
-def run_alone(binary: Path, shape: Shape, plan: Sequence[Script], seed: int, out: Path) -> None:
+def run_alone(
+    binary: Path, shape: Shape, plan: Sequence[Script], seed: int, out: Path, given: Path | None
+) -> None:
     """The whole life of a trial's process."""
 
     async def main() -> None:
         cancel_on_signals()
-        await run(binary, shape, plan, seed, out)
+        await run(binary, shape, plan, seed, out, given)
 
     out.mkdir()
     with suppress(asyncio.CancelledError):
@@ -55,16 +60,21 @@ async def run(
     plan: Sequence[Script],
     seed: int,
     out: Path,
+    given: Path | None = None,
     committees: int = COMMITTEES,
 ) -> None:
-    """Writes the record and the nodes' logs to `out`. No process or node data outlives the call."""
+    """Writes the record and the nodes' logs to `out`. No process or node data outlives the call.
+
+    With `given`, a `cluster.toml`, it uses that running fleet.
+    """
     async with AsyncExitStack() as cleanup:
         scratch = Path(cleanup.enter_context(TemporaryDirectory(prefix="quorate-audit-")))
         recorder = Recorder(out / RECORD_FILE)
         cleanup.callback(recorder.close)
         network = await Network.start()
         cleanup.push_async_callback(network.stop)
-        cluster = Cluster(binary, scratch / "cluster", shape)
+        place = binary, scratch / "cluster", shape
+        cluster = GivenCluster(*place, given) if given else Cluster(*place)
         cleanup.push_async_callback(cluster.destroy, out)
         messages = await cluster.found(network)
         cleanup.callback(lambda: recorder.add(cluster.trust()))
@@ -99,7 +109,11 @@ async def _play(stage: Stage, plan: Sequence[Script]) -> None:
         finally:
             stage.recorder.add(Fault(name, start, now()))
             print(f"{len(stage.nodes):2} nodes, {now() - start:2.0f} s: {name}", file=sys.stderr)
-    await stage.expect("every item is sent again and read", stage.load.revisit_all())
+    again = stage.load.everything_again()
+    for first in range(0, len(again), SENT_AGAIN_PER_WAIT):
+        some = again[first : first + SENT_AGAIN_PER_WAIT]
+        await stage.expect(SENT_AGAIN, stage.load.settle_all(some))
+    await stage.expect("all is read from the start", stage.load.read_from_the_start())
 
 
 def _spread_names(count: int, shards: int) -> list[str]:

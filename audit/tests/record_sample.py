@@ -1,17 +1,47 @@
-"""Records `sample.jsonl.gz` anew: PYTHONPATH=. python tests/record_sample.py PATH/TO/quorate"""
+"""Records samples anew: PYTHONPATH=. python tests/record_sample.py PATH/TO/quorate [NAME...]"""
 
 import asyncio
 import gzip
+import lzma
+import re
 import sys
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from quorate_audit import faults, locks, trial
+from quorate_audit import backups, faults, locks, programs, tenants, trial
 from quorate_audit.cluster import Shape
 
-with TemporaryDirectory() as scratch:
-    binary, out = Path(sys.argv[1]).resolve(), Path(scratch)
-    plan = [faults.kill_minority, faults.kill_all, locks.kill_during_locks]
-    asyncio.run(trial.run(binary, Shape("sample", nodes=5), plan, 1, out, committees=1))
-    lines = gzip.decompress((out / trial.RECORD_FILE).read_bytes())
-    Path(__file__).with_name("sample.jsonl.gz").write_bytes(gzip.compress(lines))
+SAMPLES = [
+    (
+        Shape("crashes", nodes=5),
+        1,
+        [
+            faults.kill_minority,
+            faults.kill_all,
+            locks.kill_during_locks,
+            programs.export_after_crashes,
+        ],
+    ),
+    (Shape("backups", nodes=5), 3, [programs.kill_the_executor, backups.restore_a_backup]),
+    (
+        Shape("tenants", nodes=5, tenants=True, tls=True),
+        2,
+        [tenants.change_scopes, tenants.exceed_quotas, tenants.crowd_a_shard],
+    ),
+]
+BULKY = re.compile(
+    rb'\["Call", {"kind": "(pending|inbox|\w*events|epochs|notices)".*"credential": ""'
+)
+"""Reads of the load that only the first sample's lies need."""
+
+tenants.TIGHT_LIMITS.update(open_per_member=100, decisions_per_shard=1000)
+for shape, committees, plan in SAMPLES:
+    if shape.name in (sys.argv[2:] or [shape.name]):
+        with TemporaryDirectory() as scratch:
+            binary, out = Path(sys.argv[1]).resolve(), Path(scratch)
+            asyncio.run(trial.run(binary, shape, plan, 1, out, committees=committees))
+            lines = gzip.decompress((out / trial.RECORD_FILE).read_bytes()).splitlines(True)
+            if shape.name != "crashes":
+                lines = [line for line in lines if not BULKY.match(line)]
+            sample = Path(__file__).with_name("samples") / f"{shape.name}.jsonl.xz"
+            sample.write_bytes(lzma.compress(b"".join(lines)))

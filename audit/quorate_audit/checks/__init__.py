@@ -2,25 +2,51 @@
 
 from dataclasses import replace
 
-from ..record import LOCKED_PREFIX, Call, Record
-from . import decisions, durability, epochs, finality, inboxes, locks, refusals, replies, watches
+from ..record import LOCKED_PREFIX, NAME_PREFIX, WRITES, Call, Record
+from . import (
+    access,
+    backups,
+    crowding,
+    decisions,
+    durability,
+    epochs,
+    feed,
+    finality,
+    inboxes,
+    locks,
+    programs,
+    refusals,
+    replies,
+    streams,
+    watches,
+)
 from .history import History
 from .rules import Findings, Rule
 
 
 def check(record: Record, findings: Findings) -> None:
     locks.check(record, findings)
-    unlocked = [call for call in record.calls if not call.committee.startswith(LOCKED_PREFIX)]
-    record = replace(record, calls=unlocked)
+    access.check(record, findings)
+    crowding.check(record, findings)
+    record = replace(record, calls=list(filter(_is_of_the_load, record.calls)))
     history = History(record)
-    finality.check(history, findings)
+    for module in (finality, feed, programs, backups):
+        module.check(history, findings)
     if any(upset.forked for upset in record.upsets):
         history = History(_until_forks(record))
-    for module in (epochs, decisions, durability, refusals, watches, inboxes, replies):
+    for module in (epochs, decisions, durability, refusals, watches, inboxes, streams, replies):
         module.check(history, findings)
     for wait in record.waits:
         findings.expect(Rule.SERVICE, wait.happened, wait)
     findings.close_record(record.faults)
+
+
+def _is_of_the_load(call: Call) -> bool:
+    """A write that its credential does not allow counts as never sent, so any effect shows."""
+    if call.credential:
+        let_in = call.refusal not in ("forbidden", "limit_reached")
+        return let_in and call.kind in WRITES and call.committee.startswith(NAME_PREFIX)
+    return not call.committee.startswith(LOCKED_PREFIX)
 
 
 def _until_forks(record: Record) -> Record:

@@ -48,7 +48,7 @@ class ItemClaim:
     @property
     def current(self) -> bool:
         """Whether it describes the item as of the call. An event describes its past."""
-        return not self.call.kind.endswith("events")
+        return not self.call.kind.endswith(("events", "outcomes"))
 
     @property
     def exists(self) -> bool:
@@ -100,6 +100,12 @@ def _of_reply(call: Call, reply: Json) -> Iterator[Claim]:
         case "events" | "inbox_events":
             for event in reply["events"]:
                 yield from _of_event(call, event)
+        case "outcomes":
+            for ending in reply["endings"]:
+                yield from _of_tally(call, ending["id"], ending["tally"])
+        case "notices":
+            for notice in reply["notices"]:
+                yield from _of_notice(call, notice)
 
 
 def _of_refusal(call: Call, code: str, details: Json) -> Iterator[Claim]:
@@ -156,6 +162,17 @@ def _of_event(call: Call, event: Json) -> Iterator[Claim]:
     if event["change"] != "epoch_activated":
         item = event["change"]["item"]
         yield ItemClaim(call, item["id"], item["outcome"], number, digest)
+
+
+def _of_notice(call: Call, notice: Json) -> Iterator[Claim]:
+    match notice:
+        case {"epoch": epoch}:
+            yield _whole_epoch(call, epoch)
+        case {"decision": {"id": item, "epoch": number, "epoch_hash": digest}}:
+            yield EpochClaim(call, call.committee, number, digest)
+            yield ItemClaim(call, item, "open", number, digest)
+        case {"proposal": view}:
+            yield from _of_proposal(call, view)
 
 
 def _votes(view: Json) -> dict[str, str]:

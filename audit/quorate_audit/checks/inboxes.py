@@ -24,7 +24,7 @@ def check(history: History, findings: Findings) -> None:
             findings.expect(Rule.INBOX_EVENTS, _events_agree(history, call, stream), call)
 
 
-def _has_a_vote(history: History, item: Item, key: str) -> bool:
+def has_a_vote(history: History, item: Item, key: str) -> bool:
     if item.is_decision:
         judge = item.acknowledged and history.epoch(item.committee, item.acknowledged.judge_number)
         return bool(judge and wire.weight(judge, {key}))
@@ -40,11 +40,11 @@ def _check_list(history: History, findings: Findings, page: Call) -> None:
         item = history.items.get(view["id"])
         outcome = view.get("outcome") or view["tally"]["outcome"]
         has_voted = any(cast["key"] == key for cast in view["votes"])
-        holds = item and outcome == "open" and not has_voted and _has_a_vote(history, item, key)
+        holds = item and outcome == "open" and not has_voted and has_a_vote(history, item, key)
         findings.expect(Rule.INBOX, holds, page)
     for item in open_throughout(history, page):
         may_have_voted = key in item.voted("approve", page) | item.voted("reject", page)
-        if _has_a_vote(history, item, key) and not may_have_voted:
+        if has_a_vote(history, item, key) and not may_have_voted:
             findings.expect(Rule.INBOX, item.id in listed, page, item.claims[0].call)
 
 
@@ -63,4 +63,4 @@ def _concerns(history: History, event: Json, key: str) -> bool:
     if event is None or event["change"] == "epoch_activated":
         return False
     item = history.items.get(event["change"]["item"]["id"])
-    return item is not None and item.is_decision and _has_a_vote(history, item, key)
+    return item is not None and item.is_decision and has_a_vote(history, item, key)

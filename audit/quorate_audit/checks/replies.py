@@ -3,6 +3,7 @@
 from .. import proofs, wire
 from ..codes import CODES
 from ..record import Call
+from ..wire import Json
 from .history import History
 from .rules import Findings, Rule
 
@@ -10,11 +11,7 @@ from .rules import Findings, Rule
 def check(history: History, findings: Findings) -> None:
     trust = history.record.trust
     for call in history.record.calls:
-        if call.status:
-            findings.expect(Rule.REPLY_FORM, call.done or _is_documented_failure(call), call)
-            shut_out = call.refusal == "unauthenticated"
-            if shut_out or call.token is not None:
-                findings.expect(Rule.TOKEN, shut_out and call.token is not None, call)
+        check_form(findings, call)
         if call.settled and (call in history.forged or call.refusal == "bad_signature"):
             findings.expect(Rule.SIGNATURE, call in history.forged and not call.done, call)
         if call.done and call.kind == "chain":
@@ -31,6 +28,31 @@ def check(history: History, findings: Findings) -> None:
                 and proofs.certificate_is_valid(call.reply, captured, trust)
             )
             findings.expect(Rule.CERTIFICATE, valid, call)
+        if call.done and call.kind == "outcomes" and call.request.get("proofs"):
+            for ending in call.reply["endings"]:
+                findings.expect(Rule.FEED_PROOF, _is_proved(history, call, ending), call)
+
+
+def check_form(findings: Findings, call: Call) -> None:
+    if call.status:
+        findings.expect(Rule.REPLY_FORM, call.done or _is_documented_failure(call), call)
+        shut_out = call.refusal == "unauthenticated"
+        if shut_out or call.token is not None:
+            findings.expect(Rule.TOKEN, shut_out and call.token is not None, call)
+
+
+def _is_proved(history: History, page: Call, ending: Json) -> bool:
+    proof, tally = ending.get("proof"), ending["tally"]
+    if not proof:
+        item = history.items.get(ending["id"])
+        return item is not None and history.may_be_dropped(item, page)
+    captured = history.epoch(page.committee, tally["epoch"])
+    rest = {"epoch": captured, "outcome": tally["outcome"], "opened_ms": ending["opened_ms"]}
+    return bool(
+        captured
+        and wire.decision_id(proof["open"]["body"]) == ending["id"]
+        and proofs.certificate_is_valid(proof | rest, captured, history.record.trust)
+    )
 
 
 def _is_documented_failure(call: Call) -> bool:

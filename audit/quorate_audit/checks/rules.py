@@ -4,7 +4,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from enum import Enum
 
-from ..record import Call, Errand, Fault, Wait, Watch
+from ..record import Call, Errand, Execution, Fault, Wait, Watch
 
 
 class Rule(Enum):
@@ -43,8 +43,31 @@ class Rule(Enum):
     LOCK_DELAY = "L", "A rotation or recovery that has to wait executes only after its whole delay"
     LOCK_END = "L", "It never executes once vetoed, and is vetoed only by enough members"
     LOCK_PROOF = "L", "Its link and the receipt for its times verify"
+    NEIGHBOUR = "I", "While one tenant or member is past its limits, no other is refused for one"
+    NEIGHBOUR_SERVED = "I", "The others go on rotating and deciding, also through a failover"
+    REMOVAL = "I", "That member's removal gets through, on the same credential"
+    LIMIT = "I", "A limit holds, refuses only whoever has reached it, and is named"
+    FEED_ONCE = "O", "A reader of the feed gets each outcome once, and again only after a `loss`"
+    FEED_ORDER = "O", "All readers get one order, on every node"
+    FEED_MISSED = (
+        "O",
+        "A reader at the present has every outcome shown before, or was told of a gap",
+    )
+    FEED_GAP = "O", "A gap has a true cause, and a restart of most of the shard is told"
+    FEED_UNDONE = "O", "A reader is told of a `loss` if what it saw was rolled back"
+    EXECUTOR = "O", "The executor runs every approval and nothing else, in order, across kills"
+    EXECUTOR_GAP = "O", "It stops at lost outcomes, and only there"
+    STREAM = "Streams", "An inbox stream shows only what concerns its keys, in the log's order"
+    STREAM_MISSED = "Streams", "It misses no epoch of theirs, and nothing that they can vote on"
+    BACKUP_KEPT = "Backup", "What had ended before it began is unchanged after a restore"
+    BACKUP_INTERRUPTED = "Backup", "What was open in it or came later reads interrupted, for good"
+    BACKUP_PROVED = "Backup", "A later epoch that was given or proved is live from the first answer"
+    BACKUP_GAP = "Backup", "Histories and the feed tell of the `loss`"
     SIGNATURE = "Access", "A bad signature is refused, and a good one is not called bad"
     TOKEN = "Access", "A missing, wrong or retired token is refused, and the valid one is not"
+    SCOPE = "Access", "A request is forbidden exactly if it is outside its credential's scope"
+    SCOPED_LIST = "Access", "Lists, inboxes and the feed show only what the credential may read"
+    QUOTA = "Access", "A quota holds on each node apart, and refuses only past its size"
     REPLY_FORM = "Replies", "A reply is done, refused or unknown, with a documented code"
     EVENT_ORDER = "W", "Events come once and in order, and a cursor means the same on all nodes"
     EVENT_MISSED = "W", "A watch from a list's cursor misses no epoch, open or outcome"
@@ -53,6 +76,8 @@ class Rule(Enum):
     INBOX_EVENTS = "W", "Its events are the committee's, and miss no decision of that key"
     CHAIN_PROOF = "Proofs", "Every link and chain receipt verifies"
     CERTIFICATE = "Proofs", "Every certificate verifies"
+    FEED_PROOF = "Proofs", "So does every proof in the feed"
+    EXPORT = "Proofs", "An audit export holds every decision, with its outcome"
     SERVICE = "Service", "What should go on does, and the fleet recovers, each within 45 s"
 
     @property
@@ -64,7 +89,7 @@ class Rule(Enum):
         return self.value[1]
 
 
-Evidence = Call | Wait | Errand | Watch
+Evidence = Call | Wait | Errand | Watch | Execution
 
 
 class Findings:

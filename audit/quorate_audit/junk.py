@@ -1,0 +1,58 @@
+"""A tenant that takes all it can of each node's front. Nothing that it sends can take effect, so
+none of it is recorded."""
+
+import asyncio
+import json
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+
+import aiohttp
+
+from .client import Request
+from .cluster import Cluster
+from .surfaces import open_session
+
+BATCH = 2048
+BATCHES_PER_NODE = 2
+STALLED_BODIES_PER_NODE = 12
+STALLED_BYTES = 2 << 20
+WAITS_PER_NODE = 450
+"""More than the node has connections."""
+PAUSE_S = 0.5
+
+
+@asynccontextmanager
+async def flood(cluster: Cluster, credential: str, signed_open: Request) -> AsyncIterator[None]:
+    """Sends batches of forged opens, bodies that never end, and long waits."""
+    token = cluster.access.named[credential]
+    headers = {"authorization": f"Bearer {token}", "content-type": "application/json"}
+    forged = signed_open.content | {"body": signed_open.content["body"] | {"payload": "00"}}
+    batch = json.dumps([{"open": forged}] * BATCH).encode()
+    wait = f"outcomes/0?committee={signed_open.committee}&from_now=true&wait_ms=30000"
+
+    async def stalled() -> AsyncIterator[bytes]:
+        yield b" " * STALLED_BYTES
+        await asyncio.Event().wait()
+
+    async def repeat(node: int, path: str, body: bytes | None = None, stall: bool = False) -> None:
+        while True:
+            url, data = f"{cluster.urls[node]}/v1/{path}", stalled() if stall else body
+            method = "POST" if data else "GET"
+            with suppress(aiohttp.ClientError, TimeoutError):
+                async with session.request(method, url, headers=headers, data=data) as response:
+                    await response.read()
+            await asyncio.sleep(PAUSE_S if data else 10 * PAUSE_S)
+
+    async with open_session(cluster.access) as session:
+        tasks = []
+        for node in cluster.urls:
+            senders = [repeat(node, "batch", batch) for _ in range(BATCHES_PER_NODE)]
+            senders += [repeat(node, "batch", stall=True) for _ in range(STALLED_BODIES_PER_NODE)]
+            senders += [repeat(node, wait) for _ in range(WAITS_PER_NODE)]
+            tasks += [asyncio.create_task(sender) for sender in senders]
+        try:
+            yield
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)

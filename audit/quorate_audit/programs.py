@@ -1,0 +1,83 @@
+"""The shipped executor and audit export, run on the load's committees."""
+
+import asyncio
+import json
+from contextlib import suppress
+
+from . import faults
+from .cluster import CommandFailed
+from .record import NAME_PREFIX, Execution, Export, now
+from .stage import Stage
+
+_NOTE = 'while read -r line; do printf "%s\\n" "$line" >> "$0"; '
+_ONE_SHOT = _NOTE + "done"
+_LONG_LIVED = _NOTE + """id=${line#*'"id":"'}; echo "${id%%'"'*}"; done"""
+
+
+async def execute(stage: Stage, state: str, kill_after_s: float | None = None) -> None:
+    """One life of the executor. Unless it is to be killed, it ends when it has caught up."""
+    cluster, start, long_lived = stage.cluster, now(), stage.rng.random() < 0.5
+    (given := cluster.beside(f"given-{start}")).touch()
+    options = ["--cluster", cluster.file, "--state", cluster.beside(state), "--prefix", NAME_PREFIX]
+    options += ["--long-lived"] if long_lived else []
+    options += [] if kill_after_s else ["--once"]
+    program = ("/bin/sh", "-c", _LONG_LIVED if long_lived else _ONE_SHOT, given)
+    exit_code = None
+    with suppress(TimeoutError):
+        async with asyncio.timeout(kill_after_s):
+            try:
+                await cluster.quorate("executor", *options, "--", *program)
+                exit_code = 0
+            except CommandFailed as failure:
+                exit_code = failure.exit_code
+    await asyncio.sleep(0.2)  # The program may outlive it.
+    lines = list(map(json.loads, given.read_text().splitlines()))
+    stage.recorder.add(Execution(state, start, long_lived, exit_code, lines))
+
+
+async def kill_the_executor(stage: Stage) -> None:
+    """Kill the executor again and again, while a minority and then every node is killed."""
+    crashing = True
+
+    async def keep_executing() -> None:
+        while crashing:
+            await execute(stage, "killed.json", kill_after_s=stage.rng.uniform(0.05, 1.5))
+
+    executing = stage.client.spawn(keep_executing())
+    for fault in (faults.kill_minority, faults.shifting_cuts, faults.kill_all):
+        await fault(stage)
+        await stage.recovery()
+    crashing = False
+    await executing
+    await stage.expect("the executor catches up", execute(stage, "killed.json"))
+
+
+async def join_the_feed(stage: Stage, state: str) -> None:
+    """Leaves the state of an executor that has caught up, and that then stays off."""
+    options = ("--cluster", stage.cluster.file, "--state", stage.cluster.beside(state))
+    joining = ("executor", *options, "--prefix", NAME_PREFIX, "--from-now", "--once", "--", "true")
+    await stage.expect("the executor joins", stage.cluster.quorate(*joining))
+
+
+async def wipe_shard_before_the_executor(stage: Stage) -> None:
+    """Wipe a shard that has approvals which the executor has not reached."""
+    await join_the_feed(stage, "behind.json")
+    await stage.progress()
+    await stage.hold()
+    await faults.wipe_shard(stage)
+    for _ in range(2):
+        await stage.expect("the executor ends", execute(stage, "behind.json"))
+
+
+async def export_after_crashes(stage: Stage) -> None:
+    """Export and verify each committee's history, with a node down."""
+    cluster, victims = stage.cluster, await stage.leader_and(0)
+    await cluster.kill(victims)
+    for committee in stage.load.committees:
+        start, file = now(), cluster.beside(f"{committee.name}.jsonl")
+        export = ("audit", "export", committee.name, "--out", file)
+        for command in (export, ("verify", file)):
+            await stage.expect("an export verifies", cluster.quorate(*command, "-c", cluster.file))
+        lines = list(map(json.loads, file.read_text().splitlines()))
+        stage.recorder.add(Export(committee.name, start, lines))
+    await cluster.start(victims)

@@ -1,0 +1,103 @@
+"""Those who follow docs/streams.md: readers of the feed, and holders of inbox streams."""
+
+import asyncio
+from itertools import count
+from random import Random
+
+from . import wire
+from .client import Client, Request
+from .committee import Committee
+from .record import NAME_PREFIX
+from .wire import Json
+
+WAIT_MS = 400
+PATIENCE_S = 3.0
+AWAY_MEAN_S = 8.0
+"""Often spans a whole fault, and sometimes outlasts the retention."""
+STREAM_MEAN_S = 6.0
+
+
+def is_at_present(page: Json) -> bool:
+    return bool(place_of(page["bookmark"]) == page["newest"])
+
+
+def place_of(bookmark: str) -> int:
+    return int(bookmark.split(".")[0])
+
+
+class _FeedReader:
+    """It never has two pages under way, so the record holds exactly what it was given."""
+
+    def __init__(self, client: Client, name: str, committee: str, query: Json) -> None:
+        self._client = client
+        self._name = name
+        self._committee = committee
+        self._query = query
+        self._turn = asyncio.Lock()
+
+    async def catch_up(self) -> None:
+        async with self._turn:
+            while True:
+                request = Request("outcomes", self._committee, "", self._query, reader=self._name)
+                node = self._client.pick_node()
+                call = await self._client.attempt(request, node, patience_s=PATIENCE_S)
+                if not call.done:
+                    await asyncio.sleep(0.2)
+                    continue
+                kept = {name: value for name, value in self._query.items() if name != "from_now"}
+                self._query = kept | {"after": call.reply["bookmark"]}
+                if is_at_present(call.reply):
+                    return
+
+
+class Readers:
+    def __init__(
+        self, committees: list[Committee], shards: int, client: Client, rng: Random
+    ) -> None:
+        self._committees = committees
+        self._shards = shards
+        self._client = client
+        self._rng = rng
+        self._names = map(str, count())
+        self._lasting: list[_FeedReader] = []
+
+    def start(self) -> None:
+        for committee in self._committees:
+            name = committee.name
+            keen = self._reader(name, {"committee": name, "proofs": True, "wait_ms": WAIT_MS})
+            idle = self._reader(name, {"prefix": NAME_PREFIX})
+            self._lasting += [keen, idle]
+            self._client.spawn(self._keep_reading(keen, 0.2))
+            self._client.spawn(self._keep_reading(idle, AWAY_MEAN_S))
+            self._client.spawn(self._keep_joining(name))
+            self._client.spawn(self._keep_streaming(committee))
+
+    async def catch_up(self) -> None:
+        """Brings every reader to the present, and one more for each committee from the start."""
+        names = [committee.name for committee in self._committees]
+        new = [self._reader(name, {"committee": name, "proofs": True}) for name in names]
+        await asyncio.gather(*(reader.catch_up() for reader in self._lasting + new))
+
+    def _reader(self, committee: str, query: Json) -> _FeedReader:
+        shard = {"shard": wire.shard_of(committee, self._shards)}
+        return _FeedReader(self._client, next(self._names), committee, query | shard)
+
+    async def _keep_reading(self, reader: _FeedReader, away_s: float) -> None:
+        while True:
+            await reader.catch_up()
+            await asyncio.sleep(self._rng.expovariate(1 / away_s))
+
+    async def _keep_joining(self, committee: str) -> None:
+        while True:
+            reader = self._reader(committee, {"committee": committee, "from_now": True})
+            for _ in range(3):
+                await reader.catch_up()
+                await asyncio.sleep(self._rng.uniform(0, 3))
+
+    async def _keep_streaming(self, committee: Committee) -> None:
+        while True:
+            keys = {"keys": committee.some_keys()}
+            request = Request("notices", committee.name, "", keys, reader=next(self._names))
+            seconds = self._rng.uniform(0, 2 * STREAM_MEAN_S)
+            await self._client.follow(request, self._client.pick_node(), seconds)
+            await asyncio.sleep(0.1)
