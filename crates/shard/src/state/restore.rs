@@ -15,6 +15,7 @@ impl ShardState {
     /// Unlike after a power cut, no open item may go on: the lost history may have withdrawn it.
     pub(super) fn apply_restored(&mut self, until_ms: Millis) {
         self.saved.recovery.add_gap(self.saved.time_ms, until_ms, GapCause::Loss);
+        self.note_restore();
         self.interrupt(|_| true);
     }
 

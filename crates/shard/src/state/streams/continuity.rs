@@ -38,6 +38,8 @@ struct Extent {
     archived: OutcomeNumber,
     /// When the next generation began.
     until_ms: Millis,
+    /// It is that of a backup, so the log is known to have gone further.
+    is_restored: bool,
 }
 
 impl Continuity {
@@ -57,10 +59,15 @@ impl Continuity {
     }
 }
 
+/// What a reader is told who comes across the ends of these generations.
+fn notice_of<'a>(mut ended: impl Iterator<Item = &'a (Generation, Extent)>) -> GapCause {
+    if ended.any(|(_, extent)| extent.is_restored) { GapCause::Loss } else { GapCause::Restart }
+}
+
 impl ShardState {
     fn extent(&self) -> Extent {
         let term = self.saved.recovery.continuity.term;
-        Extent { term, outcomes: self.ended.last(), archived: self.ended.archived(), until_ms: 0 }
+        Extent { term, outcomes: self.ended.last(), archived: self.ended.archived(), until_ms: 0, is_restored: false }
     }
 
     pub(in crate::state) fn note_election(&mut self, term: u64, unanimous: bool) {
@@ -70,6 +77,18 @@ impl ShardState {
             continuity.found = continuity.found.or(unanimous.then_some(extent));
             continuity.term = term;
         }
+    }
+
+    /// Call this before the restore ends anything, since those endings take numbers that were given out.
+    pub(in crate::state) fn note_restore(&mut self) {
+        let extent = self.extent();
+        self.saved.recovery.continuity.found.get_or_insert(extent).is_restored = true;
+    }
+
+    /// What a reader must be told who starts from the oldest outcome.
+    pub(super) fn first_notice(&self) -> Option<GapCause> {
+        let past = &self.saved.recovery.continuity.past;
+        (self.saved.generation != 0).then(|| notice_of(past.iter()))
     }
 
     /// The present generation is about to end.
@@ -101,10 +120,10 @@ impl ShardState {
     /// The number after which the holder of `bookmark` goes on, and what it must be told.
     pub(super) fn resume(&self, bookmark: Bookmark) -> (OutcomeNumber, Option<GapCause>) {
         let past = &self.saved.recovery.continuity.past;
-        let known = past.iter().rfind(|(generation, _)| *generation == bookmark.generation);
+        let known = past.iter().rposition(|(generation, _)| *generation == bookmark.generation);
         let (extent, notice) = match known {
             _ if bookmark.generation == self.saved.generation => (self.extent(), None),
-            Some((_, extent)) => (*extent, Some(GapCause::Restart)),
+            Some(at) => (past[at].1, Some(notice_of(past.range(at..)))),
             // Its whole generation was lost. The first recovery since then is where the two parted.
             None => {
                 let since = past.iter().find(|(_, extent)| extent.until_ms >= bookmark.time_ms);

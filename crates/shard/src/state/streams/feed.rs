@@ -72,7 +72,7 @@ impl ShardState {
         let (mut number, mut gap) = match query.after {
             Some(bookmark) => self.resume(bookmark),
             None if query.from_now => (head.number, None),
-            None => (0, (head.generation != 0).then_some(GapCause::Restart)),
+            None => (0, self.first_notice()),
         };
         while let Some(last) = self.saved.recovery.continuity.hole_after(number) {
             (number, gap) = (last, Some(GapCause::Loss));
