@@ -100,6 +100,33 @@ fn approve(desk: &Desk, options: &str) -> String {
 }
 
 #[test]
+fn a_restore_is_a_loss_to_an_executor_whether_it_was_behind_the_backup_or_ahead() {
+    let desk = treasury(ONE_NODE);
+    let _stopper = Stopper(&desk, "restored");
+    let executor = |state: &str, options: &str| {
+        format!("quorate executor --state {state} --once {options} -- sh -c 'cat >> {state}.given'")
+    };
+    desk.ok(&executor("behind", ""));
+    // The restore interrupts these, under numbers that one executor has passed.
+    let open = ["a", "b"].map(|it| desk.id(&format!("quorate decision open treasury {it}")));
+    desk.json("quorate fleet backup --out backup");
+    desk.json(&format!("quorate decision approve treasury {} -k alice.key -k bob.key", open[0]));
+    desk.ok(&executor("ahead", ""));
+    desk.ok(
+        "quorate cluster down --dir net && quorate cluster restore --from backup --dir restored",
+    );
+    desk.ok("quorate cluster up --dir restored");
+
+    let paid = approve(&desk, RESTORED);
+    for state in ["behind", "ahead", "new"] {
+        desk.exits(6, &executor(state, RESTORED), "has lost outcomes");
+        desk.ok(&executor(state, &format!("{RESTORED} --allow-gaps")));
+        assert_eq!(desk.read(&format!("{state}.given")).matches(&paid).count(), 1);
+        desk.ok(&executor(state, RESTORED));
+    }
+}
+
+#[test]
 fn a_backup_under_load_outlives_every_node() {
     let desk = treasury("--nodes 6 --replicas 3 --shards 4 --threads 1");
     let _stopper = Stopper(&desk, "restored");

@@ -1,6 +1,7 @@
 //! Schedules that random search seldom finds, run on the shipped replica.
 
 mod clocks;
+mod feed;
 mod fleet;
 mod floods;
 mod items;

@@ -67,7 +67,13 @@ fn notice_of<'a>(mut ended: impl Iterator<Item = &'a (Generation, Extent)>) -> G
 impl ShardState {
     fn extent(&self) -> Extent {
         let term = self.saved.recovery.continuity.term;
-        Extent { term, outcomes: self.ended.last(), archived: self.ended.archived(), until_ms: 0, is_restored: false }
+        Extent {
+            term,
+            outcomes: self.ended.last(),
+            archived: self.ended.archived(),
+            until_ms: 0,
+            is_restored: false,
+        }
     }
 
     pub(in crate::state) fn note_election(&mut self, term: u64, unanimous: bool) {
