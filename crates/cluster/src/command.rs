@@ -129,7 +129,7 @@ struct Up {
     /// How long a new cluster keeps finished decisions, such as 30days [default: for ever]
     #[arg(long)]
     retention: Option<Retention>,
-    /// The most threads of each node of a new cluster [default: the cores, at most 16]
+    /// The most threads of each node of a new cluster [default: its share of the cores]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
     /// Keep each node's state in DIR/ID from now on

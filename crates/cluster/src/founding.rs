@@ -116,7 +116,7 @@ impl Founding {
                 (quorate_protocol::Config::new(members, 1), Some(key))
             }
         };
-        let shards = shards.unwrap_or(Charter::default_shards(nodes.len() as u32, replicas));
+        let shards = shards.unwrap_or(Charter::default_shards(&nodes, replicas));
         let retention_ms = retention.map(|it| it.as_millis().try_into()).transpose()?;
         let nonce = Nonce(rand::random());
         let charter = Charter { nonce, shards, replicas, limits, fleet, nodes, retention_ms };

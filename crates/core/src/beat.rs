@@ -9,7 +9,7 @@
 //! any peer's that is ahead. Nodes therefore agree to within a frame's journey, however wrong their
 //! clocks are. Only waits and costs depend on that, never an answer. All times are in microseconds.
 
-use crate::{Now, Tuning};
+use crate::{Load, Now, Tuning};
 use quorate_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -23,6 +23,11 @@ const LONGEST_PERIOD: u64 = 8_000;
 const FAR: u64 = 300;
 /// How often the period is chosen.
 const REVIEW_EVERY: u64 = 500_000;
+
+/// The share of its time that the loop waits for a core, in percent, at which the machine counts as
+/// crowded, and below which it no longer does. The longer period itself about halves that share.
+const CROWDED: u8 = 16;
+const UNCROWDED: u8 = 6;
 
 /// What every frame tells of its sender's beat.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -57,6 +62,7 @@ pub(crate) struct Beat {
     sees_far: bool,
     /// Since the last review.
     was_told_far: bool,
+    machine_is_crowded: bool,
     review_at: u64,
 }
 
@@ -78,6 +84,7 @@ impl Beat {
             journeys: BTreeMap::new(),
             sees_far: false,
             was_told_far: false,
+            machine_is_crowded: false,
             review_at: 0,
         }
     }
@@ -122,6 +129,14 @@ impl Beat {
                 Some(at) => self.leaders.insert(from, at),
                 None => self.leaders.remove(&from),
             };
+        }
+    }
+
+    pub fn note_load(&mut self, load: Load) {
+        let was_crowded = self.machine_is_crowded;
+        self.machine_is_crowded = load.waiting >= if was_crowded { UNCROWDED } else { CROWDED } && std::env::var_os("QX_NOBEAT").is_none();
+        if self.machine_is_crowded && !was_crowded {
+            self.review_at = 0;
         }
     }
 
@@ -196,6 +211,9 @@ impl Beat {
         self.sees_far = far > 0 && 2 * far >= journeys.len();
         let is_far = std::mem::take(&mut self.was_told_far) || self.sees_far;
         self.period = if is_far { self.far_period } else { self.near_period };
+        if self.machine_is_crowded && self.period <= LONGEST_PERIOD / 2 {
+            self.period *= 2;
+        }
         while 2 * self.period < self.sync_time && (1..=LONGEST_PERIOD / 2).contains(&self.period) {
             self.period *= 2;
         }

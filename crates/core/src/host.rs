@@ -9,7 +9,7 @@ use quorate_crypto::Hash;
 use quorate_protocol::proof::Receipt;
 use quorate_protocol::{Answer, NodeId, Response, ShardId};
 pub(crate) use quorate_shard::{Caller, Origin, Pending, Spare};
-use quorate_shard::{Context, Peers};
+use quorate_shard::{Context, Load, Peers};
 use quorate_store::Health;
 use quorate_witness::Witness;
 use rand::rngs::SmallRng;
@@ -30,6 +30,9 @@ pub(crate) struct Host {
     pub witness: Witness,
     pub peers: Peers,
     pub fitness: Fitness,
+    pub load: Load,
+    /// The requests a second of the shards that it leads.
+    pub led_rate: u32,
     pub outbox: Outbox,
     /// Requests that a shard gave back because it stopped leading. The router finds them a new way.
     pub returned: Vec<Pending>,
@@ -68,6 +71,8 @@ impl Host {
             disk_is_low: self.disk.is_low,
             spare: self.spare(),
             is_handing_over: self.handing_over,
+            load: self.load,
+            led_rate: self.led_rate,
             is_slow: self.fitness.is_slow(self.clock()),
             has_lost_data: self.has_lost_data,
             spare_log_bytes: self.disk.spare_bytes_per_leader,
@@ -133,6 +138,7 @@ impl Host {
             has_lost_data: self.has_lost_data,
             catching_up: self.is_catching_up,
             stopping: self.handing_over,
+            load: self.load,
             delay_ms: self.fitness.delay_ms,
             slow: self.fitness.is_slow(self.clock()),
         }

@@ -17,6 +17,7 @@
 //! its answer back. `fleet` answers what concerns no single shard, and reads epochs from the
 //! witnesses when a shard cannot. `repair` fetches damaged records from other nodes.
 
+mod balance;
 mod beat;
 mod disk;
 mod fitness;
@@ -44,7 +45,7 @@ pub use frame::{Frame, FrameError, MAX_FRAME_BYTES};
 pub use metrics::Metrics;
 pub use node_core::Core;
 pub use outbox::Output;
-pub use quorate_shard::{Now, Ticket};
+pub use quorate_shard::{Load, Now, Ticket};
 pub use settings::{Settings, Tuning};
 pub use shard::backup::{BackedUp, Cut, Pinned};
 pub use stand_ins::{StandIn, StandIns};

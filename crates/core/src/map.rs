@@ -15,7 +15,7 @@ pub(crate) fn network(host: &Host, shards: &Shards, losses: &Losses) -> NetworkV
         let known_leader = shards.get(&shard).and_then(|local| local.raft().leader());
         let mut replicas: Vec<_> = placement.nodes().collect::<BTreeSet<_>>().into_iter().collect();
         replicas.sort_by_key(|node| {
-            (Some(*node) != known_leader, Some(node) != roster.planned(shard).first())
+            (Some(*node) != known_leader, *node != roster.preferred_leader(shard))
         });
         let lost = losses.includes(host, shard, &placement);
         ShardView { lineage: placement.lineage, lost, replicas }

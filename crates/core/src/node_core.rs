@@ -1,5 +1,6 @@
 //! The loop of a node: inputs in, one step, outputs out.
 
+use crate::balance::Balance;
 use crate::beat::Beat;
 use crate::disk::{LOG_DIR, LogDisk, Outcome};
 use crate::fleet::{self, Fleet};
@@ -16,7 +17,7 @@ use crate::{Done, Frame, Job, Lane, Metrics, Now, Output, Settings, Stop, Ticket
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::ledger::Placement;
 use quorate_protocol::{Name, NodeId, Refusal, Route, ShardId, Verified};
-use quorate_shard::Alarm;
+use quorate_shard::{Alarm, Load};
 use quorate_store::{Disk, Options, Store, quarantine};
 use quorate_witness::{Effect, Event, Setup, Witness};
 use rand::rngs::SmallRng;
@@ -39,6 +40,7 @@ pub struct Core {
     allowed_peers: AllowedPeers,
     repairs: Repairs,
     beat: Beat,
+    balance: Balance,
     relay_pace: RelayPace,
     has_input: bool,
     map_changed: bool,
@@ -120,6 +122,8 @@ impl Core {
                 disk: LogDisk::new(store),
                 peers: Default::default(),
                 fitness: Default::default(),
+                load: Load::default(),
+                led_rate: 0,
                 outbox: Default::default(),
                 returned: Vec::new(),
                 may_seal: true,
@@ -134,6 +138,7 @@ impl Core {
             fleet: Fleet::default(),
             allowed_peers: AllowedPeers::default(),
             repairs: Repairs::default(),
+            balance: Balance::default(),
             has_input: true,
             map_changed: true,
             housekeeping_at: 0,
@@ -239,6 +244,12 @@ impl Core {
     /// Reports that this node has once lost a data directory. Call it before the first step.
     pub fn admit_loss_of_data(&mut self) {
         self.host.has_lost_data = true;
+    }
+
+    /// Reports how the thread that runs this core has lately spent its time.
+    pub fn handle_load(&mut self, load: Load) {
+        self.host.load = load;
+        self.beat.note_load(load);
     }
 
     /// Starts to give up every leadership, before a planned stop. [`Metrics::leading`] tells when it has.
@@ -513,6 +524,7 @@ impl Core {
         };
         let mut moves = shards.values().filter(is_copying).count();
         shards.values_mut().try_for_each(|shard| shard.tick(host, &mut moves))?;
+        self.balance.tick(host, shards);
         for shard in Vec::from_iter(shards.keys().copied()) {
             let local = &shards[&shard];
             if !local.is_retired(host) {

@@ -41,6 +41,7 @@ pub struct Report {
     pub peers_away: bool,
     /// Zero unless it beats.
     pub period: Duration,
+    pub load: quorate_core::Load,
     pub steps: u64,
     pub busy_seconds: f64,
 }

@@ -15,6 +15,7 @@ use anyhow::{Context, Result, ensure};
 use quorate_core::{Settings, Tuning};
 use quorate_crypto::{BulkVerifier, PublicKey};
 use quorate_keys::{no_passphrase, read_secret_key};
+use quorate_protocol::NodeId;
 use quorate_protocol::fleet::{self, Charter};
 use quorate_server::{Crew, Server};
 use rustix::fs::Mode;
@@ -30,6 +31,8 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 use tracing::{Level, error, info, warn};
 
+/// Over all the nodes of a machine, of which few are busy at once.
+const MOST_THREADS_PER_CORE: usize = 4;
 /// One loop cannot keep more threads than this busy.
 const MAX_DEFAULT_THREADS: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 /// A smaller machine cannot afford a short beat, however far its peers are.
@@ -122,6 +125,7 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
     let contacts: Vec<_> = config.contacts.as_deref().map_or(Ok(Vec::new()), read_json)?;
     let [peer_address, client_address] = addresses(config, key.public_key(), &charter, &contacts)?;
     let network = charter.network();
+    let nodes_here = nodes_on_machine(id, &charter, &contacts);
     let is_empty = data_dir::is_unclaimed(&config.data_dir);
     let disk = Arc::new(data_dir::open(&config.data_dir, network, id)?);
 
@@ -150,7 +154,7 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
     let server = Server::new(listen(&client_address).await?, options, node.clone())?;
     let (crew, cores) = (server.crew(), std::thread::available_parallelism()?);
     let peer_crew = Crew::on_this_runtime();
-    let threads = config.threads.unwrap_or(cores.min(MAX_DEFAULT_THREADS));
+    let threads = config.threads.unwrap_or(default_threads(cores, nodes_here));
     [&crew, &peer_crew].into_iter().for_each(|crew| crew.set_threads(threads));
     let mut others: BTreeSet<_> = known.borrow().admitted.peers.ids().collect();
     others.extend(contacts.iter().map(|contact| contact.id));
@@ -191,7 +195,9 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
         peer_crew,
         alarm: Alarm::new()?,
         clock: Clock::start(),
+        meter: crate::load::LoadMeter::of_this_thread(),
         read_for_us: 0,
+        threads,
     })
 }
 
@@ -219,6 +225,19 @@ fn addresses(
         config.peer_listen.as_ref().unwrap_or(&listed.peer_address).clone(),
         config.client_listen.as_ref().unwrap_or(&listed.client_address).clone(),
     ])
+}
+
+/// As far as its files tell.
+fn nodes_on_machine(id: NodeId, charter: &Charter, contacts: &[fleet::Node]) -> usize {
+    let listed = || contacts.iter().chain(&charter.nodes);
+    let machine = listed().find(|node| node.id == id).map(fleet::Node::machine);
+    let here = listed().filter(|node| Some(node.machine()) == machine);
+    BTreeSet::from_iter(here.map(|node| node.id)).len()
+}
+
+fn default_threads(cores: NonZeroUsize, nodes_here: usize) -> NonZeroUsize {
+    let share = NonZeroUsize::new(MOST_THREADS_PER_CORE * cores.get() / nodes_here.max(1));
+    share.unwrap_or(NonZeroUsize::MIN).min(cores).min(MAX_DEFAULT_THREADS)
 }
 
 fn tuning(config: &Config, args: &Args, threads: NonZeroUsize) -> Result<Tuning> {

@@ -5,6 +5,7 @@ use crate::backend::Node;
 use crate::inbox::Input;
 use crate::known_peers::{Admitted, PeerList};
 use crate::lanes::Lanes;
+use crate::load::LoadMeter;
 use crate::readiness::{Moment, Sample};
 use crate::transport::Transport;
 use anyhow::Result;
@@ -13,6 +14,7 @@ use quorate_server::Crew;
 use quorate_store::Disk;
 use rand::{RngCore, TryRngCore, rngs::OsRng};
 use std::future::poll_fn;
+use std::num::NonZeroUsize;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -34,6 +36,8 @@ pub struct EventLoop {
     pub peer_crew: Crew,
     pub alarm: Alarm,
     pub clock: Clock,
+    pub meter: LoadMeter,
+    pub threads: NonZeroUsize,
     /// The last seal for which clients have had a turn.
     pub read_for_us: u64,
 }
@@ -69,7 +73,7 @@ impl EventLoop {
     /// Returns after [`Input::Exit`], or with the reason why the node cannot go on.
     pub async fn run(mut self) -> Result<()> {
         loop {
-            let lanes = Lanes::start(&self.node.inbox, self.crew.waits())?;
+            let lanes = Lanes::start(&self.node.inbox, self.crew.waits(), self.threads)?;
             let ended = self.serve(&lanes).await;
             self.crew.hold(false);
             self.node.report().replica = None;
@@ -122,7 +126,7 @@ impl EventLoop {
             let (has_frames, has_answers) =
                 (!output.frames.is_empty(), !output.responses.is_empty());
             self.hand_out(output, &core, lanes);
-            self.report(&core, now, woke.elapsed(), &mut next_report_ms);
+            self.report(&mut core, now, woke.elapsed(), &mut next_report_ms);
             self.crew.hold(core.next_seal_us().is_some());
             if has_answers {
                 // Peers wait for these frames, and a turn may be long.
@@ -157,13 +161,16 @@ impl EventLoop {
         }
     }
 
-    fn report(&self, core: &Core, now: Now, took: Duration, next_report_ms: &mut u64) {
+    fn report(&mut self, core: &mut Core, now: Now, took: Duration, next_report_ms: &mut u64) {
         self.crew.waits().record("step", took);
         let mut report = self.node.report();
         report.steps += 1;
         report.busy_seconds += took.as_secs_f64();
         report.period = Duration::from_micros(core.period_us().unwrap_or(0));
         if now.monotonic_ms >= *next_report_ms || report.stopping {
+            report.load = self.meter.measure();
+            core.handle_load(report.load);
+            self.crew.set_crowding(report.load.waiting);
             let (metrics, last) = (core.metrics(), report.replica.as_ref());
             if last.is_none_or(|last| last.metrics.ready != metrics.ready) {
                 self.transport.use_contacts(!metrics.ready);

@@ -21,6 +21,7 @@ mod inbox;
 mod known_peers;
 mod lanes;
 mod listen;
+mod load;
 mod memory;
 mod metrics;
 pub mod private;

@@ -67,6 +67,7 @@ struct State {
     /// When that was, and the CPU time of the home thread then.
     reviewed: Option<(Instant, Duration)>,
     load: f32,
+    crowding: u8,
 }
 
 impl Crew {
@@ -157,6 +158,15 @@ impl Crew {
         }
         state.is_away = state.load > BUSY && state.most_helpers > 0;
         self.call(state);
+    }
+
+    /// Notes the percentage of its time that the home thread waits for a core. Clients are told of it.
+    pub fn set_crowding(&self, percent: u8) {
+        self.lock().crowding = percent;
+    }
+
+    pub(crate) fn crowding(&self) -> u8 {
+        self.lock().crowding
     }
 
     /// Whether the connections have left the home thread.

@@ -197,7 +197,7 @@ impl Exchange {
             responses.push(wire);
         }
         self.unanswered -= responses.len();
-        pb::ResponseBatch { responses }
+        pb::ResponseBatch { responses, crowding_percent: self.intake.crew.crowding().into() }
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a replica is told of its node: settings that never change, and how things stand right now.
 
 use crate::state::{Room, ShardState};
-use crate::{Peers, Spare};
+use crate::{Load, Peers, Spare};
 use quorate_crypto::{BulkVerifier, SecretKey};
 use quorate_protocol::fleet::{Charter, Roster};
 use quorate_protocol::{Millis, NodeId, ShardId};
@@ -79,6 +79,10 @@ pub struct Context<'a> {
     pub is_handing_over: bool,
     /// See [`Vitals::slow`](crate::Vitals::slow).
     pub is_slow: bool,
+    /// See [`Load`].
+    pub load: Load,
+    /// The sum of [`Replica::led_rate`](crate::Replica::led_rate) over its shards.
+    pub led_rate: u32,
     /// It has once lost its whole disk, and knows it.
     pub has_lost_data: bool,
     /// What each leader may keep of its log in memory, for a follower that is missing.

@@ -1,6 +1,6 @@
 //! What this node has lately heard of others: that they live, their clocks and their disks.
 
-use crate::Now;
+use crate::{Load, Now};
 use crate::liveness::{Alarm, Liveness, Postmark, Stall};
 use quorate_protocol::{Millis, NodeId};
 use serde::{Deserialize, Serialize};
@@ -34,6 +34,8 @@ pub struct Vitals {
     pub delay_ms: Option<u32>,
     /// It has lately taken far longer than its peers.
     pub slow: bool,
+    /// See [`Load`].
+    pub load: Load,
 }
 
 /// What a node has left for its shards.
@@ -183,6 +185,10 @@ impl Peers {
     /// Whether it has been heard, and would take a shard.
     pub fn would_lead(&self, node: NodeId) -> bool {
         self.heard.get(&node).is_some_and(|heard| !heard.vitals.disk_low && !heard.vitals.stopping)
+    }
+
+    pub(crate) fn load(&self, node: NodeId) -> Load {
+        self.heard.get(&node).map(|heard| heard.vitals.load).unwrap_or_default()
     }
 
     pub(crate) fn is_catching_up(&self, node: NodeId) -> bool {

@@ -4,7 +4,7 @@ use crate::agreement::{Agreement, StateHash, Verdict};
 use crate::backlog::Backlog;
 use crate::checkpoint::{self, Checkpointed, Checkpoints};
 use crate::clocks::Lifetime;
-use crate::leader::{Leader, ReadDone, Witnessing, is_away};
+use crate::leader::{Leader, ReadDone, Relief, Witnessing, is_away};
 use crate::replicated::Replicated;
 use crate::state::{Answers, ShardState};
 use crate::{Context, Effect, Fault, Group, Output, Pending};
@@ -391,6 +391,23 @@ impl Replica {
             _ if self.leads() => Unknown::WaitingForWitnesses { shard },
             nodes if nodes.is_empty() => Unknown::NoLeader { shard },
             nodes => Unknown::WaitingForReplicas { shard, nodes },
+        }
+    }
+
+    /// The requests that it has lately been taking each second, as leader.
+    pub fn led_rate(&self) -> u32 {
+        self.leader.as_ref().map_or(0, |leader| leader.rebalancer.rate())
+    }
+
+    /// The handover that would best ease its node, as of the last tick.
+    pub fn relief(&self) -> Option<Relief> {
+        self.leader.as_ref()?.rebalancer.relief
+    }
+
+    /// Begins that handover.
+    pub fn take_relief(&mut self, now: u64) {
+        if let Some(leader) = &mut self.leader {
+            leader.rebalancer.take_relief(now, &mut self.replicated);
         }
     }
 

@@ -5,7 +5,7 @@
 
 use crate::keys::VERIFIER;
 use bytes::Bytes;
-use quorate_core::{Core, Frame, Job, Now, Output, Settings, Stop, Ticket};
+use quorate_core::{Core, Frame, Job, Load, Now, Output, Settings, Stop, Ticket};
 use quorate_protocol::{NodeId, Verified};
 use quorate_store::{SimDisk, SimImage};
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +28,7 @@ pub(crate) enum Input {
     Request(Ticket, Box<Verified>),
     Job(u64),
     HandOver,
+    Load(Load),
 }
 
 #[derive(Clone)]
@@ -70,6 +71,7 @@ impl Process {
             Input::Job(number) => {
                 replica.handle_done(now, self.jobs.remove(&number).expect("a waiting job").run())
             }
+            Input::Load(load) => replica.handle_load(load),
             Input::HandOver => replica.hand_over(),
         }
     }

@@ -217,6 +217,12 @@ impl World {
             .for_each(|process| process.handle(now, Input::HandOver));
     }
 
+    /// Tells a node how hard pressed it is, which holds until it is told again or restarts.
+    pub fn set_load(&mut self, id: NodeId, load: quorate_core::Load) {
+        let now = self.clocks(id);
+        self.machine(id).process.iter_mut().for_each(|it| it.handle(now, Input::Load(load)));
+    }
+
     /// Cuts these nodes off from all others, both ways.
     pub fn isolate(&mut self, side: &[NodeId]) {
         for other in self.ids().filter(|id| !side.contains(id)) {

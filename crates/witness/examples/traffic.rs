@@ -8,7 +8,6 @@
 #[path = "../tests/fleet/world/mod.rs"]
 mod world;
 
-use quorate_protocol::fleet::Charter;
 use quorate_witness::Event;
 use world::World;
 
@@ -17,7 +16,7 @@ const LIMIT_MS: u64 = 120_000;
 fn main() {
     let mut numbers = std::env::args().skip(1).map(|text| text.parse().expect("a number"));
     let nodes: u32 = numbers.next().expect("usage: traffic NODES [TICK_MS]");
-    let shards = Charter::default_shards(nodes, 5);
+    let shards = (nodes / 5).max(20);
     let mut world = World::new(1, nodes, shards);
     world.tick_ms = numbers.next().unwrap_or(2).into();
     println!("{nodes} nodes, {shards} shards; traffic is per node");

@@ -1,6 +1,7 @@
 //! The jobs that are out on one stream.
 
 use super::Job;
+use super::crowding::Crowding;
 use super::dialer::{Dialer, News};
 use super::vigil::{Condition, Owed, Vigil};
 use bytes::Bytes;
@@ -26,6 +27,8 @@ pub(super) struct Link {
     prompt_jobs: usize,
     unsent: Vec<TaggedRequest>,
     unsent_bytes: usize,
+    flushed_at: Option<Instant>,
+    pub crowding: Crowding,
     pub vigil: Vigil,
 }
 
@@ -47,6 +50,8 @@ impl Link {
             prompt_jobs: 0,
             unsent: Vec::new(),
             unsent_bytes: 0,
+            flushed_at: None,
+            crowding: Crowding::default(),
             vigil: Vigil::default(),
         };
         link.send(Vec::new());
@@ -76,7 +81,18 @@ impl Link {
         self.unsent.len() == 1
     }
 
-    pub fn flush(&mut self) {
+    /// Flushes, or returns when to try again. A request that is alone never waits.
+    pub fn flush_if_due(&mut self, now: Instant) -> Option<Instant> {
+        let due = self.flushed_at.map(|at| at + self.crowding.gap());
+        let later = due.filter(|due| *due > now && self.jobs.len() > self.unsent.len());
+        if later.is_none() {
+            self.flushed_at = Some(now);
+            self.flush();
+        }
+        later
+    }
+
+    fn flush(&mut self) {
         if !self.unsent.is_empty() {
             let room = Vec::with_capacity(self.unsent.len());
             let batch = mem::replace(&mut self.unsent, room);

@@ -11,6 +11,7 @@
 //! with the time that a node's answers take, so neither does a slow link.
 
 mod backlog;
+mod crowding;
 mod dialer;
 mod doubts;
 mod job;
@@ -211,8 +212,12 @@ impl Dispatcher {
         self.tags_in_use += 1;
         if self.link(node).push(job, encoded) {
             self.unflushed.push(node);
-            self.flush_at.get_or_insert(self.now + self.options.linger);
+            self.flush_by(self.now + self.options.linger);
         }
+    }
+
+    fn flush_by(&mut self, at: Instant) {
+        self.flush_at = Some(self.flush_at.map_or(at, |sooner| sooner.min(at)));
     }
 
     fn link(&mut self, node: NodeId) -> &mut Link {
@@ -228,7 +233,11 @@ impl Dispatcher {
             return;
         };
         let responses = match what {
-            Ok(batch) => batch.responses,
+            Ok(batch) => {
+                link.crowding = crowding::Crowding(batch.crowding_percent);
+                self.routes.note_crowding(node, link.crowding);
+                batch.responses
+            }
             Err(broken) => return self.close(node, broken, false),
         };
         link.vigil.note_heard();
@@ -386,7 +395,10 @@ impl Dispatcher {
         self.refresh_map();
         if self.flush_at.take_if(|at| *at <= now).is_some() {
             for node in mem::take(&mut self.unflushed) {
-                self.links.entry(node).and_modify(Link::flush);
+                if let Some(due) = self.links.get_mut(&node).and_then(|it| it.flush_if_due(now)) {
+                    self.unflushed.push(node);
+                    self.flush_by(due);
+                }
             }
         }
     }

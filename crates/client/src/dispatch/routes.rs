@@ -1,5 +1,6 @@
 //! Which node a request goes to. All of it is a hint: any node forwards to the right one.
 
+use super::crowding::Crowding;
 use super::{Job, TICK};
 use crate::ClusterFile;
 use foldhash::HashMap;
@@ -14,6 +15,10 @@ const FIRST_PROBE: Duration = Duration::from_millis(100);
 const LONGEST_BETWEEN_PROBES: Duration = Duration::from_secs(2);
 /// How long a node that made no progress, or is just back, gets only what it leads.
 const SUSPICION: Duration = Duration::from_secs(2);
+/// For this many ticks, a detour lasts and a node's crowding is remembered.
+const DETOUR_TICKS: u64 = 100;
+/// The `load` of a shard below which a detour would save its leader nothing: 2,000 requests a second.
+const LEAST_DETOUR_LOAD: u32 = 80;
 
 pub(super) struct Routes {
     nodes: HashMap<NodeId, Node>,
@@ -25,6 +30,7 @@ pub(super) struct Routes {
     missed: Vec<NodeId>,
     /// The `load` of a shard below which its leader is never relieved.
     spread_above: u32,
+    tolerance: Crowding,
     /// Counts ticks.
     period: u64,
 }
@@ -37,6 +43,8 @@ struct Node {
     suspect_until: Option<Instant>,
     /// It has left the roster, so its peers may cut it off at any moment.
     retired: bool,
+    /// And the tick until which that is believed.
+    crowding: (Crowding, u64),
     load: Load,
 }
 
@@ -69,6 +77,8 @@ struct Shard {
     replicas: Vec<NodeId>,
     /// What went straight to its leader.
     load: Load,
+    /// The replica that checks signatures for a crowded leader, and the tick until which it does.
+    detour: Option<(NodeId, u64)>,
 }
 
 impl Node {
@@ -108,6 +118,7 @@ impl Routes {
             missed: Vec::new(),
             // Halving at each tick keeps about two ticks' worth.
             spread_above: (2.0 * TICK.as_secs_f64() * f64::from(spread_above_per_s)) as u32,
+            tolerance: Crowding::tolerance(),
             period: 0,
         }
     }
@@ -195,6 +206,11 @@ impl Routes {
         }
     }
 
+    pub fn note_crowding(&mut self, node: NodeId, crowding: Crowding) {
+        let until = self.period + DETOUR_TICKS;
+        self.nodes.entry(node).and_modify(|node| node.crowding = (crowding, until));
+    }
+
     /// A node that is just back has yet to catch up and find the leaders.
     pub fn mark_up(&mut self, node: NodeId, now: Instant) {
         if let Some(node) = self.nodes.get_mut(&node)
@@ -254,6 +270,9 @@ impl Routes {
         if !job.is_signed() {
             return Some(leader);
         }
+        if let Some(helper) = self.detour(shard, leader, now) {
+            return Some(helper);
+        }
         let is_hot = self.shards[shard].load.at(self.period) > self.spread_above;
         let chosen = if is_hot { self.relief(shard, leader, now) } else { leader };
         if chosen == leader {
@@ -269,6 +288,24 @@ impl Routes {
         let mut followers = Vec::from_iter(replicas.filter(|id| *id != leader && is_sound(id)));
         followers.sort_unstable_by_key(|id| (*id < leader, *id));
         followers.get(shard.wrapping_add(nth).checked_rem(followers.len())?).copied()
+    }
+
+    /// All of a shard's writes go one way, since a share of them would cost the leader as many packets.
+    fn detour(&mut self, shard: usize, leader: NodeId, now: Instant) -> Option<NodeId> {
+        let Self { nodes, shards, period, tolerance, .. } = self;
+        let Shard { replicas, load, detour } = &mut shards[shard];
+        let is_sound = |id: &NodeId| nodes.get(id).is_some_and(|node| node.is_sound(now));
+        let crowding = |id: &NodeId| match nodes[id].crowding {
+            (crowding, until) if *period < until => crowding,
+            _ => Crowding::default(),
+        };
+        detour.take_if(|(helper, until)| *until <= *period || !is_sound(helper));
+        if detour.is_none() && load.at(*period) >= LEAST_DETOUR_LOAD && crowding(&leader) > *tolerance {
+            let can_help = |id: &&NodeId| is_sound(id) && crowding(id).can_help(crowding(&leader));
+            let helper = replicas.iter().filter(can_help).choose(&mut rand::rng());
+            *detour = helper.map(|helper| (*helper, *period + DETOUR_TICKS));
+        }
+        detour.map(|(helper, _)| helper)
     }
 
     fn relief(&mut self, shard: usize, leader: NodeId, now: Instant) -> NodeId {

@@ -64,7 +64,7 @@ impl Way {
         if local.is_some() && placement.nodes().any(|node| node == own) {
             return None;
         }
-        let preferred = host.witness.roster().planned(shard).first().copied();
+        let preferred = Some(host.witness.roster().preferred_leader(shard));
         let replicas = preferred
             .filter(|it| placement.voters.contains(it))
             .into_iter()

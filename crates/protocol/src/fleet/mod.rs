@@ -9,5 +9,5 @@ mod roster;
 pub use charter::Charter;
 pub use history::{RosterHistory, RosterReceipt};
 pub use order::{Order, SignedOrder};
-pub(crate) use plan::Plan;
+pub(crate) use plan::{Leaders, Plan};
 pub use roster::{FleetError, MAX_NODES, Node, Roster};

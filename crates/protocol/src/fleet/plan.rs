@@ -7,6 +7,7 @@
 use super::Node;
 use crate::{NodeId, ShardId};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::OnceLock;
 
 /// How far down the list of free nodes a cell looks for another machine and zone.
 const LOOKAHEAD: usize = 64;
@@ -15,15 +16,30 @@ const LOOKAHEAD: usize = 64;
 pub(crate) struct Plan {
     pub cells: Vec<Vec<NodeId>>,
     pub shards: Vec<Vec<NodeId>>,
+    pub leaders: Leaders,
+}
+
+/// Each shard's preferred leader. These follow from the rest, so they are neither stored nor compared.
+#[derive(Debug, Clone, Default, Eq)]
+pub(crate) struct Leaders(OnceLock<Vec<NodeId>>);
+
+impl PartialEq for Leaders {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 impl Plan {
     pub fn empty(shards: u32) -> Self {
-        Self { cells: Vec::new(), shards: vec![Vec::new(); shards as usize] }
+        Self { cells: Vec::new(), shards: vec![Vec::new(); shards as usize], leaders: Leaders::default() }
     }
 
     pub fn replicas(&self, shard: ShardId) -> &[NodeId] {
         &self.shards[shard as usize]
+    }
+
+    pub fn leader(&self, shard: ShardId, nodes: &[Node]) -> NodeId {
+        self.leaders.0.get_or_init(|| leaders(&self.shards, nodes))[shard as usize]
     }
 
     /// The plan for `nodes`, of which there are at least `replicas`.
@@ -32,14 +48,14 @@ impl Plan {
         let cells = self.regroup(&nodes, replicas);
         let mut shards = vec![Vec::new(); self.shards.len()];
         for (cell, homed) in cells.iter().zip(self.rehome(&cells)) {
-            // Turning the cell by one for each shard spreads both leaders and spare nodes.
+            // Turning the cell by one for each shard spreads its spare nodes.
             for (turn, shard) in homed.into_iter().enumerate() {
                 let mut free =
                     cell.iter().cycle().skip(turn).take(cell.len()).map(|id| nodes[id]).collect();
                 fill(&mut shards[shard], replicas, &mut free, &nodes);
             }
         }
-        Self { cells, shards }
+        Self { cells, shards, leaders: Leaders::default() }
     }
 
     /// Keeps the fullest old cells, fills them up, and makes new cells of the nodes left over.
@@ -89,6 +105,30 @@ impl Plan {
         }
         homed
     }
+}
+
+/// A leader works several times as hard as a follower. So each shard takes the replica whose machine
+/// leads least for its number of nodes, and then the one that itself leads least.
+fn leaders(shards: &[Vec<NodeId>], nodes: &[Node]) -> Vec<NodeId> {
+    let nodes: BTreeMap<_, _> = nodes.iter().map(|node| (node.id, node)).collect();
+    let mut sizes = BTreeMap::<_, u64>::new();
+    nodes.values().for_each(|node| *sizes.entry(node.machine()).or_default() += 1);
+    let (mut by_machine, mut by_node) = (BTreeMap::<_, u64>::new(), BTreeMap::<_, u64>::new());
+    let choose = |(shard, replicas): (usize, &Vec<NodeId>)| {
+        let burden = |id: &&NodeId| {
+            let machine = nodes[id].machine();
+            let led = by_machine.get(machine).map_or(0, |led| (led << 32) / sizes[machine]);
+            (led, by_node.get(*id).copied())
+        };
+        // Equals take turns, or the first zone would lead every cell.
+        let turn = if shards.len() < nodes.len() { shard } else { 0 };
+        let in_turn = replicas.iter().cycle().skip(turn % replicas.len()).take(replicas.len());
+        let leader = *in_turn.min_by_key(burden).expect("a shard has replicas");
+        *by_machine.entry(nodes[&leader].machine()).or_default() += 1;
+        *by_node.entry(leader).or_default() += 1;
+        leader
+    };
+    shards.iter().enumerate().map(choose).collect()
 }
 
 /// Orders nodes so that neighbours differ in zone, and then in machine.

@@ -243,8 +243,13 @@ impl Roster {
         self.next_id
     }
 
-    /// Where a shard's replicas belong, its preferred leader first.
+    /// Where a shard's replicas belong.
     pub fn planned(&self, shard: ShardId) -> &[NodeId] {
         self.plan.replicas(shard)
+    }
+
+    /// The one of them that leads, unless faults or load say otherwise.
+    pub fn preferred_leader(&self, shard: ShardId) -> NodeId {
+        self.plan.leader(shard, &self.nodes)
     }
 }

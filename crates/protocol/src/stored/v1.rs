@@ -318,4 +318,6 @@ struct Limits {
 struct Plan {
     cells: Vec<Vec<u32>>,
     shards: Vec<Vec<u32>>,
+    #[serde(skip)]
+    leaders: fleet::Leaders,
 }

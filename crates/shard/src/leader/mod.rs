@@ -23,6 +23,7 @@ mod turns;
 mod waiters;
 
 pub use reads::{Read, ReadDone};
+pub use rebalancer::Relief;
 pub(crate) use rebalancer::is_away;
 
 use crate::replicated::Replicated;
@@ -54,7 +55,7 @@ pub enum Witnessing {
 pub(crate) struct Leader {
     pub term: Term,
     phase: Phase,
-    rebalancer: Rebalancer,
+    pub rebalancer: Rebalancer,
 }
 
 enum Phase {
@@ -162,6 +163,7 @@ impl Leader {
             Phase::Serving(_, service) => service.offer(shard, pending, out),
             _ => return Some(pending),
         }
+        self.rebalancer.count_request();
         None
     }
 

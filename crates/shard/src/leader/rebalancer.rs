@@ -26,7 +26,20 @@ const CLOSE_ENTRIES: u64 = 2;
 const RETRY_MS: u64 = 1000;
 const MAX_RETRY_DOUBLINGS: u32 = 6;
 
-pub(super) struct Rebalancer {
+/// A new leader's tables are cold, and it has yet to learn its shard's rate.
+const LEAST_TENURE_MS: u64 = 1000;
+/// Requests a second, below which a shard costs too little to be moved for load.
+const LEAST_RATE: u32 = 20;
+
+/// A handover that would ease a node which is short of CPU. The best is the least.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Relief {
+    peak: u32,
+    /// Who would lead.
+    pub heir: NodeId,
+}
+
+pub(crate) struct Rebalancer {
     since: u64,
     /// Differs between shards, so that an outage does not set them all moving at once.
     heal_after_ms: u64,
@@ -35,6 +48,9 @@ pub(super) struct Rebalancer {
     /// One that succeeds ends this leader's term.
     handovers: u32,
     retry_at: u64,
+    /// Requests, of which a quarter are forgotten at each tick.
+    requests: u32,
+    pub relief: Option<Relief>,
 }
 
 /// Whether the shard is anywhere but on its planned nodes, or on stand-ins for the dead among them.
@@ -65,7 +81,33 @@ impl Rebalancer {
             successor: None,
             handovers: 0,
             retry_at: 0,
+            requests: 0,
+            relief: None,
         }
+    }
+
+    pub fn count_request(&mut self) {
+        self.requests = self.requests.saturating_add(1);
+    }
+
+    /// Just after a tick, the count is worth three tenths of a second.
+    pub fn rate(&self) -> u32 {
+        (self.requests / 3).saturating_mul(10)
+    }
+
+    pub fn take_relief(&mut self, now: u64, shard: &mut Replicated) {
+        if let Some(relief) = self.relief.take() {
+            self.transfer(now, shard, relief.heir);
+        }
+    }
+
+    fn transfer(&mut self, now: u64, shard: &mut Replicated, to: NodeId) -> bool {
+        let has_begun = shard.raft.transfer_leadership(to).is_ok();
+        if has_begun {
+            self.retry_at = now + (RETRY_MS << self.handovers.min(MAX_RETRY_DOUBLINGS));
+            self.handovers += 1;
+        }
+        has_begun
     }
 
     /// Takes at most one step. A step that consensus refuses is simply tried again next time.
@@ -77,6 +119,7 @@ impl Rebalancer {
         moves: &mut usize,
         out: &mut Output,
     ) {
+        self.requests -= self.requests.div_ceil(4);
         let Some(membership) = shard.raft.membership().cloned() else { return };
         let followers = shard.raft.status().followers;
         let target = self.target(cx, shard, &membership, out);
@@ -141,8 +184,8 @@ impl Rebalancer {
             };
             in_service && (is_alive || node == cx.id())
         };
-        let mut candidates: Vec<_> =
-            planned.iter().chain(&membership.voters).chain(&membership.learners).copied().collect();
+        let mut candidates = vec![roster.preferred_leader(shard.group.shard)];
+        candidates.extend(planned.iter().chain(&membership.voters).chain(&membership.learners));
         let fit = |candidates: &[NodeId]| {
             let mut seen = BTreeSet::new();
             Vec::from_iter(
@@ -199,13 +242,27 @@ impl Rebalancer {
         let others = || {
             target.iter().cycle().skip(turn).take(target.len()).chain(&membership.voters).copied()
         };
+        let is_close = |node: &NodeId| {
+            let least = shard.raft.commit_index().saturating_sub(CLOSE_ENTRIES);
+            followers.iter().any(|it| it.id == *node && it.match_index >= least)
+        };
+        let share = (100 * u64::from(self.rate()) / u64::from(cx.led_rate.max(1))) as u32;
+        let is_busy = self.rate() >= LEAST_RATE;
+        let may_shed = is_busy && now >= self.retry_at.max(self.since + LEAST_TENURE_MS);
+        let heirs = target.iter().filter(|node| may_shed && fit(node) && is_close(node));
+        let relief = |&heir: &NodeId| {
+            Some(Relief { peak: cx.load.relieved_by(cx.peers.load(heir), share)?, heir })
+        };
+        self.relief = heirs.filter_map(relief).min();
+        let has_room =
+            |node: &NodeId| !is_busy || !cx.load.would_overload(cx.peers.load(*node), share);
         let chosen = match (must_go, shard.is_whole) {
             (true, _) => {
                 others().find(fit).or_else(|| others().find(quick)).or_else(|| others().find(able))
             }
             _ if cx.is_slow => others().find(fit).or_else(|| others().find(quick)),
             (false, false) => others().find(fit),
-            (false, true) => target.first().copied().filter(fit),
+            (false, true) => target.first().copied().filter(fit).filter(has_room),
         };
         let Some(chosen) = chosen else {
             self.successor = None;
@@ -215,20 +272,13 @@ impl Rebalancer {
             self.successor.filter(|(node, _)| *node == chosen).map_or(now, |(_, since)| since);
         self.successor = Some((chosen, fit_since));
         let is_young = shard.state.resident_items() == 0;
-        let is_close = |it: &FollowerStatus| {
-            it.id == chosen && it.match_index + CLOSE_ENTRIES >= shard.raft.commit_index()
-        };
         let is_time = cx.is_slow
             || !shard.is_whole
-            || (is_young || now >= fit_since + SETTLED_MS) && followers.iter().any(is_close);
-        let has_begun = (must_go || is_time && now >= self.retry_at)
-            && shard.raft.transfer_leadership(chosen).is_ok();
+            || (is_young || now >= fit_since + SETTLED_MS) && is_close(&chosen);
+        let has_begun =
+            (must_go || is_time && now >= self.retry_at) && self.transfer(now, shard, chosen);
         if has_begun && cx.is_slow {
             shard.raft.hasten_transfer();
-        }
-        if has_begun {
-            self.retry_at = now + (RETRY_MS << self.handovers.min(MAX_RETRY_DOUBLINGS));
-            self.handovers += 1;
         }
         has_begun
     }

@@ -63,7 +63,27 @@ fn at_full_size_each_shard_spans_five_zones_and_each_node_has_four_peers() {
 #[test]
 fn leaders_are_spread_evenly() {
     let roster = found(5, 20);
-    assert!((0..5).all(|id| (0..20).filter(|shard| roster.planned(*shard)[0] == id).count() == 4));
+    let led = |id| (0..20).filter(|shard| roster.preferred_leader(*shard) == id).count();
+    assert!((0..5).all(|id| led(id) == 4));
+}
+
+#[test]
+fn no_machine_of_a_large_fleet_leads_twice_and_every_zone_leads() {
+    for nodes in [300, 3000] {
+        let shards = Charter::default_shards(&Vec::from_iter((0..nodes).map(node)), 5);
+        let roster = found(nodes, shards);
+        let machines = BTreeSet::from_iter((0..shards).map(|it| roster.preferred_leader(it) / 3));
+        assert_eq!((shards, machines.len()), (nodes / 5, shards as usize));
+        let in_zone = |zone| machines.iter().filter(|it| *it % 5 == zone).count() as u32;
+        assert!((0..5).all(|zone| in_zone(zone) >= shards / 6));
+    }
+}
+
+#[test]
+fn machines_of_one_node_have_a_shard_each_to_lead() {
+    let alone = |count: u32| Vec::from_iter((0..count).map(|id| node(3 * id)));
+    let shards = [5, 20, 203, 3000].map(|count| Charter::default_shards(&alone(count), 5));
+    assert_eq!(shards, [20, 20, 200, 600]);
 }
 
 #[test]

@@ -48,6 +48,8 @@ enum Fault {
     FullDisk,
     SlowDisk,
     SlowLink,
+    /// A node is short of CPU, so it beats slower and gives its shards away.
+    Crowding,
     Backup,
     /// A backup of a shard's nodes while they are down.
     ColdBackup,
@@ -259,6 +261,7 @@ impl Faults {
             FullDisk => disk.set_capacity(disk.used_bytes() + world.rng.random_range(0..40_000)),
             SlowDisk => world.machine(id).slow_disk_ms = pick(&mut world.rng, &[100, 700, 2000]),
             SlowLink => world.machine(id).slow_link_ms = pick(&mut world.rng, &[30, 150, 700]),
+            Crowding => world.set_load(id, quorate_core::Load { running: 30, waiting: 60 }),
             Backup => self.back_up(world),
             ColdBackup => {
                 hosts(world, shard).into_iter().for_each(|id| self.strike(world, Kill, id));
@@ -414,6 +417,7 @@ impl Faults {
 
 fn mend(world: &mut World) {
     world.cuts.clear();
+    world.ids().for_each(|id| world.set_load(id, Default::default()));
     for machine in &mut world.machines {
         machine.disk.set_capacity(u64::MAX);
         (machine.slow_disk_ms, machine.slow_link_ms) = (0, 0);

@@ -115,6 +115,28 @@ fn leadership_leaves(slow_down: impl Fn(&mut Script, NodeId, u64)) {
 }
 
 #[test]
+fn a_busy_shard_leaves_a_crowded_node_within_a_second_and_returns_once_it_has_room() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let shard = script.replicas(0);
+    script.get_busy(shard[1]);
+    let leader_after = |script: &mut Script, waiting: [u8; 5], opens| {
+        let opens = script.opens(shard[1], opens);
+        for (node, waiting) in shard.iter().zip(waiting) {
+            script.world.set_load(*node, quorate_core::Load { running: 10, waiting });
+        }
+        let wait = worst(&script.waits_for(shard[1], opens, 10));
+        assert!(wait <= 60, "an open waited {wait} ms");
+        shard.iter().position(|node| script.world.metrics(*node).unwrap().leading == 1).unwrap()
+    };
+    let before = script.elections();
+    assert_eq!(leader_after(&mut script, [60; 5], 100), 0);
+    assert_eq!(leader_after(&mut script, [60, 12, 60, 2, 8], 90), 3);
+    assert_eq!(leader_after(&mut script, [60, 12, 60, 2, 8], 250), 3);
+    assert_eq!(leader_after(&mut script, [2; 5], 250), 0);
+    assert_eq!(script.elections() - before, 2);
+}
+
+#[test]
 fn one_slow_disk_costs_one_handover() {
     leadership_leaves(|script, node, slow_ms| script.world.machine(node).slow_disk_ms = slow_ms);
 }

@@ -1,0 +1,33 @@
+//! What a client does for a node that is short of CPU.
+//!
+//! A packet costs a node as much as a dozen requests. So a crowded node first gets fewer, larger
+//! batches. If that is not enough, a follower takes the client's writes, checks their signatures and passes them on.
+
+use std::time::Duration;
+
+/// The percentage of its time that a node says it waits for a core.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Crowding(pub u32);
+
+impl Crowding {
+    /// The least time between two batches. The node's own beat is twice as long by then.
+    pub fn gap(self) -> Duration {
+        static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("QX_NOGAP").is_some());
+        Duration::from_millis(match self.0 {
+            _ if *OFF => 0,
+            ..10 => 0,
+            10..20 => 2,
+            20.. => 4,
+        })
+    }
+
+    /// What a client lets a leader bear. Clients differ, so that only as many leave as must.
+    pub fn tolerance() -> Self {
+        if let Ok(it) = std::env::var("QX_TOLERANCE") { return Self(it.parse().unwrap()); }
+        Self(rand::random_range(25..40))
+    }
+
+    pub fn can_help(self, leader: Self) -> bool {
+        self.0.saturating_mul(2) < leader.0
+    }
+}

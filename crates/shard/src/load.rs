@@ -1,0 +1,79 @@
+//! How hard pressed a node is, and what a shard would add to another.
+
+use serde::{Deserialize, Serialize};
+
+/// A node that is not pressed can afford to lead whatever it is given.
+const PRESSED_DEMAND: u32 = 70;
+const PRESSED_WAITING: u8 = 20;
+/// What a move must save, since it pauses the shard's writes and starts with cold tables.
+const LEAST_GAIN: u32 = 10;
+
+/// How the node's loop has lately spent its time, in percent. The rest it slept.
+///
+/// Waiting is how a node sees the rest of its machine: other nodes, the kernel and strangers.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// On a core.
+    pub running: u8,
+    /// Ready to run, with no core free.
+    pub waiting: u8,
+}
+
+impl Load {
+    fn demand(self) -> u32 {
+        u32::from(self.running) + u32::from(self.waiting)
+    }
+
+    /// Whether its requests queue for the CPU.
+    pub fn is_pressed(self) -> bool {
+        self.demand() >= PRESSED_DEMAND || self.waiting >= PRESSED_WAITING
+    }
+
+    /// The load of `heir`, once it has taken `share` percent of this node's work.
+    ///
+    /// It errs high, so that a shard does not wander. A leader alone on one core waits for its own
+    /// packets about as long as it runs, and would anywhere; only waiting beyond that stays behind.
+    fn passed_to(self, heir: Self, share: u32) -> Self {
+        let part = |of: u8| (u32::from(of) * share.min(100)).div_ceil(100) as u8;
+        Self {
+            running: heir.running.saturating_add(part(self.running)),
+            waiting: (heir.waiting.saturating_mul(2))
+                .saturating_add(part(self.waiting.min(self.running))),
+        }
+    }
+
+    /// The demand on the busier of the two after such a move, if the move is worth making.
+    pub(crate) fn relieved_by(self, heir: Self, share: u32) -> Option<u32> {
+        let (there, here) = (self.passed_to(heir, share).demand(), self.demand());
+        let left = here * (100 - share.min(100)) / 100;
+        (self.is_pressed() && there + LEAST_GAIN <= here && left < here).then_some(there.max(left))
+    }
+
+    /// Whether `heir` would be pressed after such a move, and more than this node is.
+    pub(crate) fn would_overload(self, heir: Self, share: u32) -> bool {
+        let there = self.passed_to(heir, share);
+        there.is_pressed() && there.demand() > self.demand()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FOLLOWER: Load = Load { running: 5, waiting: 2 };
+
+    #[test]
+    fn a_hot_shard_stays_where_it_is_alone_and_leaves_a_crowded_machine() {
+        assert_eq!(Load { running: 40, waiting: 40 }.relieved_by(FOLLOWER, 100), None);
+        assert_eq!(Load { running: 95, waiting: 0 }.relieved_by(FOLLOWER, 100), None);
+        assert_eq!(Load { running: 25, waiting: 60 }.relieved_by(FOLLOWER, 100), Some(59));
+    }
+
+    #[test]
+    fn a_busy_node_gains_most_by_a_shard_that_evens_the_two_out() {
+        let (busy, heir) = (Load { running: 80, waiting: 0 }, Load { running: 40, waiting: 0 });
+        let peaks = [0, 5, 25, 50].map(|share| busy.relieved_by(heir, share));
+        assert_eq!(peaks, [None, Some(76), Some(60), None]);
+        assert_eq!(heir.relieved_by(FOLLOWER, 25), None);
+    }
+}
