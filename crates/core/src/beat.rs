@@ -134,7 +134,8 @@ impl Beat {
 
     pub fn note_load(&mut self, load: Load) {
         let was_crowded = self.machine_is_crowded;
-        self.machine_is_crowded = load.waiting >= if was_crowded { UNCROWDED } else { CROWDED } && std::env::var_os("QX_NOBEAT").is_none();
+        self.machine_is_crowded = load.waiting >= if was_crowded { UNCROWDED } else { CROWDED }
+            && std::env::var_os("QX_NOBEAT").is_none();
         if self.machine_is_crowded && !was_crowded {
             self.review_at = 0;
         }

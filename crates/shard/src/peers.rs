@@ -1,7 +1,7 @@
 //! What this node has lately heard of others: that they live, their clocks and their disks.
 
-use crate::{Load, Now};
 use crate::liveness::{Alarm, Liveness, Postmark, Stall};
+use crate::{Load, Now};
 use quorate_protocol::{Millis, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

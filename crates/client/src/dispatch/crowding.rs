@@ -12,7 +12,8 @@ pub(super) struct Crowding(pub u32);
 impl Crowding {
     /// The least time between two batches. The node's own beat is twice as long by then.
     pub fn gap(self) -> Duration {
-        static OFF: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("QX_NOGAP").is_some());
+        static OFF: std::sync::LazyLock<bool> =
+            std::sync::LazyLock::new(|| std::env::var_os("QX_NOGAP").is_some());
         Duration::from_millis(match self.0 {
             _ if *OFF => 0,
             ..10 => 0,
@@ -23,7 +24,9 @@ impl Crowding {
 
     /// What a client lets a leader bear. Clients differ, so that only as many leave as must.
     pub fn tolerance() -> Self {
-        if let Ok(it) = std::env::var("QX_TOLERANCE") { return Self(it.parse().unwrap()); }
+        if let Ok(it) = std::env::var("QX_TOLERANCE") {
+            return Self(it.parse().unwrap());
+        }
         Self(rand::random_range(25..40))
     }
 

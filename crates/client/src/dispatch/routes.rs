@@ -300,7 +300,10 @@ impl Routes {
             _ => Crowding::default(),
         };
         detour.take_if(|(helper, until)| *until <= *period || !is_sound(helper));
-        if detour.is_none() && load.at(*period) >= LEAST_DETOUR_LOAD && crowding(&leader) > *tolerance {
+        if detour.is_none()
+            && load.at(*period) >= LEAST_DETOUR_LOAD
+            && crowding(&leader) > *tolerance
+        {
             let can_help = |id: &&NodeId| is_sound(id) && crowding(id).can_help(crowding(&leader));
             let helper = replicas.iter().filter(can_help).choose(&mut rand::rng());
             *detour = helper.map(|helper| (*helper, *period + DETOUR_TICKS));

@@ -31,7 +31,11 @@ impl PartialEq for Leaders {
 
 impl Plan {
     pub fn empty(shards: u32) -> Self {
-        Self { cells: Vec::new(), shards: vec![Vec::new(); shards as usize], leaders: Leaders::default() }
+        Self {
+            cells: Vec::new(),
+            shards: vec![Vec::new(); shards as usize],
+            leaders: Leaders::default(),
+        }
     }
 
     pub fn replicas(&self, shard: ShardId) -> &[NodeId] {
