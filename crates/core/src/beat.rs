@@ -9,7 +9,8 @@
 //! any peer's that is ahead. Nodes therefore agree to within a frame's journey, however wrong their
 //! clocks are. Only waits and costs depend on that, never an answer. All times are in microseconds.
 
-use crate::{Load, Now, Tuning};
+use crate::balance::Restraint;
+use crate::{Now, Tuning};
 use quorate_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -19,15 +20,12 @@ use std::collections::BTreeMap;
 const MOST_CREDIT: u64 = 32;
 /// Slow syncs lengthen the period up to this.
 const LONGEST_PERIOD: u64 = 8_000;
+/// A crowded machine lengthens it up to this.
+const CROWDED_PERIOD: u64 = 16_000;
 /// A peer is far if none of its frames comes sooner than this.
 const FAR: u64 = 300;
 /// How often the period is chosen.
 const REVIEW_EVERY: u64 = 500_000;
-
-/// The share of its time that the loop waits for a core, in percent, at which the machine counts as
-/// crowded, and below which it no longer does. The longer period itself about halves that share.
-const CROWDED: u8 = 16;
-const UNCROWDED: u8 = 6;
 
 /// What every frame tells of its sender's beat.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -62,7 +60,7 @@ pub(crate) struct Beat {
     sees_far: bool,
     /// Since the last review.
     was_told_far: bool,
-    machine_is_crowded: bool,
+    restraint: Restraint,
     review_at: u64,
 }
 
@@ -84,7 +82,7 @@ impl Beat {
             journeys: BTreeMap::new(),
             sees_far: false,
             was_told_far: false,
-            machine_is_crowded: false,
+            restraint: Restraint::default(),
             review_at: 0,
         }
     }
@@ -132,13 +130,11 @@ impl Beat {
         }
     }
 
-    pub fn note_load(&mut self, load: Load) {
-        let was_crowded = self.machine_is_crowded;
-        self.machine_is_crowded = load.waiting >= if was_crowded { UNCROWDED } else { CROWDED }
-            && std::env::var_os("QX_NOBEAT").is_none();
-        if self.machine_is_crowded && !was_crowded {
+    pub fn set_restraint(&mut self, restraint: Restraint) {
+        if restraint.doublings > self.restraint.doublings {
             self.review_at = 0;
         }
+        self.restraint = restraint;
     }
 
     /// Counts a request for a shard that is led here.
@@ -149,7 +145,7 @@ impl Beat {
     /// A batch was synced or answered. It was crowded if it did not come alone, which is never so
     /// for a client that asks one thing after another.
     pub fn finish_batch(&mut self, now: u64) {
-        if std::mem::take(&mut self.arrivals) > 1 {
+        if std::mem::take(&mut self.arrivals) > u32::from(!self.restraint.always_beats) {
             let most = now + MOST_CREDIT * self.period;
             self.credit_until = most.min(self.credit_until.max(now) + 2 * self.period);
         }
@@ -212,9 +208,8 @@ impl Beat {
         self.sees_far = far > 0 && 2 * far >= journeys.len();
         let is_far = std::mem::take(&mut self.was_told_far) || self.sees_far;
         self.period = if is_far { self.far_period } else { self.near_period };
-        if self.machine_is_crowded && self.period <= LONGEST_PERIOD / 2 {
-            self.period *= 2;
-        }
+        self.period =
+            (self.period << self.restraint.doublings).min(self.period.max(CROWDED_PERIOD));
         while 2 * self.period < self.sync_time && (1..=LONGEST_PERIOD / 2).contains(&self.period) {
             self.period *= 2;
         }

@@ -249,7 +249,6 @@ impl Core {
     /// Reports how the thread that runs this core has lately spent its time.
     pub fn handle_load(&mut self, load: Load) {
         self.host.load = load;
-        self.beat.note_load(load);
     }
 
     /// Starts to give up every leadership, before a planned stop. [`Metrics::leading`] tells when it has.
@@ -524,7 +523,7 @@ impl Core {
         };
         let mut moves = shards.values().filter(is_copying).count();
         shards.values_mut().try_for_each(|shard| shard.tick(host, &mut moves))?;
-        self.balance.tick(host, shards);
+        self.beat.set_restraint(self.balance.tick(host, shards));
         for shard in Vec::from_iter(shards.keys().copied()) {
             let local = &shards[&shard];
             if !local.is_retired(host) {

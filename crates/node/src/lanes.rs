@@ -4,6 +4,7 @@ use crate::inbox::{Inbox, Input};
 use quorate_core::{Job, Lane};
 use quorate_server::Waits;
 use std::io;
+use std::num::NonZeroUsize;
 use std::sync::{Arc, mpsc};
 use std::thread::{Builder, JoinHandle};
 use std::time::{Duration, Instant};
@@ -33,7 +34,7 @@ pub struct Lanes {
 }
 
 impl Lanes {
-    pub fn start(inbox: &Arc<Inbox>, waits: &Waits) -> io::Result<Self> {
+    pub fn start(inbox: &Arc<Inbox>, waits: &Waits, most: NonZeroUsize) -> io::Result<Self> {
         let mut lanes = Self {
             queues: Vec::new(),
             threads: Vec::new(),
@@ -43,7 +44,7 @@ impl Lanes {
         };
         for (lane, name, threads) in POOLS {
             let pool = runtime::Builder::new_current_thread()
-                .max_blocking_threads(threads)
+                .max_blocking_threads(threads.min(most.get()))
                 .thread_keep_alive(LOOKUP_THREAD_LIFE)
                 .thread_name(name)
                 .build()?;

@@ -3,8 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 /// A node that is not pressed can afford to lead whatever it is given.
-const PRESSED_DEMAND: u32 = 70;
-const PRESSED_WAITING: u8 = 20;
+const PRESSED_DEMAND: u32 = 90;
+const PRESSED_WAITING: u8 = 30;
+/// A shard that keeps the loop running for more than this may itself be what crowds the machine.
+const LIGHT_RUNNING: u8 = 10;
 /// What a move must save, since it pauses the shard's writes and starts with cold tables.
 const LEAST_GAIN: u32 = 10;
 
@@ -31,14 +33,15 @@ impl Load {
 
     /// The load of `heir`, once it has taken `share` percent of this node's work.
     ///
-    /// It errs high, so that a shard does not wander. A leader alone on one core waits for its own
-    /// packets about as long as it runs, and would anywhere; only waiting beyond that stays behind.
+    /// It errs high, so that a shard does not wander. A heavy shard waits behind its own packets and
+    /// syncs, and would anywhere. So it is the light ones that leave a crowded machine.
     fn passed_to(self, heir: Self, share: u32) -> Self {
         let part = |of: u8| (u32::from(of) * share.min(100)).div_ceil(100) as u8;
+        let (running, waiting) = (part(self.running), part(self.waiting));
+        let waiting = if running <= LIGHT_RUNNING { waiting.min(running) } else { waiting };
         Self {
-            running: heir.running.saturating_add(part(self.running)),
-            waiting: (heir.waiting.saturating_mul(2))
-                .saturating_add(part(self.waiting.min(self.running))),
+            running: heir.running.saturating_add(running),
+            waiting: heir.waiting.saturating_mul(2).saturating_add(waiting),
         }
     }
 
@@ -63,17 +66,17 @@ mod tests {
     const FOLLOWER: Load = Load { running: 5, waiting: 2 };
 
     #[test]
-    fn a_hot_shard_stays_where_it_is_alone_and_leaves_a_crowded_machine() {
-        assert_eq!(Load { running: 40, waiting: 40 }.relieved_by(FOLLOWER, 100), None);
+    fn a_heavy_shard_stays_and_a_light_one_leaves_a_crowded_machine() {
+        assert_eq!(Load { running: 25, waiting: 70 }.relieved_by(FOLLOWER, 100), None);
         assert_eq!(Load { running: 95, waiting: 0 }.relieved_by(FOLLOWER, 100), None);
-        assert_eq!(Load { running: 25, waiting: 60 }.relieved_by(FOLLOWER, 100), Some(59));
+        assert_eq!(Load { running: 8, waiting: 40 }.relieved_by(FOLLOWER, 100), Some(25));
     }
 
     #[test]
     fn a_busy_node_gains_most_by_a_shard_that_evens_the_two_out() {
-        let (busy, heir) = (Load { running: 80, waiting: 0 }, Load { running: 40, waiting: 0 });
-        let peaks = [0, 5, 25, 50].map(|share| busy.relieved_by(heir, share));
-        assert_eq!(peaks, [None, Some(76), Some(60), None]);
+        let (busy, heir) = (Load { running: 100, waiting: 0 }, Load { running: 40, waiting: 0 });
+        let peaks = [0, 5, 25, 60].map(|share| busy.relieved_by(heir, share));
+        assert_eq!(peaks, [None, Some(95), Some(75), None]);
         assert_eq!(heir.relieved_by(FOLLOWER, 25), None);
     }
 }

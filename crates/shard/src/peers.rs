@@ -187,8 +187,10 @@ impl Peers {
         self.heard.get(&node).is_some_and(|heard| !heard.vitals.disk_low && !heard.vitals.stopping)
     }
 
-    pub(crate) fn load(&self, node: NodeId) -> Load {
-        self.heard.get(&node).map(|heard| heard.vitals.load).unwrap_or_default()
+    /// What it has said of its load, if that was a moment ago.
+    pub fn load(&self, now: u64, node: NodeId) -> Load {
+        let heard = self.heard.get(&node).filter(|it| now <= it.liveness.heard_at + DOWN_FOR_MS);
+        heard.map(|heard| heard.vitals.load).unwrap_or_default()
     }
 
     pub(crate) fn is_catching_up(&self, node: NodeId) -> bool {

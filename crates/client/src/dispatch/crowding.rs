@@ -10,15 +10,16 @@ use std::time::Duration;
 pub(super) struct Crowding(pub u32);
 
 impl Crowding {
-    /// The least time between two batches. The node's own beat is twice as long by then.
+    /// The least time between two batches. The node's own beat is longer.
     pub fn gap(self) -> Duration {
         static OFF: std::sync::LazyLock<bool> =
             std::sync::LazyLock::new(|| std::env::var_os("QX_NOGAP").is_some());
         Duration::from_millis(match self.0 {
             _ if *OFF => 0,
-            ..10 => 0,
-            10..20 => 2,
-            20.. => 4,
+            ..20 => 0,
+            20..30 => 2,
+            30..45 => 4,
+            45.. => 8,
         })
     }
 
@@ -27,7 +28,7 @@ impl Crowding {
         if let Ok(it) = std::env::var("QX_TOLERANCE") {
             return Self(it.parse().unwrap());
         }
-        Self(rand::random_range(25..40))
+        Self(rand::random_range(40..60))
     }
 
     pub fn can_help(self, leader: Self) -> bool {

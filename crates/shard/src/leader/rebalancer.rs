@@ -251,11 +251,11 @@ impl Rebalancer {
         let may_shed = is_busy && now >= self.retry_at.max(self.since + LEAST_TENURE_MS);
         let heirs = target.iter().filter(|node| may_shed && fit(node) && is_close(node));
         let relief = |&heir: &NodeId| {
-            Some(Relief { peak: cx.load.relieved_by(cx.peers.load(heir), share)?, heir })
+            Some(Relief { peak: cx.load.relieved_by(cx.peers.load(now, heir), share)?, heir })
         };
         self.relief = heirs.filter_map(relief).min();
         let has_room =
-            |node: &NodeId| !is_busy || !cx.load.would_overload(cx.peers.load(*node), share);
+            |node: &NodeId| !is_busy || !cx.load.would_overload(cx.peers.load(now, *node), share);
         let chosen = match (must_go, shard.is_whole) {
             (true, _) => {
                 others().find(fit).or_else(|| others().find(quick)).or_else(|| others().find(able))
