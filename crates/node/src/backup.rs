@@ -18,7 +18,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 
 /// The loop encrypts and sends this much before its other work gets a turn.
 const PIECE_BYTES: u64 = 256 << 10;
-const PIECES_AHEAD: usize = 4;
+const PIECES_AHEAD: usize = 16;
 /// Each backup holds a thread, and files that the store has let go.
 static TURNS: Semaphore = Semaphore::const_new(3);
 

@@ -15,9 +15,9 @@ use quorate_crypto::Hash;
 use quorate_protocol::Name;
 use rustls::crypto::ring;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
@@ -153,6 +153,8 @@ impl Access {
             }
         }
         let tls = security.tls.as_ref().map(Tls::acceptor).transpose()?;
+        let tenants = grants.values().filter(|it| it.terms.has_scope()).map(|it| it.account.name);
+        self.users.tenants.store(BTreeSet::from_iter(tenants).len(), Relaxed);
         Ok(Self { tls, grants, users: self.users.clone(), network: self.network })
     }
 

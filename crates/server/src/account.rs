@@ -16,6 +16,8 @@ use tokio::time::Instant;
 const WASTE_BYTES_PER_S: f64 = (8 << 20) as f64;
 const FREE_WASTE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// How far a credential's costly work may run ahead of its rate.
+const FREE_WORK: Duration = Duration::from_millis(10);
 
 /// The things that are counted. Those before `Connections` are bytes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -31,9 +33,14 @@ pub(crate) enum Pool {
 
 const POOLS: usize = Pool::Streams as usize + 1;
 
-/// How many of a node's accounts hold something of each pool.
+/// What a node's accounts know of each other.
 #[derive(Default)]
-pub(crate) struct Users([AtomicUsize; POOLS]);
+pub(crate) struct Users {
+    /// How many hold something of each pool.
+    holding: [AtomicUsize; POOLS],
+    /// How many have any scope but `metrics`.
+    pub tenants: AtomicUsize,
+}
 
 /// It outlives reloads, for as long as its name does.
 pub(crate) struct Account {
@@ -56,6 +63,8 @@ struct Rates {
     governance: Rate,
     foundings: Rate,
     waste: Rate,
+    /// See [`throttle`](crate::throttle).
+    work: Rate,
 }
 
 /// A token bucket, kept as the moment at which it will be full again.
@@ -63,6 +72,16 @@ struct Rates {
 struct Rate(Option<Instant>);
 
 impl Rate {
+    /// Takes `time` whether or not it fits, but never owes more than `most`.
+    fn owe(&mut self, time: Duration, most: Duration) {
+        let now = Instant::now();
+        self.0 = Some((self.0.map_or(now, |at| at.max(now)) + time).min(now + most));
+    }
+
+    fn owes_over(&self, time: Duration) -> bool {
+        self.0.is_some_and(|at| at > Instant::now() + time)
+    }
+
     fn take(&mut self, most: NonZeroU32, period: Duration) -> bool {
         let now = Instant::now();
         let full_at = self.0.map_or(now, |at| at.max(now)) + period / most.get();
@@ -110,18 +129,46 @@ impl Account {
 
     /// Notes that the node has read or made this much for nothing. Refusing is work too.
     pub fn waste(&self, bytes: usize) {
-        let (now, waste) = (Instant::now(), &mut self.rates().waste.0);
-        let repaid_at = waste.map_or(now, |at| at.max(now))
-            + Duration::from_secs_f64(bytes as f64 / WASTE_BYTES_PER_S);
-        *waste = Some(repaid_at.min(now + FREE_WASTE + LONGEST_PAUSE));
+        let time = Duration::from_secs_f64(bytes as f64 / WASTE_BYTES_PER_S);
+        self.rates().waste.owe(time, FREE_WASTE + LONGEST_PAUSE);
         self.has_wasted.store(true, Relaxed);
+    }
+
+    /// Whether it has used over half of what it may waste, with others there to suffer from it.
+    #[inline]
+    pub fn is_wasteful(&self) -> bool {
+        self.has_wasted.load(Relaxed)
+            && self.has_neighbours()
+            && self.rates().waste.owes_over(FREE_WASTE / 2)
+    }
+
+    /// Work that enters here falls on other nodes too, so it does not matter who is connected.
+    #[inline]
+    pub fn has_neighbours(&self) -> bool {
+        self.users.tenants.load(Relaxed) > 1
+    }
+
+    /// Charges for costly work, unless it is ahead of its rate.
+    pub fn try_work(&self, cost: Duration) -> bool {
+        let work = &mut self.rates().work;
+        let is_due = !work.owes_over(FREE_WORK);
+        if is_due {
+            work.owe(cost, LONGEST_PAUSE);
+        }
+        is_due
+    }
+
+    pub fn charge_work(&self, cost: Duration) {
+        if !cost.is_zero() && self.has_neighbours() {
+            self.rates().work.owe(cost, LONGEST_PAUSE);
+        }
     }
 
     /// Until when its connections go unread for what it has wasted. Alone on a node, it harms nobody.
     #[inline]
     pub fn paused_until(&self) -> Option<Instant> {
         if !self.has_wasted.load(Relaxed)
-            || self.users.0[Pool::Connections as usize].load(Relaxed) < 2
+            || self.users.holding[Pool::Connections as usize].load(Relaxed) < 2
         {
             return None;
         }
@@ -145,13 +192,13 @@ impl Account {
         let was = self.held[pool as usize].fetch_add(step, Relaxed);
         let joined = usize::from(was == 0).wrapping_sub(usize::from(was.wrapping_add(step) == 0));
         if joined != 0 {
-            self.users.0[pool as usize].fetch_add(joined, Relaxed);
+            self.users.holding[pool as usize].fetch_add(joined, Relaxed);
         }
     }
 
     /// What `pool` would hold if all its users held as much as this one. Absent if it is alone.
     fn if_all_did(&self, pool: Pool) -> Option<usize> {
-        let (own, users) = (self.held(pool), self.users.0[pool as usize].load(Relaxed));
+        let (own, users) = (self.held(pool), self.users.holding[pool as usize].load(Relaxed));
         (users > usize::from(own > 0)).then(|| own.saturating_mul(users))
     }
 

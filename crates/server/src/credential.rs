@@ -41,6 +41,11 @@ impl Default for Credential {
 }
 
 impl Credential {
+    /// Whether it may do anything but read the metrics.
+    pub(crate) fn has_scope(&self) -> bool {
+        [&self.read, &self.write, &self.found].iter().any(|it| !it.is_empty())
+    }
+
     /// Every scope, and no quota.
     pub fn full(tokens: Vec<String>) -> Self {
         let [read, write, found] = [Prefixes::ALL; 3];
@@ -110,7 +115,7 @@ impl Grant {
             Some(name) if scope.covers(&name) => Ok(()),
             Some(name) => Err(self.forbid(format_args!("{verb} committee `{name}`"))),
             // A list is cut down to `read` where it is made. Every client needs the map and the roster.
-            None if [read, write, found].iter().any(|it| !it.is_empty()) => Ok(()),
+            None if self.terms.has_scope() => Ok(()),
             None => Err(self.forbid("read anything of the network")),
         }
     }

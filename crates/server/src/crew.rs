@@ -29,6 +29,7 @@ const HOME_COST: f32 = 0.6;
 const SMOOTHING: f32 = 0.3;
 /// Waiting tasks for each helper, above which another is called.
 const TASKS_PER_HELPER: usize = 2;
+const HELPERS_APART: usize = 2;
 
 /// The estimate of a turn's length grows by this after a longer turn, and shrinks by this after a
 /// shorter one. So it settles where one turn in seven is longer.
@@ -80,6 +81,13 @@ impl Crew {
         }));
         crew.set_threads(std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN));
         crew
+    }
+
+    /// One that never runs at home, and has few threads. It takes work that may be slow and is not urgent.
+    pub(crate) fn apart(&self) -> Self {
+        let state = State { is_away: true, most_helpers: HELPERS_APART, ..State::default() };
+        let (runtime, waits) = (self.0.runtime.clone(), Waits::default());
+        Self(Arc::new(Shared { runtime, waits, state: state.into() }))
     }
 
     /// The most threads that serve connections or check signatures, the home thread included.
@@ -193,16 +201,18 @@ impl Crew {
         task: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
         let crew = self.clone();
-        let (runnable, task) = async_task::spawn(task, move |runnable| {
-            let mut state = crew.lock();
-            if state.is_held && !state.has_turn {
-                state.held_since.get_or_insert_with(Instant::now);
-            }
-            state.ready.push_back(runnable);
-            crew.call(state);
-        });
+        let (runnable, task) = async_task::spawn(task, move |runnable| crew.schedule(runnable));
         runnable.schedule();
         task
+    }
+
+    pub(crate) fn schedule(&self, runnable: Runnable) {
+        let mut state = self.lock();
+        if state.is_held && !state.has_turn {
+            state.held_since.get_or_insert_with(Instant::now);
+        }
+        state.ready.push_back(runnable);
+        self.call(state);
     }
 
     fn call(&self, mut state: MutexGuard<'_, State>) {
@@ -273,12 +283,6 @@ impl State {
         }
         self.has_turn = self.may_run();
         self.has_turn.then(|| self.ready.pop_front())?
-    }
-}
-
-impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Crew {
-    fn execute(&self, task: F) {
-        self.spawn(task);
     }
 }
 

@@ -5,12 +5,14 @@
 //! not in socket buffers. One task checks them among the connections. Only a backlog calls in other
 //! threads, and then a single stream can use them all.
 
+use crate::account::Account;
 use crate::credential::Grant;
 use crate::crew::{Crew, let_others_run, thread_cpu};
 use crate::fair::Turns;
 use crate::limits::{Class, effort, weight};
 use crate::pace::Pace;
 use crate::responder::Session;
+use crate::throttle::{self, Held, Throttle};
 use crate::{Backend, Options, Responder, ServerLimits, Ticket};
 use quorate_crypto::BulkVerifier;
 use quorate_protocol::{Failure, NodeId, Prefixes, Refusal, Request, Response, Unknown, admit};
@@ -18,7 +20,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 use std::{collections::VecDeque, future::poll_fn, ops::Range};
-use tokio::task::spawn_blocking;
+use tokio::{task::spawn_blocking, time::sleep};
 
 /// One round of the bulk verifier: from 0.2 to 1.5 ms, by the CPU.
 const SLICE_EFFORT: usize = 128;
@@ -61,8 +63,12 @@ pub(crate) struct Counters {
 struct Queues {
     turns: Turns<Queue>,
     has_checker: bool,
-    /// Other threads that are draining the queues.
+    throttle: Throttle,
+    has_releaser: bool,
+    /// Other threads that are draining the queues, and those that take only the heavy lanes. If one
+    /// kind did both, a backlog could find them all deep in heavy slices.
     helpers: usize,
+    heavy_helpers: usize,
     /// They were called for a backlog, so the checker leaves it to them.
     is_spilling: bool,
     /// The CPU time that a full slice has lately taken.
@@ -73,8 +79,10 @@ struct Queues {
 struct Queue {
     governance: VecDeque<Slice>,
     others: VecDeque<Slice>,
-    /// Requests that would hold up the crew, one to a slice. Only helpers take them.
+    /// What would hold up the crew: large requests, one to a slice, and those of a wasteful
+    /// credential, since a forgery spoils its batch.
     heavy: VecDeque<Slice>,
+    is_wasteful: bool,
     /// Which lane is asked first.
     turn: usize,
     pace: Pace,
@@ -106,6 +114,7 @@ impl Queue {
         let lane = match class {
             _ if is_heavy => &mut self.heavy,
             Class::Governance => &mut self.governance,
+            _ if self.is_wasteful => &mut self.heavy,
             _ => &mut self.others,
         };
         if lane.back().is_none_or(|last| last.effort >= SLICE_EFFORT) {
@@ -122,7 +131,8 @@ impl Queue {
     }
 
     fn delay(&self, now: Instant) -> Duration {
-        self.others.front().map_or(Duration::ZERO, |oldest| now.duration_since(oldest.since))
+        let lane = if self.is_wasteful { &self.heavy } else { &self.others };
+        lane.front().map_or(Duration::ZERO, |oldest| now.duration_since(oldest.since))
     }
 
     fn len(&self) -> usize {
@@ -134,21 +144,24 @@ impl Queue {
         let unfilled = self.others.back().map_or(0, |it| SLICE_EFFORT.saturating_sub(it.effort));
         let slices = self.others.len() as f32 - unfilled as f32 / SLICE_EFFORT as f32;
         let work = slice_time.mul_f32(slices.max(self.governance.len().saturating_sub(1) as f32));
-        let is_backlog = work > BACKLOG || self.delay(now) > OVERDUE;
+        let is_backlog =
+            work > BACKLOG || self.others.front().is_some_and(|it| now - it.since > OVERDUE);
         let wanted = (work.div_duration_f32(WORK_PER_HELPER) as usize).min(self.len()).max(1);
         if is_backlog { wanted } else { 0 }
     }
 
     /// The lanes take turns, so that a flood of proposals cannot stop every vote.
-    fn pop(&mut self, takes_heavy: bool) -> Option<(Slice, usize)> {
+    fn pop(&mut self) -> Option<(Slice, usize)> {
         self.turn += 1;
-        let mut lanes = [&mut self.others, &mut self.governance, &mut self.heavy];
-        let lanes = &mut lanes[..2 + usize::from(takes_heavy)];
-        lanes.rotate_left(self.turn % lanes.len());
-        let slice = lanes.iter_mut().find_map(|lane| lane.pop_front())?;
-        let effort = slice.effort;
-        Some((slice, effort))
+        let mut lanes = [&mut self.others, &mut self.governance];
+        lanes.rotate_left(self.turn % 2);
+        lanes.into_iter().find_map(pop_with_effort)
     }
+}
+
+fn pop_with_effort(lane: &mut VecDeque<Slice>) -> Option<(Slice, usize)> {
+    let effort = lane.front()?.effort;
+    Some((lane.pop_front()?, effort))
 }
 
 impl Intake {
@@ -182,8 +195,9 @@ impl Intake {
         let grant = &*session.grant;
         grant.account.requests.fetch_add(batch.len() as u64, Relaxed);
         let mut queues = self.queues();
-        let slice_time = queues.slice_time;
-        let queue = queues.turns.of(&grant.account);
+        let Queues { turns, throttle, .. } = &mut *queues;
+        let queue = turns.of(&grant.account);
+        queue.is_wasteful = grant.account.is_wasteful();
         let delay = queue.delay(now);
         queue.pace.advance(now, delay.max(self.crew.lag()));
         session.with_desk(|desk| {
@@ -205,28 +219,73 @@ impl Intake {
                 let taken = if class == Class::NewWork { queue.pace.admit(fits) } else { fits };
                 if taken {
                     let ticket = desk.issue(tag, weight(&request), class == Class::Waiting);
-                    queue.push(class, ticket, request, grant, now, more);
+                    if throttle.lets_pass(grant, &request) {
+                        queue.push(class, ticket, request, grant, now, more);
+                    } else {
+                        throttle.hold(Held { ticket, request, grant: session.grant.clone() });
+                    }
                 } else {
                     self.counters.shed[class as usize].fetch_add(1, Relaxed);
                     desk.answer(tag, weight(&request), self.fail(Unknown::Busy));
                 }
             }
         });
-        let (for_backlog, for_heavy) =
-            (queue.helpers_wanted(slice_time, now), queue.heavy.len().min(1));
-        let wanted = (for_backlog + for_heavy).min(self.crew.most_helpers().max(for_heavy));
-        // A lone helper may be deep in a heavy request.
-        queues.is_spilling |= for_backlog > 0 && wanted > 1;
+        self.call_checkers(queues, &grant.account, now);
+    }
+
+    /// Sees that whatever `account` has queued or held is attended to.
+    fn call_checkers(
+        self: &Arc<Self>,
+        mut queues: MutexGuard<'_, Queues>,
+        account: &Account,
+        now: Instant,
+    ) {
+        let (slice_time, most) = (queues.slice_time, self.crew.most_helpers());
+        let queue = queues.turns.of(account);
+        let wanted = queue.helpers_wanted(slice_time, now).min(most);
+        let heavy_wanted = queue.heavy.len().min((most / 3).max(1));
+        queues.is_spilling |= wanted > 1;
         let missing = wanted.saturating_sub(queues.helpers);
+        let heavy_missing = heavy_wanted.saturating_sub(queues.heavy_helpers);
         queues.helpers += missing;
+        queues.heavy_helpers += heavy_missing;
         let lacks_checker = !std::mem::replace(&mut queues.has_checker, true);
+        let lacks_releaser =
+            !queues.throttle.is_empty() && !std::mem::replace(&mut queues.has_releaser, true);
         drop(queues);
         if lacks_checker {
             self.crew.spawn(self.clone().check_until_empty());
         }
+        if lacks_releaser {
+            self.crew.spawn(self.clone().release_until_empty());
+        }
         for _ in 0..missing {
             let intake = self.clone();
             spawn_blocking(move || intake.help_until_empty());
+        }
+        for _ in 0..heavy_missing {
+            let intake = self.clone();
+            spawn_blocking(move || intake.check_heavy_until_empty());
+        }
+    }
+
+    async fn release_until_empty(self: Arc<Self>) {
+        let mut goes_on = true;
+        while goes_on {
+            sleep(throttle::TICK).await;
+            let (now, mut accounts) = (Instant::now(), Vec::new());
+            let mut queues = self.queues();
+            let due = queues.throttle.release();
+            for (more, Held { ticket, request, grant }) in (0..due.len()).rev().zip(due) {
+                let queue = queues.turns.of(&grant.account);
+                queue.push(Class::of(&request), ticket, request, &grant, now, more);
+                accounts.push(grant.account.clone());
+            }
+            goes_on = !queues.throttle.is_empty();
+            queues.has_releaser = goes_on;
+            drop(queues);
+            accounts.dedup_by_key(|account| account.name);
+            accounts.iter().for_each(|account| self.call_checkers(self.queues(), account, now));
         }
     }
 
@@ -262,12 +321,22 @@ impl Intake {
         }
     }
 
+    fn check_heavy_until_empty(&self) {
+        let next = || {
+            let mut queues = self.queues();
+            let slice =
+                queues.turns.next(|it| !it.heavy.is_empty(), |it| pop_with_effort(&mut it.heavy));
+            queues.heavy_helpers -= usize::from(slice.is_none());
+            slice
+        };
+        std::iter::from_fn(next).for_each(|slice| self.check(slice));
+    }
+
     /// If there is none, `leave` runs under the same lock, so that no slice is left unattended.
-    fn next_slice(&self, takes_heavy: bool, leave: impl FnOnce(&mut Queues)) -> Option<Slice> {
+    fn next_slice(&self, is_helper: bool, leave: impl FnOnce(&mut Queues)) -> Option<Slice> {
         let mut queues = self.queues();
-        let has_work = |queue: &Queue| queue.len() > 0 || takes_heavy && !queue.heavy.is_empty();
-        let is_for_others = !takes_heavy && queues.is_spilling;
-        let slice = (!is_for_others).then(|| queues.turns.next(has_work, |it| it.pop(takes_heavy)));
+        let is_for_others = !is_helper && queues.is_spilling;
+        let slice = (!is_for_others).then(|| queues.turns.next(|it| it.len() > 0, Queue::pop));
         slice.flatten().or_else(|| {
             queues.is_spilling &= is_for_others;
             leave(&mut queues);

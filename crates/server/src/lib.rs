@@ -29,6 +29,7 @@ mod metrics;
 mod pace;
 mod responder;
 mod room;
+mod throttle;
 mod ticket;
 mod waits;
 

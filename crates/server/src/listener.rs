@@ -5,13 +5,13 @@ use crate::account::Pool;
 use crate::credential::Grant;
 use crate::inbox::Inboxes;
 use crate::intake::Intake;
-use crate::meter::{Meter, Metered};
+use crate::meter::{Executor, Meter, Metered};
 use crate::metrics::Gauges;
 use crate::room::{Room, Share, Yields};
 use crate::{Backend, Crew, Responder, Security, ServerLimits, grpc, http};
 use axum::http::{Request, header::CONTENT_TYPE};
 use axum::{body::Body, response::Response};
-use hyper::body::Incoming;
+use hyper::{body::Incoming, rt::Executor as _};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use quorate_crypto::{BulkVerifier, Hash};
@@ -94,7 +94,8 @@ pub struct Server {
 struct Front {
     credentials: Credentials,
     crew: Crew,
-    protocols: Builder<Crew>,
+    /// For TLS handshakes, and the connections of wasteful credentials.
+    apart: Crew,
     grpc: tonic::service::Routes,
     http: axum::Router,
     gauges: Arc<Gauges>,
@@ -129,7 +130,7 @@ impl Server {
             Inboxes::new(intake.clone(), crew.clone(), gauges.streams.clone(), unsent_bytes);
         let front = Front {
             credentials,
-            protocols: protocols(crew.clone()),
+            apart: crew.apart(),
             crew,
             grpc: grpc::routes(&intake, inboxes.clone(), gauges.streams.clone()),
             http: http::router(intake, inboxes, gauges.clone()),
@@ -170,8 +171,8 @@ fn files_for_clients() -> u32 {
     half.and_then(|half| half.try_into().ok()).unwrap_or(u32::MAX)
 }
 
-fn protocols(crew: Crew) -> Builder<Crew> {
-    let mut builder = Builder::new(crew);
+fn protocols(executor: Executor) -> Builder<Executor> {
+    let mut builder = Builder::new(executor);
     builder
         .http1()
         .timer(TokioTimer::new())
@@ -210,7 +211,7 @@ impl Front {
             let meter =
                 Meter::new(self.place().await, &self.gauges.buffers, 2 * WINDOW_BYTES as usize);
             let (front, stopping) = (self.clone(), stopping.subscribe());
-            self.crew.spawn(async move {
+            meter.executor(&self.crew, &self.apart).execute(async move {
                 let ended = tokio::select! {
                     ended = front.greet(socket, meter.clone(), stopping) => ended,
                     why = meter.evicted() => Err(why.into()),
@@ -246,7 +247,7 @@ impl Front {
             return self.converse(socket, meter, stopping).await;
         };
         let socket = tokio::select! {
-            secured = timeout(GREETING_TIMEOUT, tls.accept(socket)) => secured??,
+            secured = timeout(GREETING_TIMEOUT, self.apart.start(async move { tls.accept(socket).await })) => secured??,
             _ = stopping.changed() => return Ok(()),
         };
         self.converse(socket, meter, stopping).await
@@ -275,7 +276,8 @@ impl Front {
             drop(reloads.wait_for(|_| meter.grant().is_some_and(|it| it.is_revoked())).await);
         };
         let socket = TokioIo::new(Metered::new(socket, meter.clone()));
-        let mut connection = pin!(self.protocols.serve_connection(socket, service));
+        let protocols = protocols(meter.executor(&self.crew, &self.apart));
+        let mut connection = pin!(protocols.serve_connection(socket, service));
         tokio::select! {
             ended = &mut connection => return ended,
             () = revoked => return Err("its credential has changed".into()),

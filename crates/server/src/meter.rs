@@ -4,6 +4,7 @@
 //! the largest message of each gRPC stream, whose buffer the decoder keeps, and pieces of replies
 //! that are not yet sent. A connection that loses its share of the room for these is closed.
 
+use crate::Crew;
 use crate::credential::Grant;
 use crate::room::{Job, Room, Share};
 use axum::body::{Body, HttpBody};
@@ -12,6 +13,7 @@ use http_body_util::BodyExt;
 use quorate_protocol::Refusal;
 use std::io;
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -30,6 +32,8 @@ pub(crate) struct Meter {
     buffers: Arc<Share>,
     /// The most that flow control lets a client send ahead.
     window: usize,
+    /// Whether its credential was wasteful at the last read.
+    is_wasteful: Arc<AtomicBool>,
     state: Mutex<State>,
 }
 
@@ -43,6 +47,23 @@ struct State {
     charged: usize,
 }
 
+#[derive(Clone)]
+pub(crate) struct Executor {
+    crews: [Crew; 2],
+    is_apart: Arc<AtomicBool>,
+}
+
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Executor {
+    fn execute(&self, task: F) {
+        let Self { crews, is_apart } = self.clone();
+        let schedule =
+            move |runnable| crews[usize::from(is_apart.load(Relaxed))].schedule(runnable);
+        let (runnable, task) = async_task::spawn(task, schedule);
+        runnable.schedule();
+        task.detach();
+    }
+}
+
 /// Bytes that stay charged to a connection until this is dropped.
 struct Held(Arc<Meter>, usize);
 
@@ -54,7 +75,13 @@ pub(crate) struct Call {
 
 impl Meter {
     pub fn new(place: Arc<Share>, buffers: &Arc<Room>, window: usize) -> Arc<Self> {
-        Arc::new(Self { place, buffers: buffers.enter(None), window, state: Mutex::default() })
+        let (is_wasteful, state) = Default::default();
+        Arc::new(Self { place, buffers: buffers.enter(None), window, is_wasteful, state })
+    }
+
+    /// Runs the connection's tasks with `crew`, or with the one `apart` while its credential is wasteful.
+    pub fn executor(&self, crew: &Crew, apart: &Crew) -> Executor {
+        Executor { crews: [crew.clone(), apart.clone()], is_apart: self.is_wasteful.clone() }
     }
 
     /// Returns, with the reason, once the connection must close.
@@ -265,7 +292,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for Metered<S> {
         let mut paused_until = None;
         meter.update(|state| {
             state.untaken = meter.window.min(state.untaken + read);
-            paused_until = state.grant.as_ref().and_then(|grant| grant.account.paused_until());
+            if let Some(grant) = &state.grant {
+                paused_until = grant.account.paused_until();
+                meter.is_wasteful.store(grant.account.is_wasteful(), Relaxed);
+            }
         });
         self.2 = paused_until.map(|until| Box::pin(sleep_until(until)));
         Poll::Ready(Ok(()))

@@ -29,7 +29,7 @@ const MAX_WAITING: usize = 20_000;
 const MOST_NEAR_LIMITS: usize = 4;
 
 /// Pages are read among the node's other work, so only this many seats' worth in a millisecond.
-const PAGE_SEATS_PER_MS: usize = 500;
+const PAGE_SEATS_PER_MS: usize = 250;
 
 type Page = (Caller, Verified, Arc<[(ShardId, Option<Head>)]>);
 

@@ -16,6 +16,9 @@ use quorate_witness::View;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
+/// Reading any epoch from the store costs as much as this many members do.
+const LEAST_SEATS: usize = 8;
+
 pub(super) fn answer(
     host: &Host,
     request: &Verified,
@@ -71,6 +74,10 @@ pub(super) fn seats_in(answer: &Answer) -> usize {
     const FIXED: usize = 32;
     FIXED
         + match answer {
+            // It may have passed over as many as fill one.
+            Ok(Reply::Committees(page)) if page.epochs.is_empty() && page.next.is_some() => {
+                MAX_PAGE_SEATS
+            }
             Ok(Reply::Committees(page)) => {
                 page.epochs.iter().map(|it| 8 + it.members().len()).sum()
             }
@@ -122,7 +129,7 @@ fn list(
     while let Some((name, view)) = names.next() {
         let Some(epoch) = view.epoch(&name)? else { continue };
         // One that does not hold the key costs as much to read, so a page may end with none.
-        seats += epoch.members().len();
+        seats += epoch.members().len().max(LEAST_SEATS);
         page.epochs.extend(key.is_none_or(|key| epoch.holds(key)).then_some(epoch));
         if page.epochs.len() == limit as usize || seats >= MAX_PAGE_SEATS {
             page.next = names.peek().map(|_| name);

@@ -215,17 +215,45 @@ async fn many_small_hoards_of_replies_do_not_cost_another_credential_its_larger_
     assert!(ended >= 6, "{ended}");
 }
 
+/// Stopped time passes only when everything waits for it, and the task that this returns never does.
+fn stop_time() -> tokio::task::JoinHandle<()> {
+    tokio::time::pause();
+    tokio::spawn(async {
+        loop {
+            tokio::task::yield_now().await;
+        }
+    })
+}
+
+#[tokio::test]
+async fn costly_requests_are_held_back_only_among_tenants_and_delay_nothing_else() {
+    let large = || encoded(&Request::Open(open(MAX_PAYLOAD_BYTES).into()));
+    let scraped = json!({"greedy": all_with(json!({})), "scraper": {"metrics": true}});
+    let (alone, shared) =
+        (start(scraped, ServerLimits::default()).await, two_tenants(ServerLimits::default()).await);
+    let mut lone = stream(&alone, "greedy").await;
+    let (mut greedy, mut modest) =
+        (stream(&shared, "greedy").await, stream(&shared, "modest").await);
+    let ticking = stop_time();
+    lone.send(0, repeat_n(large(), 20));
+    lone.codes(20).await;
+
+    let propose = Request::Propose(proposal(&genesis()).into());
+    greedy.send(0, repeat_n(large(), 20).chain([read(), propose].iter().map(encoded)));
+    assert!(greedy.codes(4).await.into_keys().eq([0, 1, 20, 21]));
+    modest.send(0, [large()]);
+    modest.codes(1).await;
+    assert_eq!(shared.mock.seen().len(), 5);
+    ticking.abort();
+    tokio::time::resume();
+    assert!(greedy.codes(18).await.values().all(|code| *code == "done"));
+}
+
 #[tokio::test]
 async fn a_credential_that_wastes_the_node_is_read_slowly_and_another_is_not() {
     let node = two_tenants(ServerLimits::default()).await;
     let (mut greedy, mut modest) = (stream(&node, "greedy").await, stream(&node, "modest").await);
-    // With time stopped, it passes only when everything waits for it.
-    tokio::time::pause();
-    let ticking = tokio::spawn(async {
-        loop {
-            tokio::task::yield_now().await;
-        }
-    });
+    let ticking = stop_time();
     greedy.send(0, repeat_n(Default::default(), 8000));
     assert!(greedy.codes(8000).await.values().all(|code| *code == "invalid"));
     greedy.send(0, [encoded(&read())]);

@@ -8,10 +8,11 @@ use super::real_file::{BLOCK, RealFile, open_direct};
 use rustix::fs::OFlags;
 use std::io::{self, BufRead, Read};
 use std::os::unix::fs::FileExt;
-use std::{fs, ops::Range, path::Path};
+use std::{fs, ops::Range, path::Path, sync::mpsc, thread};
 
 /// Enough for a disk's full speed, and little for a log's write to queue behind.
 const WINDOW_BYTES: usize = 1 << 20;
+const BUFFERS: usize = 4;
 
 pub struct BulkReader {
     file: fs::File,
@@ -67,13 +68,26 @@ impl Read for BulkReader {
 
 /// Makes the next `size` bytes of `from` the durable contents of the file at `path`.
 pub fn write_bulk(path: &Path, from: &mut impl Read, size: u64) -> io::Result<()> {
-    let (file, mut buffer) = (RealFile::create(path)?, vec![0; WINDOW_BYTES - BLOCK]);
+    const PIECE_BYTES: usize = WINDOW_BYTES - BLOCK;
+    let file = &RealFile::create(path)?;
     file.reserve(0, size);
-    for offset in (0..size).step_by(buffer.len()) {
-        let piece = &mut buffer[..(size - offset).min((WINDOW_BYTES - BLOCK) as u64) as usize];
-        from.read_exact(piece)?;
-        file.append(offset, piece)?;
-    }
+    // Buffers go round between two threads, so that one is filled while another is written.
+    let ((to_fill, empty), (to_write, full)) = (mpsc::channel(), mpsc::channel::<(u64, Vec<u8>)>());
+    thread::scope(move |scope| {
+        let writer = scope.spawn(move || {
+            full.iter().try_for_each(|(offset, piece)| {
+                file.append(offset, &piece).map(|()| drop(to_fill.send(piece)))
+            })
+        });
+        let buffers = std::iter::repeat_n(Vec::new(), BUFFERS).chain(empty);
+        for (offset, mut piece) in (0..size).step_by(PIECE_BYTES).zip(buffers) {
+            piece.resize((size - offset).min(PIECE_BYTES as u64) as usize, 0);
+            from.read_exact(&mut piece)?;
+            drop(to_write.send((offset, piece)));
+        }
+        drop(to_write);
+        writer.join().expect("a write does not panic")
+    })?;
     file.truncate(size)?;
     file.sync()
 }

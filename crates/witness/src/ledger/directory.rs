@@ -21,6 +21,8 @@ type KeyTag = [u8; 16];
 
 /// A key on more of a shard's committees than this is found sooner by walking the names.
 const FEW_COMMITTEES: usize = 64;
+/// That walk also gives one name in so many that it passes over, so that its caller can stop.
+const MOST_PASSED_OVER: usize = 32;
 
 /// One link of a committee, and its position in the ledger.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -176,9 +178,13 @@ impl Directory {
                 BTreeSet::from_iter(holders.chain(rotated).filter(is_wanted)).into_iter(),
             );
         }
-        let may_hold = move |chain: &Chain| {
-            chain.newest.position > length
-                || tag.is_none_or(|tag| self.enrolments.contains_key(&(tag, chain.founded_at)))
+        let mut passed = 0;
+        let mut may_hold = move |chain: &Chain| {
+            let is_given = passed == MOST_PASSED_OVER
+                || chain.newest.position > length
+                || tag.is_none_or(|tag| self.enrolments.contains_key(&(tag, chain.founded_at)));
+            passed = if is_given { 0 } else { passed + 1 };
+            is_given
         };
         let held = self
             .chains

@@ -81,6 +81,12 @@ fn a_key_on_many_committees_is_listed_in_order_from_any_name() {
     let view = world.witness(0).view(0, world.shards[0].head()).unwrap().unwrap();
     let listed = view.names_from(Some(&fixtures::key(1)), Excluded(name(101)));
     assert!(listed.eq((103..200).step_by(2).map(name)));
+
+    (100..200).for_each(|number| _ = world.rotate_to(0, name(number), 2));
+    world.expect_within(10_000, "gossip", World::has_converged);
+    let view = world.witness(0).view(0, world.shards[0].head()).unwrap().unwrap();
+    let listed = view.names_from(Some(&fixtures::key(2)), Unbounded);
+    assert!(listed.eq([32, 65, 98].into_iter().chain(100..200).map(name)), "a long walk can stop");
 }
 
 #[test]
