@@ -1,10 +1,6 @@
 # Not waiting for a replica that has long been dead
 
-**Not shipped.** It is built, in the commit "Excuse a long-dead replica from unanimous elections", and taken out by the next. It has
-[a price](#the-price) that weakens "a minority that is down costs nothing". And one seed of 9,000 (6507, when applied to `39fd447`)
-left damage unrepaired, with no wrong answer; whether that needs this change is not known. With it, real processes served again within 778 ms.
-
-**The design:** a leader takes a silent voter out of every quorum by a membership change in its own log, and only then excuses it
+**Decision:** a leader takes a voter whose process has ended out of every quorum by a membership change in its own log, and only then excuses it
 from unanimous elections. Where two replicas that never restarted vouch for the log, that election needs no sweep.
 
 ## The problem
@@ -59,11 +55,27 @@ another history cannot win unexamined. If three of the four have restarted there
 The model has no write-offs, and no disk from another history. Scripts (`sim/tests/scripts/excuses.rs`) cover the first. Only the
 simulator's seeds and the argument cover the second.
 
-## The price
+## Who is excused
 
-E is excused, C and D go down, and only then does E return. A, B and E are a majority of five, and must wait. Suppose that they went on
-and committed x. A and B roll back, E dies, and C and D return with logs that excuse E. Those four elect a leader without x. So a group
-of five can have this or the excuse, and not both. It matters only if E was paused or cut off. An E that restarted is unsure, and the
-three waited before as well.
+The first version excused any voter that had been silent for ten seconds. It was taken out again ("Take the excuse out again, since it has a price
+and a seed fails"; the seed was the checker's mistake). Say E is only cut off and is excused, C and D go down, and then E returns. A, B and E are a sure
+majority of five, and had to wait. That weakens "a minority that is down costs nothing".
+
+No rule that goes by silence can avoid it. Let E be silent for long, and then C and D for a moment, after which they answer with new starts.
+A and B cannot tell that from this: A and B were cut off, C, D and E went on and committed x, E died, and C and D came back with old disks. To
+serve in the first case, C, D and E must be kept from going on in the second.
+
+| Way | Verdict |
+|---|---|
+| Excuse by silence | Safe by the model. Stops a sure majority, as above |
+| The same under a lease: after ten seconds without a leader, any three may widen the group again | The two cases differ only in how long "a moment" is, so D would rest on a clock. A paused A and B lose x |
+| Let only an election with two intact electors skip E | A and B are intact in the second case too |
+| **Excuse only a voter whose process has ended** | Chosen |
+
+A new start of E is unsure. It counts for nothing until a leader has heard it, and that leader recalls it. So every quorum that the narrow group forbids
+was already impossible, and nothing is given up. The evidence is a refused connection during this leader's term, with no frame since. Safety does not rest on it:
+the log narrows the group whatever the reason, so the model stands as it was. A node is not ready while it is uncounted.
+
+A machine that loses power is only silent, and is waited for as before. By the argument above it must be, until a stand-in replaces it or it is written off.
 
 If C and D are written off, the four have no quorum for ever. The election then includes E, and its first entry widens the group again.

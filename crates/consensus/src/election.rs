@@ -48,6 +48,7 @@ pub(crate) struct Elector {
     pub start: StartId,
     pub sure: bool,
     pub intact: bool,
+    pub shares_term: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -128,7 +129,12 @@ impl Raft {
             return;
         }
         self.timer.polls += 1;
-        let own = Elector { start: local.config.start, sure: local.sure, intact: local.intact };
+        let own = Elector {
+            start: local.config.start,
+            sure: local.sure,
+            intact: local.intact,
+            shares_term: true,
+        };
         let willing = BTreeMap::from([(local.id(), own)]);
         let poll =
             Poll { membership, number: self.timer.polls, willing, highest_term: local.term() };
@@ -163,7 +169,9 @@ impl Raft {
     pub(crate) fn handle_poll(&mut self, from: Peer, number: u64, last: Position, is_sure: bool) {
         let (own_last, sure, intact) = (self.local.log.last(), self.local.sure, self.local.intact);
         let willing = last >= own_last && !self.has_live_leader();
-        self.local.send_to_start(from, Body::PollReply { number, willing, sure, intact });
+        let shares_term = last.term == own_last.term;
+        self.local
+            .send_to_start(from, Body::PollReply { number, willing, sure, intact, shares_term });
 
         // The poller has lost the leader too, and may not have when it was last asked.
         if let State::Polling(poll) = &self.state
@@ -301,7 +309,15 @@ impl Raft {
         }
         let unanimous = electors.as_ref().unwrap_or(const { &BTreeMap::new() });
         let mut leader = Leader::new(&self.local, membership.clone(), unanimous);
-        if electors.is_none() {
+        // With a voter gone, a small fleet may have too few witnesses for the host to confirm anything.
+        // Nor need it, if nothing is lost. An old disk may hold another history, which the term gives away.
+        let is_whole = leader.membership.excuses
+            && leader.had_intact_quorum
+            && unanimous.values().any(|it| it.intact && it.shares_term);
+        if is_whole {
+            self.local.become_sure();
+        }
+        if electors.is_none() || is_whole {
             leader.begin(&mut self.local, false);
         }
         self.state = State::Leader(leader);

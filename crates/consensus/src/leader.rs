@@ -47,12 +47,17 @@ impl Leader {
         membership: Membership,
         electors: &BTreeMap<NodeId, Elector>,
     ) -> Self {
+        let widened = membership.widened(&local.written_off).filter(|it| {
+            it.electors(&local.written_off).iter().all(|id| electors.contains_key(id))
+        });
         let first = local.log.last().index + 1;
         let followers = electors.iter().map(|(&id, it)| (id, Progress::elector(it.start, first)));
         let mut leader = Self {
-            had_intact_quorum: membership
-                .is_quorum(|id| electors.get(&id).is_some_and(|it| it.intact)),
-            membership,
+            had_intact_quorum: widened
+                .as_ref()
+                .unwrap_or(&membership)
+                .is_vouched_for(|id| electors.get(&id).is_some_and(|it| it.intact)),
+            membership: widened.unwrap_or(membership),
             followers: followers.collect(),
             backlog: Window::default(),
             handover: None,

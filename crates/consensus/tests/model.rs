@@ -6,7 +6,9 @@
 //! step, which covers loss, delay and repetition. An outsider stands for a removed replica, which
 //! can campaign but is never asked to vote.
 //!
-//! Left out: unsynced writes, membership changes, base checkpoints, liveness, and rollback to entries
+//! Each entry has a [`Rule`], which says how the last replica counts. That is the one change of membership here.
+//!
+//! Left out: unsynced writes, other membership changes, base checkpoints, liveness, and rollback to entries
 //! that were since overwritten.
 //!
 //! `SIZE=replicas,campaigns,restarts,entries cargo test --release -p quorate-consensus --test model
@@ -27,7 +29,24 @@ enum Guard {
     SureOnlyWithFirstEntry,
     VotingGivesUpSureness,
     MinorityOfDisks,
+    NarrowBeforeExcusing,
+    RecallBeforeWidening,
+    OneStepAtATime,
+    ExcusedDoesNotCount,
+    IntactMeetEveryQuorum,
 }
+
+/// How the last replica counts.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Rule {
+    Full,
+    /// A quorum needs a majority of the others.
+    Narrow,
+    /// So, and a unanimous election does without it.
+    Excused,
+}
+
+const RULES: [Rule; 3] = [Rule::Full, Rule::Narrow, Rule::Excused];
 
 #[derive(Clone)]
 struct Protocol {
@@ -38,10 +57,14 @@ struct Protocol {
     /// The length past which a leader appends only its first entry.
     entries: u8,
     has_outsider: bool,
+    /// The rule of the first entry, if leaders may change it.
+    first_rule: Option<Rule>,
+    /// Any number of disks may be lost, but the only unanimous elections are those that need no sweep.
+    has_no_sweep: bool,
     without: Vec<Guard>,
 }
 
-/// The terms of a log's entries, padded with zeros.
+/// The terms of a log's entries, each times four and plus its rule, padded with zeros.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Log([u8; 8]);
 
@@ -52,7 +75,11 @@ impl Log {
 
     /// The last term and the length, by which logs are compared.
     fn end(self) -> (u8, u8) {
-        (self.0.into_iter().fold(0, u8::max), self.len())
+        (self.0.into_iter().fold(0, u8::max) / 4, self.len())
+    }
+
+    fn rule(self) -> Rule {
+        RULES[self.len().checked_sub(1).map_or(0, |last| self.0[usize::from(last)] % 4) as usize]
     }
 
     fn prefix(mut self, len: u8) -> Self {
@@ -64,8 +91,8 @@ impl Log {
         self.prefix(prefix.len()) == prefix
     }
 
-    fn push(&mut self, term: u8) {
-        self.0[usize::from(self.len())] = term;
+    fn push(&mut self, term: u8, rule: Rule) {
+        self.0[usize::from(self.len())] = 4 * term + rule as u8;
     }
 }
 
@@ -76,6 +103,8 @@ struct Replica {
     sure: bool,
     /// It has lost data, and has not been sure since. Only the fault budget sees this.
     damaged: bool,
+    /// It has been sure since it started. Kept only where it matters.
+    intact: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -98,6 +127,7 @@ struct Peer {
     has_voted: bool,
     /// It still runs the start that a unanimous campaign fixed.
     is_elector: bool,
+    was_intact: bool,
     /// Where the marker for its current start is, or 0.
     marker: u8,
     /// The most that any of its starts has acknowledged while sure.
@@ -129,6 +159,7 @@ enum Step {
     /// The entry is also the marker of every replica that is unsure.
     Append {
         campaign: usize,
+        rule: Rule,
     },
     Replicate {
         campaign: usize,
@@ -175,16 +206,20 @@ impl Protocol {
         !self.without.contains(&guard)
     }
 
-    fn is_majority(&self, peers: &[Peer], agrees: impl Fn(&Peer) -> bool) -> bool {
-        2 * peers[..self.replicas].iter().filter(|peer| agrees(peer)).count() > self.replicas
+    fn is_majority(&self, rule: Rule, peers: &[Peer], agrees: impl Fn(&Peer) -> bool) -> bool {
+        let is_narrow = rule != Rule::Full && self.has(Guard::ExcusedDoesNotCount);
+        let counted = self.replicas - usize::from(is_narrow);
+        2 * peers[..counted].iter().filter(|peer| agrees(peer)).count() > counted
     }
 
     /// Merges states that differ only in what no later step can see.
     fn forget_details(&self, state: &mut State) {
         let votes_linger = !self.has(Guard::OneVoteATerm) || !self.has(Guard::RepliesNameTheStart);
+        state.replicas.iter_mut().for_each(|it| it.intact |= it.sure && self.has_no_sweep);
         for it in &mut state.campaigns {
             for (peer, replica) in it.peers.iter_mut().zip(&state.replicas) {
                 peer.has_voted &= votes_linger || !(it.has_won || it.is_over);
+                peer.was_intact = false;
                 if it.is_over || peer.acknowledged <= it.commit {
                     peer.acknowledged = 0;
                 }
@@ -198,10 +233,23 @@ impl Protocol {
 
     fn stand(&self, state: &mut State, candidate: usize, term: u8, unanimous: bool) -> Option<()> {
         let log = state.campaigns[0].log;
-        let outsider = Replica { term: 1, log, sure: true, damaged: false };
+        let outsider = Replica { term: 1, log, sure: true, ..Replica::default() };
         let replica = *state.replicas.get(candidate).unwrap_or(&outsider);
         require(term > replica.term && (unanimous || replica.sure))?;
         let mut peers = [Peer { is_elector: unanimous, ..Peer::default() }; MAX_REPLICAS];
+        if unanimous {
+            peers
+                .iter_mut()
+                .zip(&state.replicas)
+                .for_each(|(peer, it)| peer.was_intact = it.intact);
+            peers[self.replicas - 1].is_elector =
+                replica.log.rule() != Rule::Excused || candidate == self.replicas - 1;
+            let meets_every_quorum = replica.log.rule() == Rule::Excused
+                && !self.is_majority(Rule::Excused, &peers, |peer| !peer.was_intact);
+            require(
+                !self.has_no_sweep || meets_every_quorum || !self.has(Guard::IntactMeetEveryQuorum),
+            )?;
+        }
         for earlier in
             state.campaigns.iter().filter(|it| (it.candidate, it.term) == (candidate, term))
         {
@@ -245,10 +293,12 @@ impl Protocol {
     }
 
     fn win(&self, state: &mut State, campaign: usize) -> Option<()> {
-        let Campaign { candidate, unanimous, has_won, is_over, peers, .. } =
+        let Campaign { candidate, unanimous, has_won, is_over, peers, log, .. } =
             state.campaigns[campaign];
-        let has_all = peers[..self.replicas].iter().all(|peer| peer.has_voted);
-        let has_enough = has_all || (!unanimous && self.is_majority(&peers, |peer| peer.has_voted));
+        let electors = self.replicas - usize::from(log.rule() == Rule::Excused);
+        let has_all = peers[..electors].iter().all(|peer| peer.has_voted);
+        let has_enough =
+            has_all || (!unanimous && self.is_majority(log.rule(), &peers, |peer| peer.has_voted));
         require(has_enough && !has_won && !is_over)?;
         for id in (0..self.replicas).filter(|&id| peers[id].is_elector) {
             if id == candidate || !self.has(Guard::SureOnlyWithFirstEntry) {
@@ -256,25 +306,35 @@ impl Protocol {
             }
         }
         state.campaigns[campaign].has_won = true;
-        self.extend_log(state, campaign);
+        self.extend_log(state, campaign, log.rule());
         Some(())
     }
 
-    fn append(&self, state: &mut State, campaign: usize) -> Option<()> {
+    fn append(&self, state: &mut State, campaign: usize, rule: Rule) -> Option<()> {
         let it = &mut state.campaigns[campaign];
+        if rule != it.log.rule() {
+            let is_same = |len| it.log.prefix(len).rule() == it.log.rule();
+            let is_settled = it.commit > it.offer.1 && (it.commit..it.log.len()).all(is_same);
+            require(self.first_rule.is_some() && (is_settled || !self.has(Guard::OneStepAtATime)))?;
+            require(match (it.log.rule(), rule) {
+                (Rule::Full, Rule::Excused) => !self.has(Guard::NarrowBeforeExcusing),
+                (Rule::Excused, Rule::Full) => !self.has(Guard::RecallBeforeWidening),
+                _ => true,
+            })?;
+        }
         require(it.has_won && !it.is_over && it.log.len() < self.entries)?;
         for (peer, replica) in it.peers.iter_mut().zip(&state.replicas[..self.replicas]) {
             if !replica.sure && peer.marker == 0 {
                 peer.marker = it.log.len() + 1;
             }
         }
-        self.extend_log(state, campaign);
+        self.extend_log(state, campaign, rule);
         Some(())
     }
 
-    fn extend_log(&self, state: &mut State, campaign: usize) {
+    fn extend_log(&self, state: &mut State, campaign: usize, rule: Rule) {
         let it = &mut state.campaigns[campaign];
-        it.log.push(it.term);
+        it.log.push(it.term, rule);
         if it.candidate != OUTSIDER {
             state.replicas[it.candidate].log = it.log;
             it.peers[it.candidate].acknowledged = it.log.len();
@@ -306,7 +366,7 @@ impl Protocol {
         }
         if state.replicas[follower].sure && !it.is_over && len >= first {
             it.peers[follower].acknowledged = peer.acknowledged.max(len);
-            if self.is_majority(&it.peers, |peer| peer.acknowledged >= len) {
+            if self.is_majority(it.log.rule(), &it.peers, |peer| peer.acknowledged >= len) {
                 it.commit = it.commit.max(len);
             }
             state.campaigns[campaign] = it;
@@ -319,9 +379,12 @@ impl Protocol {
         let log = old.log.prefix(len);
         let damaged = old.damaged || (term, log) != (old.term, old.log);
         state.replicas[id] =
-            Replica { term, log, sure: !self.has(Guard::StartsAreUnsure), damaged };
+            Replica { term, log, sure: !self.has(Guard::StartsAreUnsure), damaged, intact: false };
         let is_minority = 2 * state.replicas.iter().filter(|it| it.damaged).count() < self.replicas;
-        require(term >= log.end().0 && (is_minority || !self.has(Guard::MinorityOfDisks)))?;
+        require(
+            term >= log.end().0
+                && (is_minority || self.has_no_sweep || !self.has(Guard::MinorityOfDisks)),
+        )?;
         state.restarts += 1;
         state.end_campaigns_of(id);
         for campaign in &mut state.campaigns {
@@ -345,8 +408,10 @@ impl Model for Protocol {
     /// Replica 0 leads term 1, and all hold its first entry.
     fn init_states(&self) -> Vec<State> {
         let mut log = Log::default();
-        log.push(1);
-        let replicas = [Replica { term: 1, log, sure: true, damaged: false }; MAX_REPLICAS];
+        log.push(1, self.first_rule.unwrap_or(Rule::Full));
+        let replicas =
+            [Replica { term: 1, log, sure: true, damaged: false, intact: self.has_no_sweep };
+                MAX_REPLICAS];
         let peers = [Peer { acknowledged: 1, ..Peer::default() }; MAX_REPLICAS];
         let first =
             Campaign { term: 1, log, has_won: true, commit: 1, peers, ..Campaign::default() };
@@ -363,7 +428,8 @@ impl Model for Protocol {
             steps.extend(self.has_outsider.then(|| stand(OUTSIDER, false)));
         }
         for (campaign, it) in state.campaigns.iter().enumerate() {
-            steps.extend([Step::Win { campaign }, Step::Append { campaign }]);
+            steps.push(Step::Win { campaign });
+            steps.extend(RULES.map(|rule| Step::Append { campaign, rule }));
             for id in ids.clone() {
                 steps.push(Step::Vote { campaign, voter: id });
                 let lens = (0..=it.log.len()).filter(|_| it.has_won);
@@ -387,7 +453,7 @@ impl Model for Protocol {
             }
             Step::Vote { campaign, voter } => self.vote(state, campaign, voter),
             Step::Win { campaign } => self.win(state, campaign),
-            Step::Append { campaign } => self.append(state, campaign),
+            Step::Append { campaign, rule } => self.append(state, campaign, rule),
             Step::Replicate { campaign, follower, len } => {
                 self.replicate(state, campaign, follower, len)
             }
@@ -410,6 +476,8 @@ const SMALL: Protocol = Protocol {
     restarts: 1,
     entries: 2,
     has_outsider: true,
+    first_rule: None,
+    has_no_sweep: false,
     without: Vec::new(),
 };
 
@@ -425,7 +493,11 @@ fn violation(protocol: Protocol) -> Option<Vec<Step>> {
 
 #[test]
 fn the_protocol_is_safe() {
-    let protocol = std::env::var("SIZE").map_or(SMALL, |size| {
+    assert_eq!(violation(sized(SMALL)), None);
+}
+
+fn sized(protocol: Protocol) -> Protocol {
+    std::env::var("SIZE").map_or(protocol.clone(), |size| {
         let size: Vec<u8> = size.split(',').map(|number| number.parse().unwrap()).collect();
         let [replicas, campaigns, restarts, entries] = size[..] else {
             panic!("SIZE has four numbers")
@@ -435,10 +507,45 @@ fn the_protocol_is_safe() {
             campaigns: campaigns.into(),
             restarts,
             entries,
-            ..SMALL
+            ..protocol
         }
-    });
-    assert_eq!(violation(protocol), None);
+    })
+}
+
+fn excusing(first_rule: Rule, campaigns: usize, entries: u8, without: &[Guard]) -> Protocol {
+    let (first_rule, without) = (Some(first_rule), without.to_vec());
+    Protocol { has_outsider: false, first_rule, campaigns, entries, without, ..SMALL }
+}
+
+#[test]
+fn excusing_a_replica_is_safe() {
+    for rule in RULES {
+        assert_eq!(violation(sized(excusing(rule, 1, 4, &[]))), None, "{rule:?}");
+        assert_eq!(violation(sized(excusing(rule, 2, 2, &[]))), None, "{rule:?}");
+    }
+}
+
+#[test]
+fn each_guard_of_an_excuse_is_needed() {
+    for (rule, campaigns, entries, guard) in [
+        (Rule::Full, 2, 2, Guard::NarrowBeforeExcusing),
+        (Rule::Excused, 1, 2, Guard::RecallBeforeWidening),
+        (Rule::Excused, 1, 3, Guard::OneStepAtATime),
+        (Rule::Excused, 1, 2, Guard::ExcusedDoesNotCount),
+    ] {
+        assert!(violation(excusing(rule, campaigns, entries, &[guard])).is_some(), "{guard:?}");
+    }
+}
+
+#[test]
+fn electors_that_forgot_nothing_make_an_election_safe_whatever_the_others_lost() {
+    let unswept = |without| Protocol {
+        has_no_sweep: true,
+        restarts: 2,
+        ..excusing(Rule::Excused, 1, 4, without)
+    };
+    assert_eq!(violation(sized(unswept(&[]))), None);
+    assert!(violation(unswept(&[Guard::IntactMeetEveryQuorum])).is_some());
 }
 
 #[test]

@@ -145,7 +145,7 @@ impl transport::Host for Node {
         self.inbox.push(Input::Frames { from, frames, _budget });
     }
 
-    fn peer_down(&self, peer: NodeId) {
-        self.inbox.push(Input::PeerDown(peer));
+    fn peer_down(&self, peer: NodeId, is_gone: bool) {
+        self.inbox.push(Input::PeerDown { peer, is_gone });
     }
 }

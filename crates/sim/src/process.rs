@@ -24,7 +24,7 @@ pub(crate) struct Process {
 #[derive(Clone)]
 pub(crate) enum Input {
     Frame(NodeId, Bytes),
-    PeerDown(NodeId),
+    PeerDown { peer: NodeId, is_gone: bool },
     Request(Ticket, Box<Verified>),
     Job(u64),
     HandOver,
@@ -66,7 +66,7 @@ impl Process {
             Input::Frame(from, bytes) => {
                 replica.handle_frame(now, from, Frame::decode(bytes).expect("a whole frame"))
             }
-            Input::PeerDown(peer) => replica.handle_peer_down(now, peer),
+            Input::PeerDown { peer, is_gone } => replica.handle_peer_down(now, peer, is_gone),
             Input::Request(ticket, request) => replica.handle_request(now, ticket, *request),
             Input::Job(number) => {
                 replica.handle_done(now, self.jobs.remove(&number).expect("a waiting job").run())

@@ -241,7 +241,10 @@ impl Shard {
                 Effect::Trim(before) => {
                     unless_damaged(host.disk.store.trim(group.id(), before).map_err(Stop::from))?;
                 }
-                Effect::Elected => host.elections_won += 1,
+                Effect::Elected => {
+                    tracing::info!(shard, "elected");
+                    host.elections_won += 1;
+                }
                 Effect::Sweep(placement) => host.witness.sweep(host.clock(), shard, placement),
                 Effect::Publish { ballot, witnessed, tail } => {
                     host.witness.publish(shard, ballot, witnessed, tail)

@@ -59,7 +59,8 @@ pub trait Host: Send + Sync + 'static {
     ) -> impl Future<Output = ()> + Send;
 
     /// A connection broke, or could not be made.
-    fn peer_down(&self, peer: NodeId);
+    /// `is_gone` if its machine said that nothing listens there.
+    fn peer_down(&self, peer: NodeId, is_gone: bool);
 }
 
 pub struct Settings {

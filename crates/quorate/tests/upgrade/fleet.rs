@@ -133,7 +133,7 @@ impl Fleet {
             for (to, frame) in output.frames {
                 match self.running.get_mut(&to) {
                     Some(peer) => peer.handle_frame(now, id, frame),
-                    None => replica.handle_peer_down(now, to),
+                    None => replica.handle_peer_down(now, to, true),
                 }
             }
             answer = output.responses.into_iter().map(|(_, it)| it.answer).next().or(answer);

@@ -2,6 +2,7 @@
 
 mod clocks;
 mod feed;
+mod excuses;
 mod fleet;
 mod floods;
 mod items;
