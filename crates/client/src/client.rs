@@ -13,6 +13,10 @@ use std::time::{Duration, SystemTime};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
+pub(crate) fn now_ms() -> Millis {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as Millis
+}
+
 /// How long a request signed just now may take to reach the service.
 const SUBMIT_WINDOW_MS: Millis = 60_000;
 
@@ -20,7 +24,7 @@ const SUBMIT_WINDOW_MS: Millis = 60_000;
 ///
 /// Read `committee` just before: its generation changes whenever most of its shard restarts.
 pub fn terms(committee: &CommitteeView, life_ms: Millis) -> Terms {
-    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as Millis;
+    let now_ms = now_ms();
     Terms {
         generation: committee.generation,
         nonce: Nonce(rand::random()),

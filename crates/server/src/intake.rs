@@ -18,7 +18,7 @@ use quorate_crypto::BulkVerifier;
 use quorate_protocol::{Failure, NodeId, Prefixes, Refusal, Request, Response, Unknown, admit};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use std::{collections::VecDeque, future::poll_fn, ops::Range};
 use tokio::{task::spawn_blocking, time::sleep};
 
@@ -216,7 +216,11 @@ impl Intake {
                 let class = Class::of(&request);
                 let fits = class.fits(desk.load(delay), &self.limits)
                     || class.fits(desk.own_load(delay, &self.limits), &self.limits);
-                let taken = if class == Class::NewWork { queue.pace.admit(fits) } else { fits };
+                let taken = match class {
+                    Class::NewWork if queue.pace.is_strained() && is_late(&request) => false,
+                    Class::NewWork => queue.pace.admit(fits),
+                    _ => fits,
+                };
                 if taken {
                     let ticket = desk.issue(tag, weight(&request), class == Class::Waiting);
                     if throttle.lets_pass(grant, &request) {
@@ -382,6 +386,12 @@ impl Intake {
     fn queues(&self) -> MutexGuard<'_, Queues> {
         self.queues.lock().expect("no holder of this lock panics")
     }
+}
+
+/// Such an open causes no votes, and would take the place of one that does.
+fn is_late(request: &Request) -> bool {
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis();
+    matches!(request, Request::Open(open) if u128::from(open.body.terms.submit_by_ms) < now_ms)
 }
 
 /// The responses of one call. They stay in its mailbox, where they are counted, until they are taken.

@@ -7,6 +7,9 @@
 //!
 //! The rate then creeps up, since a mistake shows only seconds later, and steps back at a short
 //! backlog. If none comes it grows ever faster, until it holds nothing back and the pacing ends.
+//!
+//! The average is too low if the trouble has passed. So the first climb goes quickly, as far as the rate
+//! that the node carried with ease before.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -24,6 +27,10 @@ const SHORT_BACKLOG: Duration = Duration::from_millis(15);
 /// A step back takes this long to show. A crowded machine's backlog stays, and costs no more than the
 /// rate has gained by then.
 const SETTLING_PERIODS: f32 = 30.0;
+/// How long the climb back to an easy rate takes. Trouble in its first half is still the old trouble.
+const RETURN_PERIODS: f32 = 40.0;
+/// The share of an easy rate that is still believed a period later.
+const EASE_KEPT: f32 = 0.998;
 /// What a period always allows.
 const LEAST: f32 = 50.0;
 /// Strain rises by this in a period in which the node was full, and falls by one in any other. It rises
@@ -43,6 +50,8 @@ pub(crate) struct Pace {
     /// The rate at the last step back, and the periods since.
     base: f32,
     since_step: f32,
+    /// The most that it has lately carried without strain, unless that has since failed.
+    easy: f32,
     /// For each period.
     rate: f32,
     allowance: f32,
@@ -90,15 +99,27 @@ impl Pace {
         self.since_step = (self.since_step + periods).min(10.0 * DOUBLING_PERIODS);
         let average = self.taken.iter().sum::<f32>() / self.taken.len() as f32;
         if was_full || least_backlog >= Some(SHORT_BACKLOG) && self.since_step >= SETTLING_PERIODS {
+            if self.is_strained() && self.since_step >= RETURN_PERIODS / 2.0 {
+                self.easy = 0.0;
+            }
             (self.base, self.since_step) = (STEP_BACK * average, 0.0);
+        } else if self.strain == 0 {
+            self.easy = average.max(EASE_KEPT * self.easy);
         }
         let gain = CREEP * self.since_step + (self.since_step / DOUBLING_PERIODS).powi(6);
-        self.rate = LEAST.max(self.base) * (1.0 + gain);
+        let regained = (self.since_step / RETURN_PERIODS).min(1.0).powi(2);
+        let from = self.base + regained * (self.easy - self.base).max(0.0);
+        self.rate = LEAST.max(from) * (1.0 + gain);
+    }
+
+    /// Whether it has been full for a while.
+    pub fn is_strained(&self) -> bool {
+        self.strain >= STRAINED
     }
 
     /// Whether to take one more piece of new work, given whether there is room for it.
     pub fn admit(&mut self, has_room: bool) -> bool {
-        let is_paced = self.strain >= STRAINED && self.allowance < 1.0;
+        let is_paced = self.is_strained() && self.allowance < 1.0;
         self.period.was_full |= !has_room;
         self.period.was_paced |= is_paced;
         let is_taken = has_room && !is_paced;
@@ -140,7 +161,7 @@ mod tests {
         assert_eq!(offer(pace, now, 1, true), 1000);
         assert_eq!(offer(pace, now, 20, false), 0);
         assert!((100..400).contains(&offer(pace, now, 1, true)));
-        assert_eq!(offer(pace, now, 120, true), 1000);
+        assert_eq!(offer(pace, now, 61, true), 1000);
     }
 
     #[test]

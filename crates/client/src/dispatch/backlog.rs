@@ -6,6 +6,7 @@
 //! An open that is turned away narrows only the opens' part of it, since the node is making room for votes.
 
 use super::Job;
+use crate::client::now_ms;
 use foldhash::HashMap;
 use quorate_protocol::{Request, ShardId, Unknown};
 use std::collections::BTreeMap;
@@ -39,13 +40,15 @@ struct Lane {
     governance: ByDeadline,
     ordinary: ByDeadline,
     opens: ByDeadline,
+    /// Opens past their submit-by time, which can only learn what became of an earlier copy.
+    late: ByDeadline,
     /// What the jobs that were sent ran into, which also explains those that were not.
     obstacle: Option<Unknown>,
 }
 
 impl Default for Lane {
     fn default() -> Self {
-        let [governance, ordinary, opens] = Default::default();
+        let [governance, ordinary, opens, late] = Default::default();
         Self {
             window: FIRST_WINDOW,
             sent: 0,
@@ -54,6 +57,7 @@ impl Default for Lane {
             governance,
             ordinary,
             opens,
+            late,
             obstacle: None,
         }
     }
@@ -70,7 +74,7 @@ impl Lane {
 
     /// Whether it has both a job and room for it.
     fn is_ready(&self) -> bool {
-        let has_open = !self.opens.is_empty() && self.has_room_for_opens();
+        let has_open = self.opens.len() + self.late.len() > 0 && self.has_room_for_opens();
         self.has_room() && (has_open || !self.governance.is_empty() || !self.ordinary.is_empty())
     }
 
@@ -78,7 +82,8 @@ impl Lane {
     /// the oldest has no time left for its votes.
     fn pop(&mut self) -> Option<Job> {
         let first = self.governance.pop_first().or_else(|| self.ordinary.pop_first());
-        first.or_else(|| self.opens.pop_last()).map(|(_, job)| job)
+        let open = || self.opens.pop_last().or_else(|| self.late.pop_first());
+        first.or_else(open).map(|(_, job)| job)
     }
 }
 
@@ -96,7 +101,8 @@ impl Backlog {
             lane.opens_sent += if is_open { job.weight() } else { 0 };
             return Some(job);
         }
-        let queue = match job.request {
+        let queue = match &job.request {
+            Request::Open(open) if open.body.terms.submit_by_ms < now_ms() => &mut lane.late,
             Request::Open(_) => &mut lane.opens,
             _ if job.request.is_governance() => &mut lane.governance,
             _ => &mut lane.ordinary,
@@ -150,7 +156,7 @@ impl Backlog {
 
     pub fn expire(&mut self, now: Instant) {
         for lane in self.lanes.values_mut() {
-            for queue in [&mut lane.governance, &mut lane.ordinary, &mut lane.opens] {
+            for queue in [&mut lane.governance, &mut lane.ordinary, &mut lane.opens, &mut lane.late] {
                 while let Some(first) = queue.first_entry().filter(|first| first.key().0 <= now) {
                     let mut job = first.remove();
                     job.note(lane.obstacle.clone().unwrap_or(Unknown::Busy));

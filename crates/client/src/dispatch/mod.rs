@@ -270,17 +270,22 @@ impl Dispatcher {
             Err(Failure::Unknown(why)) => Some(why),
             _ => None,
         };
+        let retries_busy = self.options.retry_busy_opens || !matches!(job.request, Request::Open(_));
         // The shard has answered an unsettled request, so neither its window nor the node is at fault.
-        self.backlog.settle(&job, obstacle.filter(|why| !matches!(why, Unknown::Unsettled { .. })));
+        // And a caller that would rather hear `Busy` than wait must not wait for a window either.
+        let narrows = |why: &&Unknown| match why {
+            Unknown::Unsettled { .. } => false,
+            Unknown::Busy => retries_busy,
+            _ => true,
+        };
+        self.backlog.settle(&job, obstacle.filter(narrows));
         if obstacle.is_some() {
             self.doubt(&mut job);
         } else if job.in_doubt {
             self.doubts.remove(&job.request);
         }
         let answer = match answer {
-            Err(Failure::Unknown(Unknown::Busy))
-                if self.options.retry_busy_opens || !matches!(job.request, Request::Open(_)) =>
-            {
+            Err(Failure::Unknown(Unknown::Busy)) if retries_busy => {
                 self.retry(job, Unknown::Busy);
                 return false;
             }

@@ -16,7 +16,6 @@ use quorate_protocol::reply::{Event, Gap, GapCause};
 use quorate_protocol::{Cursor, Failure, Id, Millis, Name, Refusal, Subject, Topic};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use std::time::SystemTime;
 use tokio::time::Instant;
 
 /// How far our clock may run ahead of a shard that has yet to tell us its time.
@@ -47,7 +46,7 @@ impl Position {
     }
 
     pub(crate) fn push_listed(&mut self, topic: Topic, cursor: Option<Cursor>) {
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as Millis;
+        let now_ms = crate::client::now_ms();
         let memory = Memory::since(now_ms.saturating_sub(CLOCK_MARGIN_MS));
         self.0.push(Lane(topic, cursor.map_or(Start::Unlisted, Start::After), memory.into()));
     }
