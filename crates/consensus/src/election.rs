@@ -32,7 +32,7 @@ const PATIENCE_POLLS: u32 = 4;
 /// How often the election timeout may double when elections fail in a row, as on slow disks.
 const MAX_BACKOFF_DOUBLINGS: u32 = 2;
 /// The gap between followers' polls once their leader is reported down.
-const STAGGER_MS: u64 = 10;
+const STAGGER_MS: u64 = 15;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Poll {
@@ -106,14 +106,17 @@ impl Raft {
         let Some(membership) = self.local.membership() else { return };
         let ahead = membership.voters.iter().filter(|&&node| self.goes_first(node));
         let rank = ahead.filter(|&&node| node != lost_leader).count() as u64;
-        self.timer.deadline = self.local.awake + (rank + 1) * STAGGER_MS;
+        self.timer.deadline = self.local.awake + 1 + rank * STAGGER_MS;
     }
 
-    /// Whether `other` stands before this replica. The term shuffles the order, so that one node
-    /// does not inherit every group.
+    /// Whether `other` stands before this replica. Where the host has named no order the term
+    /// shuffles it, so that one node does not inherit every group.
     fn goes_first(&self, other: NodeId) -> bool {
         const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
-        let place = |node| (u64::from(node) + self.local.term()).wrapping_mul(GOLDEN_RATIO);
+        let place = |node| {
+            let named = self.succession.iter().position(|it| *it == node).unwrap_or(usize::MAX);
+            (named, (u64::from(node) + self.local.term()).wrapping_mul(GOLDEN_RATIO))
+        };
         place(other) < place(self.local.id())
     }
 
@@ -173,6 +176,12 @@ impl Raft {
         self.local
             .send_to_start(from, Body::PollReply { number, willing, sure, intact, shares_term });
 
+        if let State::Follower(follower) = &mut self.state
+            && !willing
+            && last >= own_last
+        {
+            follower.refused_poll.get_or_insert((from, number, last, is_sure));
+        }
         // The poller has lost the leader too, and may not have when it was last asked.
         if let State::Polling(poll) = &self.state
             && last < own_last

@@ -10,6 +10,8 @@ pub(crate) struct Follower {
     pub leader: Option<Peer>,
     /// When the leader last spoke, on the awake clock.
     pub heard: u64,
+    /// A poll that came since then. Its sender may only have been the first to miss the leader.
+    pub refused_poll: Option<(Peer, u64, Position, bool)>,
     /// This log is known to equal the leader's up to here.
     matched: Index,
     round: Round,
@@ -24,7 +26,7 @@ pub(crate) struct Follower {
 impl Follower {
     pub fn handle_append(&mut self, local: &mut Local, leader: Peer, append: Append) {
         self.leader = Some(leader);
-        self.heard = local.awake;
+        (self.heard, self.refused_poll) = (local.awake, None);
         self.owes_reply |= append.round > self.round;
         self.round = self.round.max(append.round);
         if let Some(admission) = append.admission.filter(|it| it.start == local.config.start) {

@@ -25,6 +25,7 @@ pub struct Raft {
     pub(crate) rng: SmallRng,
     /// When each member last said anything, on the awake clock.
     pub(crate) heard: BTreeMap<NodeId, u64>,
+    pub(crate) succession: Vec<NodeId>,
     /// The host's clock at its latest call.
     pub(crate) now: u64,
     next_heartbeat: u64,
@@ -62,6 +63,7 @@ impl Raft {
             timer: Timer::default(),
             rng,
             heard: BTreeMap::new(),
+            succession: Vec::new(),
             now,
             next_heartbeat: now,
         };
@@ -102,6 +104,12 @@ impl Raft {
     /// goes ahead without them while they are a minority of each voter set.
     pub fn set_written_off(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         self.local.written_off = BTreeSet::from_iter(nodes);
+    }
+
+    /// Names the order in which replicas stand when they lose their leader. Those left out come last.
+    /// Replicas that disagree on it may split a vote.
+    pub fn set_succession(&mut self, nodes: Vec<NodeId>) {
+        self.succession = nodes;
     }
 
     /// Sets how much a leader keeps in memory for a follower that is missing or far behind. A host with
@@ -199,7 +207,11 @@ impl Raft {
         match &mut self.state {
             State::Follower(follower) => {
                 if follower.leader.take_if(|leader| leader.id == node).is_some() {
+                    let refused = follower.refused_poll.take();
                     self.hurry_election(node);
+                    if let Some((from, number, last, is_sure)) = refused {
+                        self.handle_poll(from, number, last, is_sure);
+                    }
                 }
             }
             State::Leader(leader) => {

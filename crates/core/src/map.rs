@@ -14,9 +14,9 @@ pub(crate) fn network(host: &Host, shards: &Shards, losses: &Losses) -> NetworkV
         let placement = host.witness.placement(shard);
         let known_leader = shards.get(&shard).and_then(|local| local.raft().leader());
         let mut replicas: Vec<_> = placement.nodes().collect::<BTreeSet<_>>().into_iter().collect();
-        replicas.sort_by_key(|node| {
-            (Some(*node) != known_leader, *node != roster.preferred_leader(shard))
-        });
+        let succession = roster.succession(shard);
+        let place = |node| succession.iter().position(|it| *it == node).unwrap_or(usize::MAX);
+        replicas.sort_by_key(|node| (Some(*node) != known_leader, place(*node)));
         let lost = losses.includes(host, shard, &placement);
         ShardView { lineage: placement.lineage, lost, replicas }
     };

@@ -295,6 +295,7 @@ impl Replica {
 
     /// Timeouts, moves and trimming. `moves` counts the node's shards that are moving.
     pub fn tick(&mut self, cx: &Context<'_>, moves: &mut usize) {
+        self.replicated.raft.set_succession(cx.roster.succession(self.group().shard));
         self.follow_role(cx);
         if let Some(leader) = &mut self.leader {
             self.addressed_at = cx.clock();

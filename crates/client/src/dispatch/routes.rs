@@ -164,11 +164,11 @@ impl Routes {
         self.shards.resize_with(view.shards.len(), Shard::default);
         for (shard, told) in self.shards.iter_mut().zip(&view.shards) {
             // An answer names a leader more surely than a map from a node outside the shard does.
-            if shard.replicas.len() != told.replicas.len()
-                || !told.replicas.iter().all(|id| shard.replicas.contains(id))
-            {
-                shard.replicas.clone_from(&told.replicas);
-            }
+            let is_same = shard.replicas.len() == told.replicas.len()
+                && told.replicas.iter().all(|id| shard.replicas.contains(id));
+            let leader = shard.replicas.first().copied().filter(|_| is_same);
+            shard.replicas.clone_from(&told.replicas);
+            shard.replicas.sort_by_key(|id| Some(*id) != leader);
         }
     }
 
@@ -178,7 +178,7 @@ impl Routes {
             return false;
         };
         let place = replicas.iter().position(|id| *id == leader);
-        place.inspect(|place| replicas.swap(0, *place)).is_some()
+        place.inspect(|place| replicas[..=*place].rotate_right(1)).is_some()
     }
 
     /// Notes that `node` could not get an answer from `shard`.

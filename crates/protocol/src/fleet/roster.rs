@@ -252,4 +252,15 @@ impl Roster {
     pub fn preferred_leader(&self, shard: ShardId) -> NodeId {
         self.plan.leader(shard, &self.nodes)
     }
+
+    /// The planned replicas in the order in which they should lead. A node's shards have different
+    /// heirs, and clients know them, so that a failover neither piles up on one node nor is forwarded.
+    pub fn succession(&self, shard: ShardId) -> Vec<NodeId> {
+        let mut nodes = self.planned(shard).to_vec();
+        let first = nodes.iter().position(|it| *it == self.preferred_leader(shard));
+        nodes.rotate_left(first.expect("it is one of them"));
+        let (turn, heirs) = (shard as usize / nodes.len(), &mut nodes[1..]);
+        heirs.rotate_left(turn % heirs.len().max(1));
+        nodes
+    }
 }

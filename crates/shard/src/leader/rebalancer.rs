@@ -281,11 +281,8 @@ impl Rebalancer {
                 && quick(node)
                 && !cx.peers.is_catching_up(*node)
         };
-        // Leaving nodes pass each shard to a different successor, so that the load stays spread.
-        let turn = 1 + shard.group.shard as usize / target.len() % target.len();
-        let others = || {
-            target.iter().cycle().skip(turn).take(target.len()).chain(&membership.voters).copied()
-        };
+        let succession = cx.roster.succession(shard.group.shard);
+        let others = || succession.iter().chain(target).chain(&membership.voters).copied();
         let is_close = |node: &NodeId| {
             let least = shard.raft.commit_index().saturating_sub(CLOSE_ENTRIES);
             followers.iter().any(|it| it.id == *node && it.match_index >= least)

@@ -298,3 +298,17 @@ fn a_leader_that_is_back_at_once_with_an_empty_disk_is_not_waited_for() {
         assert!(wait <= 100, "{wait} ms through replica {entry}; refusals: {refusals}");
     }
 }
+
+#[test]
+fn a_lost_nodes_shards_go_one_to_each_heir_that_the_map_names() {
+    for seed in 0..3 {
+        let mut script = Script::seeded(Scenario::calm(5, 5, 20), seed);
+        let before = script.fleet(0).network.shards;
+        script.cut_power(&[4]);
+        script.world.sleep(200);
+        assert!((0..4).all(|node| script.world.metrics(node).unwrap().leading == 5), "seed {seed}");
+        for (was, is) in before.iter().zip(script.fleet(0).network.shards) {
+            assert_eq!(is.replicas[0], was.replicas[usize::from(was.replicas[0] == 4)]);
+        }
+    }
+}
