@@ -156,7 +156,8 @@ impl Backlog {
 
     pub fn expire(&mut self, now: Instant) {
         for lane in self.lanes.values_mut() {
-            for queue in [&mut lane.governance, &mut lane.ordinary, &mut lane.opens, &mut lane.late] {
+            for queue in [&mut lane.governance, &mut lane.ordinary, &mut lane.opens, &mut lane.late]
+            {
                 while let Some(first) = queue.first_entry().filter(|first| first.key().0 <= now) {
                     let mut job = first.remove();
                     job.note(lane.obstacle.clone().unwrap_or(Unknown::Busy));

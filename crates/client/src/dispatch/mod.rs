@@ -270,7 +270,8 @@ impl Dispatcher {
             Err(Failure::Unknown(why)) => Some(why),
             _ => None,
         };
-        let retries_busy = self.options.retry_busy_opens || !matches!(job.request, Request::Open(_));
+        let retries_busy =
+            self.options.retry_busy_opens || !matches!(job.request, Request::Open(_));
         // The shard has answered an unsettled request, so neither its window nor the node is at fault.
         // And a caller that would rather hear `Busy` than wait must not wait for a window either.
         let narrows = |why: &&Unknown| match why {
