@@ -1,8 +1,8 @@
 //! Schedules that random search seldom finds, run on the shipped replica.
 
 mod clocks;
-mod feed;
 mod excuses;
+mod feed;
 mod fleet;
 mod floods;
 mod items;
