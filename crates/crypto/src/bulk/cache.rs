@@ -20,11 +20,11 @@ const BOOKKEEPING_BYTES: usize = 2 * size_of::<Owner>() + 4 * size_of::<u32>();
 /// Bounds the work of one eviction.
 const MAX_KEYS_SPARED: usize = 32;
 
-pub(super) const SIGNATURES_PER_ERA: u64 = 1 << 19;
-/// About as many signatures as repay the building of a wide table.
-pub(super) const HOT: u8 = 64;
-const WARM: u8 = HOT / 2;
-const COLD: u8 = HOT / 4;
+/// These came out best in a model of the peak, where an era is about a second.
+pub(super) const SIGNATURES_PER_ERA: u64 = 1 << 17;
+pub(super) const HOT: u8 = 48;
+const WARM: u8 = 36;
+const COLD: u8 = 24;
 
 /// In place of a slot.
 const NONE: u32 = u32::MAX;
@@ -200,7 +200,7 @@ impl Cache {
             let owner = self.owners.get(self.wide_owners[*slot] as usize);
             owner.is_none_or(|owner| owner.heat(era) < COLD)
         };
-        let passed = (0..len.min(lanes * MAX_KEYS_SPARED))
+        let passed = (0..len.min(lanes * MAX_KEYS_SPARED / 2))
             .map(|_| self.wide_hand.fetch_add(1, Relaxed) % len);
         let places = passed.filter(is_cold).map(Some).chain((0..self.wide.room()).map(|_| None));
         hot.iter().zip(places).map(|(owner, victim)| Promotion { key: owner.key, victim }).collect()

@@ -33,7 +33,7 @@ use std::sync::{LazyLock, RwLock};
 const CLAIMS_PER_ROUND: usize = 128;
 
 /// Wide tables may take one part in so many of the memory.
-const WIDE_SHARE: usize = 8;
+const WIDE_SHARE: usize = 16;
 
 /// A point or a scalar as RFC 8032 encodes it.
 pub(crate) type Bytes = [u8; 32];
@@ -62,7 +62,7 @@ impl Default for BulkVerifier {
 }
 
 impl BulkVerifier {
-    /// Enough for 70,000 keys, and wide tables for 1,300 of them.
+    /// Enough for 78,000 keys, and wide tables for 680 of them.
     pub const DEFAULT_CACHE_BYTES: usize = 512 << 20;
 
     /// A verifier on [`Engine::chosen`]. Its tables grow with the keys it meets, to `cache_bytes`.
