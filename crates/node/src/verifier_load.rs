@@ -14,6 +14,8 @@ pub(crate) async fn keep_told(verifier: Arc<BulkVerifier>) {
         let before = std::mem::replace(&mut signatures, verifier.signatures());
         let is_heavy = signatures - before >= HEAVY_SIGNATURES;
         if is_heavy != std::mem::replace(&mut was_heavy, is_heavy) {
+            // The allocator has turned huge pages off for the whole process, to keep a quiet node small.
+            let _ = rustix::thread::disable_transparent_huge_pages(!is_heavy);
             let verifier = verifier.clone();
             let _ = tokio::task::spawn_blocking(move || verifier.set_heavy_load(is_heavy)).await;
         }

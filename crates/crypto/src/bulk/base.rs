@@ -21,7 +21,7 @@ impl Base {
 
     pub fn enlarge(&self, engine: Engine) {
         self.0.get_or_init(|| {
-            let mut slab = Slab::new(Shape::LARGE_BASE, 1);
+            let mut slab = Slab::huge(Shape::LARGE_BASE, 1);
             let slot = slab.grow()?;
             slab.set(slot, &rows(engine, Shape::LARGE_BASE));
             Some(slab)

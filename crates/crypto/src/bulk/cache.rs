@@ -35,7 +35,7 @@ pub(super) struct Cache {
     hasher: foldhash::fast::RandomState,
     /// By slot of `narrow`.
     owners: Vec<Owner>,
-    narrow: Slab,
+    pub narrow: Slab,
     hand: usize,
     /// By slot of `wide`, the slot of its owner.
     wide_owners: Vec<u32>,
@@ -100,7 +100,7 @@ impl Cache {
             narrow: Slab::new(Shape::NARROW, keys),
             hand: 0,
             wide_owners: Vec::new(),
-            wide: Slab::new(Shape::WIDE, wide_bytes / Shape::WIDE.bytes()),
+            wide: Slab::huge(Shape::WIDE, wide_bytes / Shape::WIDE.bytes()),
             wide_hand: AtomicUsize::new(0),
         }
     }

@@ -77,11 +77,17 @@ impl BulkVerifier {
         Self { engine, cache, base, signatures, is_load_heavy }
     }
 
-    /// Under a heavy load the busiest keys get larger tables, and so does the base point. That one
-    /// is built in the first such call, which takes tens of milliseconds but holds up no other.
+    /// Under a heavy load the busiest keys get larger tables, and so does the base point, and all
+    /// lie in huge pages. The first such call takes a good part of a second, and holds up others for
+    /// about a millisecond at a time.
     pub fn set_heavy_load(&self, is_heavy: bool) {
         if is_heavy {
             self.base.enlarge(self.engine);
+            while self.write().narrow.turn_huge() {
+                let Some(chunk) = slab::HugeChunk::new() else { break };
+                let old = self.write().narrow.move_to(chunk);
+                drop(old);
+            }
         }
         self.is_load_heavy.store(is_heavy, Relaxed);
     }
@@ -183,13 +189,17 @@ impl BulkVerifier {
         let hot = Vec::from_iter(promotions.iter().map(|promotion| promotion.key));
         let widened = self.engine.0.tabulate(Shape::WIDE, &hot);
         if !proven.is_empty() || !hot.is_empty() {
-            let mut cache = self.cache.write().expect("no panic under the lock");
+            let mut cache = self.write();
             proven.into_iter().for_each(|(key, rows)| cache.admit(key, &rows));
             for (promotion, rows) in promotions.into_iter().zip(widened) {
                 cache.promote(promotion, &rows.expect("a key with a table is on the curve"));
             }
         }
         verdicts
+    }
+
+    fn write(&self) -> std::sync::RwLockWriteGuard<'_, Cache> {
+        self.cache.write().expect("no panic under the lock")
     }
 
     fn read(&self) -> std::sync::RwLockReadGuard<'_, Cache> {

@@ -45,11 +45,17 @@ struct Sum<F: Field> {
 
 pub fn evaluate<F: Field>(cpu: F, base: Table<'_>, equations: &[Equation<'_>]) -> Vec<Bytes> {
     // Lanes share their steps, so they need tables of one shape, and do best with scalars of one parity.
-    let mut order = Vec::from_iter(0..equations.len());
     let kind = |Equation { s, k, wide, .. }: &Equation<'_>| {
-        (wide.is_none(), (k[0] & 1) << 1 | (k[0] ^ s[0]) & 1)
+        usize::from(u8::from(wide.is_none()) << 2 | (k[0] & 1) << 1 | (k[0] ^ s[0]) & 1)
     };
-    order.sort_by_cached_key(|place| kind(&equations[*place]));
+    let mut next = [0; 9];
+    equations.iter().for_each(|equation| next[kind(equation) + 1] += 1);
+    (1..9).for_each(|kind| next[kind] += next[kind - 1]);
+    let mut order = vec![0; equations.len()];
+    for (place, equation) in equations.iter().enumerate() {
+        order[next[kind(equation)]] = place;
+        next[kind(equation)] += 1;
+    }
 
     let mut points = Vec::with_capacity(equations.len().div_ceil(F::LANES));
     compiled_for!(cpu, {
