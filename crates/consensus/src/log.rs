@@ -209,8 +209,12 @@ impl Log {
         Ok(entries)
     }
 
+    pub fn applicable(&self) -> Index {
+        self.commit.min(self.durable)
+    }
+
     pub fn has_committed(&self) -> bool {
-        self.applied < self.commit.min(self.durable)
+        self.applied < self.applicable()
     }
 
     pub fn take_committed(
@@ -225,8 +229,7 @@ impl Log {
             self.applied = base.summary.index;
             return Ok(Some(Committed::Base(base)));
         }
-        let through = self.commit.min(self.durable);
-        let entries = self.read(self.applied + 1, through, max_bytes, history)?;
+        let entries = self.read(self.applied + 1, self.applicable(), max_bytes, history)?;
         self.forget_applied();
         self.applied += entries.len() as u64;
         Ok(Some(Committed::Entries(entries)))

@@ -244,8 +244,13 @@ impl Raft {
     /// When to go round the loop again if nothing else happens. It is at most one heartbeat away,
     /// and is not in the future while there is more to write, send or apply.
     pub fn next_deadline(&self) -> u64 {
+        let deadline = self.next_deadline_unless_applying();
+        if self.local.log.has_committed() { deadline.min(self.now) } else { deadline }
+    }
+
+    /// The same, for a host that chooses by itself when to apply.
+    pub fn next_deadline_unless_applying(&self) -> u64 {
         let has_work = self.local.has_unwritten()
-            || self.local.log.has_committed()
             || matches!(&self.state, State::Leader(leader) if leader.wants_flush(&self.local));
         let wait = if has_work { Some(0) } else { self.until_election() };
         wait.map_or(self.next_heartbeat, |wait| self.next_heartbeat.min(self.now + wait))

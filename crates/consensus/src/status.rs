@@ -109,6 +109,11 @@ impl Raft {
         self.local.log.commit()
     }
 
+    /// The last entry that [`take_committed`](Self::take_committed) would give now.
+    pub fn applicable_index(&self) -> Index {
+        self.local.log.applicable()
+    }
+
     /// The newer of the log's last membership, which may be uncommitted, and the host's known one.
     pub fn membership(&self) -> Option<&Membership> {
         self.local.membership()

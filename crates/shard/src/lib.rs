@@ -43,6 +43,7 @@ mod pending;
 mod replica;
 mod replicated;
 pub mod state;
+mod stride;
 
 pub use agreement::StateHash;
 pub use checkpoint::{Checkpoint, Checkpointed, Replay, summary_of};

@@ -7,6 +7,7 @@ use crate::clocks::Lifetime;
 use crate::leader::{Leader, ReadDone, Relief, Witnessing, is_away};
 use crate::replicated::Replicated;
 use crate::state::{Answers, ShardState};
+use crate::stride::{STRIDE_ENTRIES, Stride};
 use crate::{Context, Effect, Fault, Group, Output, Pending};
 use quorate_consensus::message::Body;
 use quorate_consensus::{
@@ -23,8 +24,8 @@ use std::io;
 const RETIRE_AFTER_MS: u64 = 15_000;
 /// How soon entries that could not be read are asked for again, if nothing else wakes the node.
 const READ_RETRY_MS: u64 = 20;
-/// A fifth of a second or more, on a busy shard.
-const BEHIND_ENTRIES: u64 = 64;
+/// Past a stride, this is a fifth of a second or more on a busy shard.
+const BEHIND_ENTRIES: u64 = STRIDE_ENTRIES + 64;
 /// A follower that has been silent for longer is not counted on.
 const SILENT_MS: u64 = 1000;
 
@@ -38,6 +39,7 @@ pub struct Replica {
     addressed_at: u64,
     /// Keeps it from spinning on entries that it cannot apply yet.
     rests_until: u64,
+    stride: Stride,
     output: Output,
 }
 
@@ -80,6 +82,7 @@ impl Replica {
             rng,
             addressed_at: now,
             rests_until: 0,
+            stride: Stride::new(cx.id()),
             output: Output::default(),
         };
         replica.handle_write_offs(cx);
@@ -191,14 +194,7 @@ impl Replica {
         self.replicated.raft.set_spare_bytes(cx.spare_log_bytes);
         self.replicated.is_whole = history.is_whole();
         self.follow_role(cx);
-        while (*budget > 0 || self.leads())
-            && let Some(committed) = self.take_committed(cx, history)?
-        {
-            *budget = budget.saturating_sub(self.apply(cx, committed)?);
-            if *budget == 0 {
-                break;
-            }
-        }
+        self.apply_committed(cx, history, budget)?;
         if let Some(leader) = &mut self.leader {
             leader.advance(cx, &mut self.replicated, &mut self.output)?;
         }
@@ -217,6 +213,31 @@ impl Replica {
                         "role changed"
                     );
                 }
+            }
+        }
+        Ok(())
+    }
+
+    fn apply_committed(
+        &mut self,
+        cx: &Context<'_>,
+        history: &impl History,
+        budget: &mut usize,
+    ) -> Result<(), Fault> {
+        let (applied, applicable) = (self.applied(), self.raft().applicable_index());
+        let may_wait = !self.leads() && applied < applicable;
+        if self.stride.waits(cx.clock(), may_wait.then_some(applied..applicable)) {
+            return Ok(());
+        }
+        while (*budget > 0 || self.leads())
+            && let Some(committed) = self.take_committed(cx, history)?
+        {
+            *budget = budget.saturating_sub(self.apply(cx, committed)?);
+            if self.replicated.applied == applicable {
+                self.stride.begin(cx.clock());
+            }
+            if *budget == 0 {
+                break;
             }
         }
         Ok(())
@@ -334,7 +355,11 @@ impl Replica {
     /// When to advance if no input comes first.
     pub fn next_deadline(&self) -> u64 {
         let leader = self.leader.as_ref().map_or(u64::MAX, |it| it.next_deadline(&self.replicated));
-        leader.min(self.raft().next_deadline().max(self.rests_until))
+        let consensus = match self.stride.waits_until() {
+            Some(until) => self.raft().next_deadline_unless_applying().min(until),
+            None => self.raft().next_deadline().max(self.rests_until),
+        };
+        leader.min(consensus)
     }
 
     /// Whether it has work that waits for [`Context::may_seal`].

@@ -41,7 +41,7 @@ impl Pinned {
     pub(crate) fn new(host: &Host, shards: &Shards) -> Self {
         let cut = |it: &super::Shard| {
             let Group { shard, lineage } = it.group();
-            Cut { shard, lineage, index: it.applied() }
+            Cut { shard, lineage, index: it.applied().max(it.raft().applicable_index()) }
         };
         let (log, witness) = (host.disk.store.file_set(), host.witness.store().file_set());
         // The caller has chosen a ready node, which may have lost its disk since.

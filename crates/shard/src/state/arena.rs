@@ -1,31 +1,22 @@
 //! The decisions that are open, or whose ending waits for the witnesses.
 //!
 //! They lie side by side in no order, so memory follows their number and not the age of the oldest.
-//! A new one takes the place of the last that ended, which is likely still in the cache.
 //! The log names one by its serial, which a ring turns into its place. Only a leader hears of ids and
 //! lists a committee's decisions, so only a leader pays for those indexes.
 
 use super::decision::Decision;
 use super::ids::{IdHash, IdIndex};
 use super::listing::Listing;
+use super::slab::{Place, Slab};
 use super::{Serial, Slot};
 use foldhash::HashMap;
 use quorate_protocol::Id;
-use slab::Slab;
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
 
 /// The ring reaches back over this many serials, plus [`RING_PER_DECISION`] for each decision.
 const RING_AT_LEAST: usize = 1 << 14;
 const RING_PER_DECISION: usize = 16;
-
-/// Where a decision lies, until the arena shrinks.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Place(u32);
-
-impl Place {
-    const VACANT: Self = Self(u32::MAX);
-}
 
 #[derive(Default)]
 pub(super) struct Arena {
@@ -48,14 +39,20 @@ struct Indexes {
 impl Arena {
     /// `next` is the serial that the next decision will have.
     pub fn holding(decisions: Vec<Decision>, next: Serial) -> Self {
-        let stragglers = decisions.iter().zip(0..).map(|(it, at)| (it.serial, Place(at))).collect();
-        let decisions = Slab::from_iter(decisions.into_iter().enumerate());
-        Self { decisions, ring_start: next, stragglers, ..Self::default() }
+        let mut slab = Slab::default();
+        let stragglers = decisions.into_iter().map(|it| (it.serial, slab.insert(it))).collect();
+        Self { decisions: slab, ring_start: next, stragglers, ..Self::default() }
     }
 
     /// In no order.
-    pub fn all(&self) -> impl ExactSizeIterator<Item = &Decision> {
-        self.decisions.iter().map(|(_, decision)| decision)
+    pub fn all(&self) -> impl Iterator<Item = &Decision> {
+        self.decisions.iter()
+    }
+
+    pub fn copy_all(&self) -> Vec<Decision> {
+        let mut copy = Vec::with_capacity(self.len());
+        self.all().for_each(|decision| copy.push(decision.clone()));
+        copy
     }
 
     /// The last that opened, unless it has left.
@@ -89,7 +86,7 @@ impl Arena {
     /// The decision must have [`Arena::next_serial`].
     pub fn push(&mut self, decision: Decision) {
         assert_eq!(decision.serial, self.next_serial(), "serials are dense");
-        let place = Place(self.decisions.insert(decision) as u32);
+        let place = self.decisions.insert(decision);
         self.ring.push_back(place);
         self.index(place);
         let longest = RING_AT_LEAST + RING_PER_DECISION * self.decisions.len();
@@ -103,7 +100,7 @@ impl Arena {
     }
 
     pub fn remove(&mut self, place: Place) -> Decision {
-        let removed = self.decisions.remove(place.0 as usize);
+        let removed = self.decisions.remove(place);
         match removed.serial.0.checked_sub(self.ring_start.0) {
             Some(at) => self.ring[at as usize] = Place::VACANT,
             None => drop(self.stragglers.remove(&removed.serial)),
@@ -117,9 +114,9 @@ impl Arena {
 
     /// Gives back the memory of a load that has ended.
     pub fn shrink(&mut self) {
-        if self.decisions.len() < self.decisions.capacity() / 8 {
+        if self.decisions.is_sparse() {
             let is_indexed = self.is_indexed();
-            *self = Self::holding(self.all().cloned().collect(), self.next_serial());
+            *self = Self::holding(self.copy_all(), self.next_serial());
             self.set_indexed(is_indexed);
         }
     }
@@ -139,7 +136,7 @@ impl Arena {
 
     fn index(&mut self, place: Place) {
         let Some(Indexes { by_id, by_committee }) = &mut self.indexes else { return };
-        let Decision { id, slot, serial, .. } = &self.decisions[place.0 as usize];
+        let Decision { id, slot, serial, .. } = &self.decisions[place];
         by_id.insert(id, place);
         let (at, serial) = (slot.0 as usize, *serial);
         by_committee.resize_with(by_committee.len().max(at + 1), Listing::default);
@@ -170,8 +167,12 @@ impl Arena {
         self.indexes().by_id.home(hash)
     }
 
-    pub fn likely(&self, hash: IdHash) -> Option<&Decision> {
-        self.indexes().by_id.with_hash(hash).next().map(|place| &self[place])
+    pub fn likely(&self, hash: IdHash) -> Option<Place> {
+        self.indexes().by_id.with_hash(hash).next()
+    }
+
+    pub fn at(&self, place: Place) -> &impl Sized {
+        self.decisions.peek(place)
     }
 
     pub fn of_committee(
@@ -200,13 +201,13 @@ impl Arena {
 impl Index<Place> for Arena {
     type Output = Decision;
     fn index(&self, place: Place) -> &Decision {
-        &self.decisions[place.0 as usize]
+        &self.decisions[place]
     }
 }
 
 impl IndexMut<Place> for Arena {
     fn index_mut(&mut self, place: Place) -> &mut Decision {
-        &mut self.decisions[place.0 as usize]
+        &mut self.decisions[place]
     }
 }
 

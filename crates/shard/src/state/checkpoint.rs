@@ -138,7 +138,7 @@ impl ShardState {
         }
         Snapshot {
             saved: self.saved.clone(),
-            decisions: self.decisions.all().cloned().collect(),
+            decisions: self.decisions.copy_all(),
             next_decision: self.decisions.next_serial(),
             spent: self.spent.clone(),
             ended: self.ended.blocks_after(before),

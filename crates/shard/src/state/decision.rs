@@ -1,9 +1,9 @@
 //! Decisions. Each is judged only by the epoch that was live at its place in the log.
 
-use super::arena::Place;
 use super::batch::{OpenEffect, VoteEffect};
 use super::retention::Horizon;
 use super::share::Holder;
+use super::slab::Place;
 use super::votes::{Mark, Votes};
 use super::{Clocks, Draft, Gated, LogIndex, Novelty, Serial, ShardState, Slot};
 use quorate_protocol::reply::{Cast, DecisionView, Opened, Outcome, Tally};
@@ -36,7 +36,7 @@ pub(super) struct Decision {
     pub deadline_ms: Millis,
 }
 
-const _: () = assert!(size_of::<Result<Decision, usize>>() == 192, "also as a slab's entry");
+const _: () = assert!(size_of::<Option<Decision>>() == 192);
 
 impl Decision {
     pub fn tally(&self) -> Tally {

@@ -43,6 +43,7 @@ mod restore;
 mod retention;
 mod seating;
 mod share;
+mod slab;
 mod stored;
 mod streams;
 mod time_lock;

@@ -47,9 +47,10 @@ impl ShardState {
         }
         votes.iter().filter_map(|(hash, _)| self.decisions.in_index(*hash)).for_each(prefetch);
         let likely = |(hash, key)| Some((self.decisions.likely(hash)?, key));
-        let votes: Few<_> =
-            votes.into_iter().filter_map(likely).inspect(|it| prefetch(it.0)).collect();
-        signers.extend(votes.iter().map(|(it, key)| (it.slot, Some(it.epoch), *key)));
+        let votes: Few<_> = votes.into_iter().filter_map(likely).collect();
+        votes.iter().for_each(|(place, _)| prefetch(self.decisions.at(*place)));
+        let votes = votes.iter().map(|(place, key)| (&self.decisions[*place], *key));
+        signers.extend(votes.map(|(it, key)| (it.slot, Some(it.epoch), key)));
         self.warm_committees(signers.iter().map(|(slot, ..)| *slot));
         let epoch_of = |&(slot, number, key): &(Slot, Option<EpochNumber>, _)| {
             let committee = self.committee(slot);
@@ -66,15 +67,16 @@ impl ShardState {
         let mut found = Few::new();
         for vote in votes {
             let Some(place) = self.decisions.find(vote.decision) else { continue };
-            prefetch_lines(&self.decisions[place], 2);
-            found.push((&self.decisions[place], vote));
+            prefetch_lines(self.decisions.at(place), 2);
+            found.push((place, vote));
         }
+        let found = found.iter().map(|(place, vote)| (&self.decisions[*place], *vote));
         // Only an ending goes on to the id and the committee.
         let may_end = |(decision, vote): &(&Decision, &VoteEffect)| {
             decision.approvals + Weight::from(vote.weight) >= decision.quorum.threshold
                 || vote.mark.choice != Choice::Approve
         };
-        let ending = found.into_iter().filter(may_end).map(|(decision, _)| decision);
+        let ending = found.filter(may_end).map(|(decision, _)| decision);
         let ending: Few<_> = ending.inspect(|decision| prefetch(&decision.id)).collect();
         self.warm_openers(ending.iter().map(|it| (it.slot, it.epoch, it.opener)));
     }
