@@ -61,10 +61,26 @@ pub struct Bookmark {
     pub generation: Generation,
     pub term: u64,
     pub time_ms: Millis,
+    /// The last of the outcomes that come before number 1, which release 0.1.0 archived, while more may follow.
+    pub inherited: Option<(Name, Id)>,
+}
+
+impl Bookmark {
+    /// Resumes just after one of the endings that came with this.
+    pub fn after(self, Ending { number, committee, id, .. }: &Ending) -> Self {
+        Self { number: *number, inherited: (*number == 0).then_some((*committee, *id)), ..self }
+    }
+
+    pub fn has_passed(&self, number: u64) -> bool {
+        self.inherited.is_none() && self.number >= number
+    }
 }
 
 impl fmt::Display for Bookmark {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some((committee, id)) = self.inherited {
+            write!(f, "~{committee}~{id}~")?;
+        }
         write!(f, "{}.{}.{}.{}", self.number, self.generation, self.term, self.time_ms)
     }
 }
@@ -73,11 +89,16 @@ impl FromStr for Bookmark {
     type Err = &'static str;
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let parse = || {
-            let mut parts = text.trim().split('.');
+            let (inherited, numbers) = match Vec::from_iter(text.trim().splitn(4, '~'))[..] {
+                [numbers] => (None, numbers),
+                ["", name, id, numbers] => (Some((name.parse().ok()?, id.parse().ok()?)), numbers),
+                _ => return None,
+            };
+            let mut parts = numbers.split('.');
             let mut next = || parts.next()?.parse::<u64>().ok().filter(|it| *it < 1 << 63);
             let (number, generation) = (next()?, next()?.try_into().ok()?);
-            let bookmark = Self { number, generation, term: next()?, time_ms: next()? };
-            parts.next().is_none().then_some(bookmark)
+            let bookmark = Self { number, generation, term: next()?, time_ms: next()?, inherited };
+            (parts.next().is_none() && (inherited.is_none() || number == 0)).then_some(bookmark)
         };
         parse().ok_or("it is not a bookmark that a feed gave")
     }
@@ -111,19 +132,14 @@ pub struct Outcomes {
 
 impl Outcomes {
     pub fn is_caught_up(&self) -> bool {
-        self.bookmark.number >= self.newest
-    }
-
-    /// Resumes just after one of this page's endings.
-    pub fn bookmark_after(&self, ending: &Ending) -> Bookmark {
-        Bookmark { number: ending.number, ..self.bookmark }
+        self.bookmark.has_passed(self.newest)
     }
 }
 
 /// How one decision ended.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Ending {
-    /// Its place among its shard's outcomes.
+    /// Its place among its shard's outcomes, or 0 if release 0.1.0 archived it.
     pub number: u64,
     pub committee: Name,
     pub id: Id,

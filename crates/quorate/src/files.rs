@@ -99,6 +99,14 @@ impl Draft {
         self.file.write_all(bytes).with_context(|| cannot_write(&self.path))
     }
 
+    /// Starts to write out what a long file holds so far, and frees the memory of what has been.
+    /// Otherwise all of it would wait for the sync at the end.
+    pub fn write_behind(&self) {
+        // The sync reports any failure.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(self.file.get_ref(), 0, None, rustix::fs::Advice::DontNeed);
+    }
+
     fn fill(mut self, contents: &[u8]) -> Result<()> {
         self.append(contents)?;
         self.publish()

@@ -9,6 +9,7 @@ mod fleet;
 use fleet::{Fleet, key_of};
 use quorate_crypto::{Algorithm, BulkVerifier, SecretKey};
 use quorate_protocol::proof::{Certificate, Chain, Trust};
+use quorate_protocol::stream::{FeedQuery, Selection};
 use quorate_protocol::reply::{Cast, CommitteeView, DecisionView, Outcome, ProposalView};
 use quorate_protocol::{
     Choice, Epoch, Failure, Id, Member, Name, Nonce, Open, Payload, Refusal, Reply, Request,
@@ -109,7 +110,33 @@ impl Fleet {
         for committee in &recorded.committees {
             self.check_committee(committee, open_items);
             self.check_unlisted(committee);
+            self.check_feed(parse(&committee["name"]));
         }
+    }
+
+    /// The feed gives every decision that has ended, once. Returns how many were archived before the upgrade.
+    fn check_feed(&mut self, committee: Name) -> usize {
+        let (decisions, _) = self.history(committee);
+        let ended = decisions.iter().filter(|it| it.tally.outcome != Outcome::Open);
+        let mut due = std::collections::BTreeMap::from_iter(ended.map(|it| (it.id, it.tally)));
+        let selection = Selection { committee: Some(committee), prefix: None, proofs: true };
+        let (mut query, mut inherited) = (FeedQuery { selection, ..FeedQuery::default() }, 0);
+        for _ in 0..1000 {
+            let Reply::Outcomes(page) = self.ask(Request::Outcomes(query.clone().into())) else { panic!() };
+            // Taking three at a time resumes from within a page too.
+            for ending in page.endings.iter().take(3) {
+                assert_eq!(due.remove(&ending.id), Some(ending.tally));
+                assert_eq!(ending.proof.as_ref().map(|it| it.open.body.id()), Some(ending.id));
+                inherited += usize::from(ending.number == 0);
+            }
+            let bookmark = page.endings.get(2).map_or(page.bookmark, |it| page.bookmark.after(it));
+            query.after = Some(bookmark.to_string().parse().unwrap());
+            if bookmark.has_passed(page.newest) {
+                assert_eq!(due, [].into());
+                return inherited;
+            }
+        }
+        panic!("the feed has no end");
     }
 
     fn check_committee(&mut self, recorded: &Value, open_items: OpenItems) {
@@ -253,6 +280,8 @@ fn the_fleet_answers_as_before_and_finishes_what_was_open() {
     fleet.restart_all();
     assert_eq!(fleet.scrub(), 0, "an old file was taken for a damaged one");
     fleet.check_everything(OpenItems::Untouched);
+    let recorded = fleet.recorded.clone();
+    assert!(recorded.committees.iter().any(|it| fleet.check_feed(parse(&it["name"])) > 3));
     fleet.finish_open_items();
     fleet.decide_anew();
     fleet.check_everything(OpenItems::Finished);

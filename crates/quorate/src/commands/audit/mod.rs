@@ -185,6 +185,7 @@ impl Export {
                 self.introduce(session, &receipt).await?;
                 self.lines += lines as u64;
                 self.file.append(&text)?;
+                self.file.write_behind();
             }
         }
         drop(encoded);

@@ -176,7 +176,7 @@ async fn verify(prover: &Prover<'_>, args: &Args, page: Outcomes) -> Result<Batc
     let approvals = endings.iter().zip(lines).map(|(ending, line)| Approval {
         id: ending.id,
         line,
-        bookmark: Bookmark { number: ending.number, ..bookmark },
+        bookmark: bookmark.after(ending),
     });
     Ok(Batch { shard, gap, approvals: approvals.collect(), bookmark, newest })
 }
@@ -209,7 +209,7 @@ impl Executor<'_> {
             self.check_gap(&batch)?;
             self.hand_over(&batch).await?;
             self.state.advance(batch.shard, batch.bookmark);
-            if batch.bookmark.number >= *goals.entry(batch.shard).or_insert(batch.newest) {
+            if batch.bookmark.has_passed(*goals.entry(batch.shard).or_insert(batch.newest)) {
                 behind.remove(&batch.shard);
             }
         }

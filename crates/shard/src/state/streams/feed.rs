@@ -1,5 +1,6 @@
 //! A page of outcomes, in the order of their numbers: promise O.
 
+use super::inherited::Inherited;
 use super::{Cache, PAGE_BYTES};
 use crate::state::decision::Decision;
 use crate::state::stored::Row;
@@ -27,6 +28,7 @@ pub(super) struct Page {
 
 enum Source {
     Memory(Vec<Chosen>),
+    Inherited(Inherited),
     Archive {
         /// By slot, the live epoch of each committee that is wanted.
         wanted: Vec<Option<Arc<Epoch>>>,
@@ -38,11 +40,11 @@ enum Source {
 }
 
 #[derive(Clone)]
-struct Chosen {
-    number: OutcomeNumber,
-    decision: Decision,
+pub(super) struct Chosen {
+    pub number: OutcomeNumber,
+    pub decision: Decision,
     /// The captured epoch if that is in memory, or else another of its committee.
-    epoch: Arc<Epoch>,
+    pub epoch: Arc<Epoch>,
 }
 
 /// Returns the wanted decisions among `rows`, and moves `passed` on. `epoch` says which are wanted.
@@ -74,16 +76,23 @@ impl ShardState {
             None if query.from_now => (head.number, None),
             None => (0, self.first_notice()),
         };
-        while let Some(last) = self.saved.recovery.continuity.hole_after(number) {
-            (number, gap) = (last, Some(GapCause::Loss));
-        }
         let wanted = |slot: Slot| {
             let live = &self.saved.committees.get(slot.0 as usize)?.epochs.last()?.epoch;
             let name = live.committee();
             (query.selection.covers(&name) && scope.covers(&name)).then(|| live.clone())
         };
-        let source = match self.ended.rows_after(number) {
-            Some(rows) => {
+        let place = query.after.and_then(|bookmark| bookmark.inherited);
+        let is_at_start = query.after.is_none() && !query.from_now;
+        let inherited = (is_at_start || place.is_some()).then(|| self.inherited(place, wanted)).flatten();
+        if place.is_some() && inherited.is_none() && gap != Some(GapCause::Loss) {
+            gap = Some(GapCause::Retention);
+        }
+        while inherited.is_none() && let Some(last) = self.saved.recovery.continuity.hole_after(number) {
+            (number, gap) = (last, Some(GapCause::Loss));
+        }
+        let source = match (inherited, self.ended.rows_after(number)) {
+            (Some(inherited), _) => Source::Inherited(inherited),
+            (None, Some(rows)) => {
                 let chosen = choose(rows.take(MOST_SCANNED), PAGE_ENDINGS, &mut number, wanted);
                 let mut chosen = chosen.expect("it was encoded or checked here");
                 for Chosen { decision, epoch, .. } in &mut chosen {
@@ -91,7 +100,7 @@ impl ShardState {
                 }
                 Source::Memory(chosen)
             }
-            None => Source::Archive {
+            (None, None) => Source::Archive {
                 wanted: (0..self.saved.committees.len() as u32).map(Slot).map(wanted).collect(),
                 last: self.ended.archived(),
                 newest: self.saved.ledger.marks.as_ref().map_or(0, |it| it.entry.index),
@@ -117,7 +126,8 @@ impl ShardState {
     /// Whether `query` may be answered late, and this state holds its bookmark. One that it lacks
     /// may be a newer leader's, and then it is no loss.
     pub(super) fn continues_feed(&self, query: &FeedQuery) -> bool {
-        query.may_lag && query.after.is_some_and(|it| self.resume(it) == (it.number, None))
+        let is_held = |it: Bookmark| it.inherited.is_none() && self.resume(it) == (it.number, None);
+        query.may_lag && query.after.is_some_and(is_held)
     }
 
     /// The next page, if any replica may give it, and with no gate.
@@ -163,7 +173,7 @@ impl Chosen {
 
 impl Page {
     pub fn needs_archive(&self) -> bool {
-        matches!(self.source, Source::Archive { .. })
+        !matches!(self.source, Source::Memory(_))
     }
 
     pub fn committees(&self) -> Vec<Name> {
@@ -172,6 +182,7 @@ impl Page {
                 let lacking = chosen.iter().filter(|it| it.epoch.number() != it.decision.epoch);
                 lacking.map(|it| it.epoch.committee()).collect()
             }
+            Source::Inherited(inherited) => inherited.committees().collect(),
             Source::Archive { wanted, .. } => {
                 let rotated =
                     wanted.iter().flatten().filter(|live| self.proofs && live.number() > 1);
@@ -185,6 +196,11 @@ impl Page {
         let archived;
         let chosen = match &self.source {
             Source::Memory(chosen) => chosen,
+            Source::Inherited(inherited) => {
+                (archived, reply.bookmark.inherited) = inherited.choose(archive)?;
+                reply.gap = archive.lost().map(|_| GapCause::Loss).or(reply.gap);
+                &archived
+            }
             Source::Archive { wanted, last, newest, has_dropped } => {
                 let passed = &mut reply.bookmark.number;
                 let run = cache.runs.find(*passed + 1, *newest, *has_dropped, archive)?;
@@ -206,10 +222,6 @@ impl Page {
         };
         let (mut collected, mut bytes) = (Vec::new(), 0);
         for each in chosen {
-            if bytes > PAGE_BYTES {
-                reply.bookmark.number = each.number - 1;
-                break;
-            }
             let mut found = None;
             if self.proofs {
                 let captured = cache.epoch(&each.epoch, each.decision.epoch, archive)?;
@@ -220,6 +232,10 @@ impl Page {
             }
             bytes += found.as_ref().map_or(0, |(signed, _)| signed.bytes());
             collected.push((each, found));
+            if bytes > PAGE_BYTES {
+                reply.bookmark = reply.bookmark.after(&each.ending());
+                break;
+            }
         }
         drop(cache);
         for (each, found) in collected {

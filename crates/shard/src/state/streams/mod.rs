@@ -7,6 +7,7 @@
 mod continuity;
 mod feed;
 mod inbox;
+mod inherited;
 mod recent;
 mod runs;
 

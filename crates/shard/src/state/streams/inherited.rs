@@ -1,0 +1,76 @@
+//! The decisions that release 0.1.0 archived. They have no numbers, so the feed begins with them in
+//! the order of the archive, by committee and id, which is the same on every replica.
+
+use super::feed::Chosen;
+use crate::state::lookup::Item;
+use crate::state::stored::Row;
+use crate::state::{ArchiveReader, ShardState, Slot};
+use quorate_protocol::{Epoch, Failure, Id, Millis, Name};
+use std::sync::Arc;
+
+const PAGE_RECORDS: usize = 1024;
+const PAGE_COMMITTEES: usize = 64;
+
+type Place = (Name, Id);
+
+pub(super) struct Inherited {
+    /// By name, each with its live epoch. One more than a page reads, if there are that many.
+    committees: Vec<(Slot, Arc<Epoch>)>,
+    after: Option<Place>,
+    /// That release archived a decision only once its request was too late.
+    submitted_by_ms: Millis,
+}
+
+impl ShardState {
+    /// What follows `after`, unless the shard has inherited nothing, or the retention has taken it.
+    /// That takes all of it at once, and before anything else.
+    pub(super) fn inherited(
+        &self,
+        after: Option<Place>,
+        wanted: impl Fn(Slot) -> Option<Arc<Epoch>>,
+    ) -> Option<Inherited> {
+        let submitted_by_ms = self.saved.retention.inherited.submit_by_ms;
+        if submitted_by_ms == 0 || self.forgotten_before() > 0 {
+            return None;
+        }
+        let slots = (0..self.saved.committees.len() as u32).map(Slot);
+        let mut committees = Vec::from_iter(slots.filter_map(|slot| Some((slot, wanted(slot)?))));
+        committees.retain(|(_, live)| after.is_none_or(|(name, _)| live.committee() >= name));
+        committees.sort_unstable_by_key(|(_, live)| live.committee());
+        committees.truncate(PAGE_COMMITTEES + 1);
+        Some(Inherited { committees, after, submitted_by_ms })
+    }
+}
+
+impl Inherited {
+    pub fn committees(&self) -> impl Iterator<Item = Name> {
+        self.committees.iter().map(|(_, live)| live.committee())
+    }
+
+    /// Also returns the place after them, unless they are the last.
+    pub fn choose(
+        &self,
+        archive: &impl ArchiveReader,
+    ) -> Result<(Vec<Chosen>, Option<Place>), Failure> {
+        let (mut chosen, mut room) = (Vec::new(), PAGE_RECORDS);
+        for (nth, (slot, live)) in self.committees.iter().enumerate() {
+            let name = live.committee();
+            let after = self.after.filter(|(of, _)| *of == name).map_or(Id::ZERO, |(_, id)| id);
+            if nth == PAGE_COMMITTEES {
+                return Ok((chosen, Some((name, after))));
+            }
+            let records = archive.archived_after(*slot, Some(&after), room)?;
+            for (id, record) in records.iter().filter(|(id, _)| id.submit_by_ms() <= self.submitted_by_ms) {
+                let item = Item::decode(*slot, id, record).map_err(|why| archive.unreadable(why))?;
+                if let (Item::Decision(decision), None) = (item, Row::outcome_number_in(record)) {
+                    chosen.push(Chosen { number: 0, decision: *decision, epoch: live.clone() });
+                }
+                room -= 1;
+                if room == 0 {
+                    return Ok((chosen, Some((name, *id))));
+                }
+            }
+        }
+        Ok((chosen, None))
+    }
+}
