@@ -24,6 +24,7 @@ pub struct InboxStream {
     query: pb::InboxQuery,
     /// The nodes to try next, the last first.
     nodes: Vec<(NodeId, String)>,
+    has_asked_map: bool,
     open: Option<Streaming<pb::NoticeBatch>>,
     connections: u64,
 }
@@ -33,7 +34,17 @@ impl Client {
     pub fn follow_inbox(&self, keys: &[PublicKey]) -> InboxStream {
         let query =
             pb::InboxQuery { keys: keys.iter().map(Wire::to_wire).collect(), shards: Vec::new() };
-        InboxStream { client: self.clone(), query, nodes: Vec::new(), open: None, connections: 0 }
+        // The chosen node needs no map, which is large, and thousands of streams may begin at once.
+        let chosen = self.dialer.listed().iter().filter(|it| Some(it.id) == self.via);
+        let nodes = chosen.map(|it| (it.id, it.address.clone())).collect();
+        InboxStream {
+            client: self.clone(),
+            query,
+            nodes,
+            has_asked_map: false,
+            open: None,
+            connections: 0,
+        }
     }
 }
 
@@ -66,7 +77,9 @@ impl InboxStream {
             match why.downcast_ref::<Status>().map(Status::code) {
                 Some(Code::InvalidArgument) => return Err(Refusal::Invalid { reason }.into()),
                 // While a token is being changed, other nodes may take it.
-                Some(Code::Unauthenticated | Code::PermissionDenied) if self.nodes.is_empty() => {
+                Some(Code::Unauthenticated | Code::PermissionDenied)
+                    if self.nodes.is_empty() && self.has_asked_map =>
+                {
                     return Err(Refusal::Unauthenticated { reason }.into());
                 }
                 _ if Instant::now() >= give_up_at => {
@@ -81,7 +94,7 @@ impl InboxStream {
     async fn read(&mut self) -> Result<Vec<Notice>, BoxError> {
         if self.open.is_none() {
             if self.nodes.is_empty() {
-                self.nodes = self.candidates().await;
+                (self.nodes, self.has_asked_map) = (self.candidates().await, true);
             }
             let (_, address) = self.nodes.pop().ok_or("no node is known")?;
             self.open = Some(self.client.dialer.inbox(&address, self.query.clone()).await?);
@@ -104,7 +117,9 @@ impl InboxStream {
             Err(_) => listed.iter().map(|it| (it.id, it.address.clone())).collect(),
         };
         nodes.shuffle(&mut rand::rng());
-        nodes.sort_by_key(|(id, _)| Some(*id) == self.client.via);
+        // The chosen node is first, unless it has just been tried.
+        let is_fresh = self.has_asked_map || listed.iter().all(|it| Some(it.id) != self.client.via);
+        nodes.sort_by_key(|(id, _)| (Some(*id) == self.client.via) == is_fresh);
         nodes
     }
 }

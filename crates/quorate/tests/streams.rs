@@ -134,6 +134,20 @@ fn an_inbox_begins_with_what_waits_and_follows_its_key_into_other_committees() {
 }
 
 #[test]
+fn a_node_that_loses_touch_with_one_shard_ends_its_inboxes_once() {
+    let desk = Desk::with_cluster("--nodes 3 --replicas 1 --shards 6", &["carol"]);
+    let (node, carol) = (desk.cluster().node(0).unwrap().http, desk.read("carol.pub"));
+    let follow =
+        || get(&node, &format!("/v1/inbox?keys={}", carol.trim())).lines().map(Result::unwrap);
+    let mut lines = follow().take(600);
+    assert!(lines.any(|line| line.contains("caught_up")));
+    desk.ok(&format!("kill -9 {}", desk.cluster().node(2).unwrap().pid.unwrap()));
+    assert!(lines.any(|line| line.contains("lost touch with a shard")));
+
+    assert_eq!(follow().filter(|line| line == ":").take(8).count(), 8);
+}
+
+#[test]
 fn a_feed_of_events_covers_all_shards_and_resumes_from_an_id_after_a_restart() {
     let cluster = "--nodes 1 --replicas 1 --shards 4";
     let desk = treasury(cluster);

@@ -9,8 +9,8 @@ mod fleet;
 use fleet::{Fleet, key_of};
 use quorate_crypto::{Algorithm, BulkVerifier, SecretKey};
 use quorate_protocol::proof::{Certificate, Chain, Trust};
-use quorate_protocol::stream::{FeedQuery, Selection};
 use quorate_protocol::reply::{Cast, CommitteeView, DecisionView, Outcome, ProposalView};
+use quorate_protocol::stream::{FeedQuery, Selection};
 use quorate_protocol::{
     Choice, Epoch, Failure, Id, Member, Name, Nonce, Open, Payload, Refusal, Reply, Request,
     Subject, Terms, Vote,
@@ -122,7 +122,9 @@ impl Fleet {
         let selection = Selection { committee: Some(committee), prefix: None, proofs: true };
         let (mut query, mut inherited) = (FeedQuery { selection, ..FeedQuery::default() }, 0);
         for _ in 0..1000 {
-            let Reply::Outcomes(page) = self.ask(Request::Outcomes(query.clone().into())) else { panic!() };
+            let Reply::Outcomes(page) = self.ask(Request::Outcomes(query.clone().into())) else {
+                panic!()
+            };
             // Taking three at a time resumes from within a page too.
             for ending in page.endings.iter().take(3) {
                 assert_eq!(due.remove(&ending.id), Some(ending.tally));

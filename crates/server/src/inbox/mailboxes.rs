@@ -202,8 +202,11 @@ impl Mailboxes {
         }
     }
 
-    pub fn end_all(&mut self, reason: &'static str) {
-        for mailbox in self.by_id.values_mut() {
+    /// With a shard, only the streams that follow it.
+    pub fn end_all(&mut self, shard: Option<ShardId>, reason: &'static str) {
+        for mailbox in
+            self.by_id.values_mut().filter(|it| shard.is_none_or(|only| it.reach.has(only)))
+        {
             self.bytes -= mailbox.end(reason, &mut self.wakers);
         }
     }

@@ -11,16 +11,18 @@ pub(crate) use mailboxes::Form;
 use crate::Crew;
 use crate::account::Account;
 use crate::credential::{Credential, Grant};
+use crate::crew::let_others_run;
 use crate::intake::Intake;
 use crate::room::Room;
 use bytes::Bytes;
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{Stream, StreamExt};
 use mailboxes::{Mailboxes, Reach, StreamId};
 use quorate_crypto::PublicKey;
 use quorate_protocol::stream::MAX_INBOX_KEYS;
 use quorate_protocol::{Failure, Refusal, Reply, Request, ShardId, Unknown};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::{collections::BTreeSet, task::Waker, time::Duration};
 use subscriber::Subscriber;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -32,6 +34,8 @@ const LINGER: Duration = Duration::from_millis(2);
 const ROUND_PER_STREAM: Duration = Duration::from_micros(100);
 const SHORTEST_ROUND: Duration = Duration::from_millis(2);
 const LONGEST_ROUND: Duration = Duration::from_millis(16);
+/// Waking more at once would call every thread, and take the cores from the votes.
+const WAKES_AT_ONCE: usize = 2;
 /// How often quiet streams are looked over.
 const TICK: Duration = Duration::from_millis(50);
 /// A stream takes one more of the node's places for each so many keys.
@@ -45,12 +49,18 @@ pub(crate) struct Inboxes {
     grant: Arc<Grant>,
     state: Mutex<State>,
     has_mail: Notify,
+    has_new_shards: Notify,
 }
 
 struct State {
     mailboxes: Mailboxes,
     /// By shard. Empty until the first stream.
     subscribers: Vec<Subscriber>,
+    /// Those whose subscribers have yet to be started.
+    new_shards: Vec<ShardId>,
+    /// Shards that are out of reach. Another node may still reach one, so its streams are ended.
+    /// That is done once, since it may as well be down for all.
+    lost: BTreeSet<ShardId>,
     has_courier: bool,
     round_ends: Option<Instant>,
 }
@@ -96,10 +106,13 @@ impl Inboxes {
             state: Mutex::new(State {
                 mailboxes,
                 subscribers: Vec::new(),
+                new_shards: Vec::new(),
+                lost: BTreeSet::new(),
                 has_courier: false,
                 round_ends: None,
             }),
             has_mail: Notify::new(),
+            has_new_shards: Notify::new(),
         })
     }
 
@@ -134,7 +147,7 @@ impl Inboxes {
             return Err(Unknown::Busy.into());
         }
         let mut state = self.lock();
-        let State { mailboxes, subscribers, has_courier, .. } = &mut *state;
+        let State { mailboxes, subscribers, new_shards, has_courier, .. } = &mut *state;
         let id = mailboxes.open(
             keys,
             Reach { account: grant.account.clone(), scope: grant.terms.read.clone(), shards },
@@ -144,11 +157,12 @@ impl Inboxes {
         subscribers.resize_with(map.shards.len(), Subscriber::default);
         for shard in followed {
             if subscribers[shard as usize].enlist(id, grant.account.name) {
-                self.crew.spawn(self.clone().subscribe(shard));
+                new_shards.push(shard);
+                self.has_new_shards.notify_one();
             }
         }
         if !std::mem::replace(has_courier, true) {
-            self.crew.spawn(self.clone().deliver());
+            self.crew.spawn(self.clone().run());
         }
         let subscription = Subscription(self.clone(), id);
         let batches = stream::poll_fn(move |cx| {
@@ -158,32 +172,66 @@ impl Inboxes {
         Ok(batches.take_until(async move { (place.evicted().await, job).0 }))
     }
 
-    /// Wakes the streams that have mail or are due a sign of life, for as long as there are any.
-    async fn deliver(self: Arc<Self>) {
+    /// One task does all this, for as long as there are streams.
+    async fn run(self: Arc<Self>) {
+        let subscribe = async {
+            let mut subscribers = FuturesUnordered::new();
+            loop {
+                let shards = std::mem::take(&mut self.lock().new_shards);
+                subscribers.extend(shards.into_iter().map(|shard| self.subscribe(shard)));
+                tokio::select! {
+                    () = self.has_new_shards.notified() => {}
+                    Some(()) = subscribers.next() => {}
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = subscribe => {}
+            () = self.deliver() => {}
+        }
+    }
+
+    /// Wakes the streams that have mail or are due a sign of life.
+    async fn deliver(&self) {
         let mut tick_at = Instant::now();
         loop {
             if timeout(TICK, self.has_mail.notified()).await.is_ok() {
                 sleep(LINGER).await;
             }
-            let (now, is_stopping) = (Instant::now(), self.intake.responder.is_stopping());
-            let mut state = self.lock();
-            if now >= tick_at {
-                tick_at = now + TICK;
-                state.mailboxes.tick(now);
-                // A client does better on another node.
-                if is_stopping || state.subscribers.iter().all(Subscriber::is_idle_or_failing) {
-                    state.mailboxes.end_all("the node is stopping, or reaches no shard");
+            let Some(wakers) = self.take_wakers(&mut tick_at) else { return };
+            for (nth, waker) in (1..).zip(wakers) {
+                waker.wake();
+                if nth % WAKES_AT_ONCE == 0 {
+                    let_others_run().await;
                 }
             }
-            let wakers = state.mailboxes.take_wakers();
-            state.has_courier = !state.mailboxes.is_empty();
-            let is_done = !state.has_courier;
-            drop(state);
-            wakers.into_iter().for_each(std::task::Waker::wake);
-            if is_done {
-                return;
+        }
+    }
+
+    /// Nothing, once the last stream has closed.
+    fn take_wakers(&self, tick_at: &mut Instant) -> Option<Vec<Waker>> {
+        let (now, is_stopping) = (Instant::now(), self.intake.responder.is_stopping());
+        let State { mailboxes, subscribers, new_shards, lost, has_courier, .. } = &mut *self.lock();
+        if now >= *tick_at {
+            *tick_at = now + TICK;
+            mailboxes.tick(now);
+            // A client does better on another node.
+            if is_stopping || subscribers.iter().all(Subscriber::is_idle_or_failing) {
+                mailboxes.end_all(None, "the node is stopping, or reaches no shard");
+            }
+            for (shard, subscriber) in (0..).zip(&*subscribers) {
+                if subscriber.is_in_touch() {
+                    lost.remove(&shard);
+                } else if subscriber.is_hopeless(now) && lost.insert(shard) {
+                    mailboxes.end_all(Some(shard), "the node has lost touch with a shard");
+                }
             }
         }
+        if mailboxes.is_empty() {
+            (*subscribers, *new_shards, *has_courier) = Default::default();
+        }
+        has_courier.then(|| mailboxes.take_wakers())
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {

@@ -14,7 +14,7 @@ use quorate_protocol::{
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 use tokio::{
     sync::Notify,
-    time::{sleep, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 
 const WAIT_MS: u32 = 10_000;
@@ -25,6 +25,8 @@ const GATHER: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// Failures in a row after which the shard counts as out of reach.
 const MOST_FAILURES: u32 = 3;
+/// Far longer than an election.
+const HOPELESS_AFTER: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Subscriber {
@@ -37,6 +39,7 @@ pub(super) struct Subscriber {
     joinings: VecDeque<Joining>,
     has_newcomers: Arc<Notify>,
     failures: u32,
+    hopeless_at: Option<Instant>,
 }
 
 struct Joining {
@@ -86,7 +89,7 @@ struct Audience {
 
 impl Inboxes {
     /// Runs for as long as the node has a stream.
-    pub(super) async fn subscribe(self: Arc<Self>, shard: ShardId) {
+    pub(super) async fn subscribe(&self, shard: ShardId) {
         while let Some((asked, has_newcomers)) =
             self.on(shard, |it, all| it.next_request(shard, all))
         {
@@ -138,6 +141,14 @@ impl Subscriber {
         !self.is_running || self.failures >= MOST_FAILURES
     }
 
+    pub fn is_in_touch(&self) -> bool {
+        self.cursor.is_some() && self.failures == 0
+    }
+
+    pub fn is_hopeless(&self, now: Instant) -> bool {
+        self.hopeless_at.is_some_and(|at| at <= now)
+    }
+
     fn next_request(
         &mut self,
         shard: ShardId,
@@ -156,7 +167,9 @@ impl Subscriber {
         });
         let first = self.joinings.front().map(|it| (it.keys.clone(), it.place));
         let (after, (joining, place)) = (self.cursor, first.unwrap_or_default());
-        let wait_ms = if joining.is_empty() && after.is_some() { WAIT_MS } else { 0 };
+        // After a failure, only an answer shows that the shard is in reach again.
+        let wait_ms =
+            if joining.is_empty() && after.is_some() && self.failures == 0 { WAIT_MS } else { 0 };
         Some((
             Subscription { shard, after, committees, joining, place, wait_ms },
             self.has_newcomers.clone(),
@@ -174,7 +187,10 @@ impl Subscriber {
                     self.enlist(stream, credential);
                 }
             }
-            _ => self.failures += 1,
+            _ => {
+                self.hopeless_at.get_or_insert_with(|| Instant::now() + HOPELESS_AFTER);
+                self.failures += 1;
+            }
         }
     }
 
@@ -183,7 +199,7 @@ impl Subscriber {
         Notices { news, cursor, standing, place, .. }: Notices,
         mailboxes: &mut Mailboxes,
     ) {
-        (self.cursor, self.failures) = (Some(cursor), 0);
+        (self.cursor, self.failures, self.hopeless_at) = (Some(cursor), 0, None);
         // One that has no keys came while the request was out.
         let mut joining = self.joinings.pop_front_if(|it| !it.keys.is_empty());
         let is_joining =

@@ -37,7 +37,8 @@ pub async fn read(
     let query = FeedQuery { selection, may_lag: true, ..FeedQuery::default() };
     let oldest = client.outcomes(query.clone()).await?;
     let reader = Reader { client: client.clone(), query, pattern: oldest.bookmark };
-    let first = oldest.endings.first().map_or(oldest.bookmark.number, |it| it.number.saturating_sub(1));
+    let first =
+        oldest.endings.first().map_or(oldest.bookmark.number, |it| it.number.saturating_sub(1));
     let start = reader.narrow(first..oldest.newest, period.start).await?.start;
     let end = reader.narrow(start..oldest.newest, period.end).await?.end;
 
@@ -52,7 +53,10 @@ pub async fn read(
 
 impl Reader {
     fn after(&self, number: u64) -> FeedQuery {
-        FeedQuery { after: Some(Bookmark { number, inherited: None, ..self.pattern }), ..self.query.clone() }
+        FeedQuery {
+            after: Some(Bookmark { number, inherited: None, ..self.pattern }),
+            ..self.query.clone()
+        }
     }
 
     /// The part of `numbers` in which the shard's time passed `time`, roughly.

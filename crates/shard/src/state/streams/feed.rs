@@ -83,11 +83,14 @@ impl ShardState {
         };
         let place = query.after.and_then(|bookmark| bookmark.inherited);
         let is_at_start = query.after.is_none() && !query.from_now;
-        let inherited = (is_at_start || place.is_some()).then(|| self.inherited(place, wanted)).flatten();
+        let inherited =
+            (is_at_start || place.is_some()).then(|| self.inherited(place, wanted)).flatten();
         if place.is_some() && inherited.is_none() && gap != Some(GapCause::Loss) {
             gap = Some(GapCause::Retention);
         }
-        while inherited.is_none() && let Some(last) = self.saved.recovery.continuity.hole_after(number) {
+        while inherited.is_none()
+            && let Some(last) = self.saved.recovery.continuity.hole_after(number)
+        {
             (number, gap) = (last, Some(GapCause::Loss));
         }
         let source = match (inherited, self.ended.rows_after(number)) {

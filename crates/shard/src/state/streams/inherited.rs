@@ -60,8 +60,11 @@ impl Inherited {
                 return Ok((chosen, Some((name, after))));
             }
             let records = archive.archived_after(*slot, Some(&after), room)?;
-            for (id, record) in records.iter().filter(|(id, _)| id.submit_by_ms() <= self.submitted_by_ms) {
-                let item = Item::decode(*slot, id, record).map_err(|why| archive.unreadable(why))?;
+            for (id, record) in
+                records.iter().filter(|(id, _)| id.submit_by_ms() <= self.submitted_by_ms)
+            {
+                let item =
+                    Item::decode(*slot, id, record).map_err(|why| archive.unreadable(why))?;
                 if let (Item::Decision(decision), None) = (item, Row::outcome_number_in(record)) {
                     chosen.push(Chosen { number: 0, decision: *decision, epoch: live.clone() });
                 }
