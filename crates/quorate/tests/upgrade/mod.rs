@@ -110,8 +110,13 @@ impl Fleet {
         for committee in &recorded.committees {
             self.check_committee(committee, open_items);
             self.check_unlisted(committee);
-            self.check_feed(parse(&committee["name"]));
         }
+    }
+
+    fn check_feeds(&mut self) {
+        let recorded = self.recorded.clone();
+        let inherited = recorded.committees.iter().map(|it| self.check_feed(parse(&it["name"])));
+        assert!(inherited.max() > Some(3));
     }
 
     /// The feed gives every decision that has ended, once. Returns how many were archived before the upgrade.
@@ -282,13 +287,13 @@ fn the_fleet_answers_as_before_and_finishes_what_was_open() {
     fleet.restart_all();
     assert_eq!(fleet.scrub(), 0, "an old file was taken for a damaged one");
     fleet.check_everything(OpenItems::Untouched);
-    let recorded = fleet.recorded.clone();
-    assert!(recorded.committees.iter().any(|it| fleet.check_feed(parse(&it["name"])) > 3));
+    fleet.check_feeds();
     fleet.finish_open_items();
     fleet.decide_anew();
     fleet.check_everything(OpenItems::Finished);
     fleet.restart_all();
     fleet.check_everything(OpenItems::Finished);
+    fleet.check_feeds();
 }
 
 /// A refilled replica replays the old entries, where its peers loaded an old checkpoint. A replica
