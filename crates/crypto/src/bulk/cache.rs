@@ -63,6 +63,7 @@ pub(super) struct Era(u64);
 pub(super) struct Promotion {
     pub key: Bytes,
     victim: Option<usize>,
+    era: Era,
 }
 
 impl Era {
@@ -203,10 +204,13 @@ impl Cache {
         let passed = (0..len.min(lanes * MAX_KEYS_SPARED / 2))
             .map(|_| self.wide_hand.fetch_add(1, Relaxed) % len);
         let places = passed.filter(is_cold).map(Some).chain((0..self.wide.room()).map(|_| None));
-        hot.iter().zip(places).map(|(owner, victim)| Promotion { key: owner.key, victim }).collect()
+        hot.iter()
+            .zip(places)
+            .map(|(owner, victim)| Promotion { key: owner.key, victim, era })
+            .collect()
     }
 
-    pub fn promote(&mut self, Promotion { key, victim }: Promotion, rows: &[Row]) {
+    pub fn promote(&mut self, Promotion { key, victim, era }: Promotion, rows: &[Row]) {
         // The key may have been evicted or promoted since it was chosen.
         let Some(slot) = self.find(&key).filter(|it| it.wide_slot == NONE).map(|it| it.slot) else {
             return;
@@ -218,6 +222,8 @@ impl Cache {
         }
         put(&mut self.wide_owners, wide_slot, slot);
         self.owners[slot as usize].wide_slot = wide_slot as u32;
+        // Or the next halving could make it cold before its table had been used.
+        self.owners[slot as usize].set_heat(era, HOT);
         self.wide.set(wide_slot, rows);
     }
 }
