@@ -61,6 +61,8 @@ pub(crate) struct Beat {
     /// Since the last review.
     was_told_far: bool,
     restraint: Restraint,
+    /// It has no time for the shorter period.
+    pub is_strained: bool,
     review_at: u64,
 }
 
@@ -83,6 +85,7 @@ impl Beat {
             sees_far: false,
             was_told_far: false,
             restraint: Restraint::default(),
+            is_strained: false,
             review_at: 0,
         }
     }
@@ -207,7 +210,7 @@ impl Beat {
         let far = journeys.values().filter(|least| **least >= FAR).count();
         self.sees_far = far > 0 && 2 * far >= journeys.len();
         let is_far = std::mem::take(&mut self.was_told_far) || self.sees_far;
-        self.period = if is_far { self.far_period } else { self.near_period };
+        self.period = if is_far && !self.is_strained { self.far_period } else { self.near_period };
         self.period =
             (self.period << self.restraint.doublings).min(self.period.max(CROWDED_PERIOD));
         while 2 * self.period < self.sync_time && (1..=LONGEST_PERIOD / 2).contains(&self.period) {

@@ -255,6 +255,11 @@ impl Core {
         self.host.load = load;
     }
 
+    /// Reports whether that thread is short of time even with all the help that it can get.
+    pub fn set_strained(&mut self, is_strained: bool) {
+        self.beat.is_strained = is_strained;
+    }
+
     /// Starts to give up every leadership, before a planned stop. [`Metrics::leading`] tells when it has.
     pub fn hand_over(&mut self) {
         (self.host.handing_over, self.housekeeping_at) = (true, 0);

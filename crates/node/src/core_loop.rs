@@ -6,6 +6,7 @@ use crate::inbox::Input;
 use crate::known_peers::{Admitted, PeerList};
 use crate::lanes::Lanes;
 use crate::load::LoadMeter;
+use crate::memory;
 use crate::readiness::{Moment, Sample};
 use crate::transport::Transport;
 use anyhow::Result;
@@ -24,7 +25,13 @@ use tracing::{info, warn};
 /// `/readyz` and `/metrics` are refreshed on this beat.
 const REPORT_EVERY_MS: u64 = 100;
 
-const COLLECT_EVERY_MS: u64 = 2000;
+const GIVE_BACK_EVERY_MS: u64 = 2000;
+
+/// The share of a core above which clients leave the loop.
+const BUSY: f32 = 0.85;
+/// If it still uses the first of these, it is *strained*, until it falls below the second. Each hop of
+/// a commit queues behind a step, so waits grow long before the core is full.
+const STRAINED: [f32; 2] = [0.6, 0.4];
 
 pub struct EventLoop {
     pub node: Arc<Node>,
@@ -72,6 +79,7 @@ fn time_of_day() -> Duration {
 impl EventLoop {
     /// Returns after [`Input::Exit`], or with the reason why the node cannot go on.
     pub async fn run(mut self) -> Result<()> {
+        memory::keep_freed_pages();
         loop {
             let lanes = Lanes::start(&self.node.inbox, self.crew.waits(), self.threads)?;
             let ended = self.serve(&lanes).await;
@@ -177,15 +185,15 @@ impl EventLoop {
             }
             report.replica = Some(Sample::new(metrics, Moment::now(), last));
             *next_report_ms = (now.monotonic_ms + 1).next_multiple_of(REPORT_EVERY_MS);
-            // The allocator gives memory back only as it is used, which a quiet node hardly does.
-            if core.period_us().is_none() && next_report_ms.is_multiple_of(COLLECT_EVERY_MS) {
-                mimalloc::collect(false);
+            if core.period_us().is_none() && next_report_ms.is_multiple_of(GIVE_BACK_EVERY_MS) {
+                memory::give_back();
             }
-            self.crew.review();
+            self.crew.review(BUSY);
             // Each hop of a commit would change threads, so peers leave last.
             if self.crew.is_away() || self.peer_crew.is_away() {
-                self.peer_crew.review();
+                self.peer_crew.review(STRAINED[usize::from(self.peer_crew.is_away())]);
             }
+            core.set_strained(self.peer_crew.is_away());
             (report.clients_away, report.peers_away) =
                 (self.crew.is_away(), self.peer_crew.is_away());
         }

@@ -21,8 +21,6 @@ use tokio::task::coop::has_budget_remaining;
 
 /// After this long, a turn lets the rest of the thread's work go first.
 const STRETCH: Duration = Duration::from_millis(1);
-/// The share of a core above which connections leave home, and below which they return.
-const BUSY: f32 = 0.85;
 /// What work costs at home, for each second that it costs away.
 const HOME_COST: f32 = 0.6;
 /// The weight of the latest review in the estimate of that share.
@@ -151,10 +149,11 @@ impl Crew {
         }
     }
 
-    /// Sends the connections away, or calls them home. Call it on the home thread, ten times a second.
+    /// Sends the connections away if the home thread would use over `busy` of a core with them, and
+    /// otherwise calls them home. Call it on that thread, ten times a second.
     ///
     /// It goes by CPU time, since more threads would not help one that waits for a crowded machine.
-    pub fn review(&self) {
+    pub fn review(&self, busy: f32) {
         let (now, cpu) = (Instant::now(), thread_cpu());
         let mut state = self.lock();
         let helped = std::mem::take(&mut state.helped);
@@ -164,7 +163,7 @@ impl Crew {
                 (cpu.saturating_sub(cpu_then) + helped.mul_f32(HOME_COST)).div_duration_f32(span);
             state.load += SMOOTHING * (share - state.load);
         }
-        state.is_away = state.load > BUSY && state.most_helpers > 0;
+        state.is_away = state.load > busy && state.most_helpers > 0;
         self.call(state);
     }
 
@@ -321,7 +320,7 @@ mod tests {
 
         let waiting = crew.start(async { thread::current().id() });
         crew.lock().load = 1.0;
-        crew.review();
+        crew.review(0.5);
         assert_ne!(waiting.await, thread::current().id());
     }
 }

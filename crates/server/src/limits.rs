@@ -33,7 +33,7 @@ impl Default for ServerLimits {
         Self {
             connections: 4096,
             streams: 4096,
-            in_flight: 128 * 1024,
+            in_flight: 256 * 1024,
             waiting: 256 * 1024,
             body_bytes: 128 << 20,
             reply_bytes: 256 << 20,
