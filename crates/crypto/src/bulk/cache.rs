@@ -191,8 +191,10 @@ impl Cache {
     pub fn promotions(&self, owners: &[Option<&Owner>], era: Era, lanes: usize) -> Vec<Promotion> {
         let is_due = |owner: &&Owner| owner.wide_slot == NONE && owner.heat(era) >= HOT;
         let mut hot = Vec::from_iter(owners.iter().flatten().copied().filter(is_due));
-        hot.sort_unstable_by_key(|owner| (!owner.heat(era), owner.slot));
+        hot.sort_unstable_by_key(|owner| owner.slot);
         hot.dedup_by_key(|owner| owner.slot);
+        // Other threads change the heat, and a sort panics if its keys change under it.
+        hot.sort_by_cached_key(|owner| !owner.heat(era));
         let Some(hot) = hot.get(..lanes) else { return Vec::new() };
         // No other thread builds them too, and if there is no room they do not ask again at once.
         hot.iter().for_each(|owner| owner.set_heat(era, WARM));
