@@ -15,16 +15,20 @@ struct Truth {
 
 static TRUTH: LazyLock<Truth> = LazyLock::new(|| {
     let (mut shard, mut epochs, mut found) = (Shard::after_story(), Vec::new(), None);
+    let trust = STORY.charter.trust();
     for request in &STORY.next {
         match shard.serve(request) {
             Some(Ok(Reply::Chain(chain))) => {
+                chain.verify(&trust, None).expect("or no mutation of it would get far");
                 epochs.extend(chain.links.iter().map(|link| link.epoch().clone()))
             }
             Some(Ok(Reply::Certificate(certificate))) => found = Some(certificate),
             _ => {}
         }
     }
-    Truth { trust: STORY.charter.trust(), epochs, certificate: found.unwrap() }
+    let certificate = found.unwrap();
+    certificate.verify(&trust, &STORY.first, &VERIFIER).expect("as with the chain");
+    Truth { trust, epochs, certificate }
 });
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {

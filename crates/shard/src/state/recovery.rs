@@ -140,7 +140,7 @@ impl ShardState {
 
     /// What may have been lost opened before now. Clocks that are behind cannot say when that is.
     fn recover(&mut self, times: Times) {
-        if times.clocks.likely_ms + CLOCKS_AGREE_MS < times.before_ms {
+        if times.clocks.likely_ms.saturating_add(CLOCKS_AGREE_MS) < times.before_ms {
             self.saved.recovery.add_gap(times.before_ms, END_UNKNOWN_MS, GapCause::Restart);
         }
         self.begin_generation(times);
@@ -251,7 +251,7 @@ impl ShardState {
     pub(super) fn apply_time_set_back(&mut self, times: Times) {
         // Of two clocks that run, the likely one is the later, and it may be fast too.
         let time_ms = times.clocks.likely_ms.min(times.clocks.reached_ms);
-        if time_ms + MAX_TIME_AHEAD_MS <= self.saved.time_ms {
+        if time_ms.saturating_add(MAX_TIME_AHEAD_MS) <= self.saved.time_ms {
             tracing::warn!(
                 ahead_ms = self.saved.time_ms - time_ms,
                 "most clocks are behind a shard's time; setting it back under a new generation"
