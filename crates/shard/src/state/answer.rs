@@ -254,6 +254,10 @@ impl ShardState {
                 Search::Archived { subject: Subject::Proposal, id, otherwise: otherwise.into() };
             return self.lookup(committee, search, reveals);
         };
+        if proposal.may_have_won(self.committee(proposal.slot).live().number) {
+            let search = Search::Interrupted(Box::new(proposal.clone()));
+            return self.lookup(committee, search, reveals.max(self.last_gate([&id].into_iter())));
+        }
         let standing = about_proposal(request, proposal);
         if let (Request::Vote(vote), Ok(None)) = (request, &standing) {
             self.check_signature(vote.endorsement(), &vote.message())?;

@@ -3,8 +3,7 @@
 use super::decision::Decision;
 use super::ended::Block;
 use super::listing::order;
-use super::lookup::{ArchiveReader, Item, ReadAhead};
-use super::retention::Recall;
+use super::lookup::{ArchiveReader, Item, Lookup, ReadAhead};
 use super::votes::Mark;
 use super::{Novelty, ProposalState, ShardState, Slot};
 use quorate_protocol::reply::{Gap, GapCause, Items, Outcome};
@@ -176,12 +175,8 @@ impl ShardState {
 }
 
 impl HistoryPage {
-    pub fn finish(
-        &self,
-        slot: Slot,
-        recall: &Recall,
-        links: &mut ReadAhead<'_, impl ArchiveReader>,
-    ) -> Answer {
+    pub fn finish(&self, lookup: &Lookup, links: &mut ReadAhead<'_, impl ArchiveReader>) -> Answer {
+        let Lookup { slot, ref recall, .. } = *lookup;
         let (archive, window) = (links.archive, self.window);
         let rows = self.ended.iter().flat_map(|block| block.rows()).map(|(_, row)| row);
         let rows = window.select(rows.filter(|row| row.slot() == slot), |row| row.id());
@@ -192,8 +187,15 @@ impl HistoryPage {
         let ended = ended.map(|(id, record)| Item::decode(slot, id, record));
         let ended = ended.collect::<Result<Vec<_>, _>>().map_err(|why| archive.unreadable(why))?;
 
+        let mut proved = Vec::new();
+        for item in ended.iter().chain(&self.resident) {
+            if let Item::Proposal(proposal) = item {
+                proved.extend(lookup.proved(proposal, links)?.map(Box::new).map(Item::Proposal));
+            }
+        }
         // A checkpoint may have archived some since. The page shows them as memory did, at its cursor.
-        let by_id = ended.iter().chain(&self.resident).map(|item| (order(item.id()), item));
+        let by_id = ended.iter().chain(&self.resident).chain(&proved);
+        let by_id = by_id.map(|item| (order(item.id()), item));
         let items = BTreeMap::from_iter(by_id).into_values().map(Listed::of);
         let loss = archive.lost().map(|lost| Gap {
             from_ms: 0,

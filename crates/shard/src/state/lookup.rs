@@ -108,6 +108,8 @@ pub struct Lookup {
 pub(super) enum Search {
     /// A decision that is in memory. Its captured epoch may have left.
     Resident(Box<Decision>, Option<Arc<Epoch>>),
+    /// A proposal in memory that was interrupted, and may be a link all the same.
+    Interrupted(Box<ProposalState>),
     /// An item that is not in memory, and what to answer if it is known never to have existed.
     Archived {
         subject: Subject,
@@ -145,6 +147,7 @@ impl Lookup {
             Search::Resident(decision, captured) => {
                 answer_decision(request, decision, captured.clone(), &mut links)
             }
+            Search::Interrupted(proposal) => self.answer_ended(request, proposal, &mut links),
             Search::Archived { subject: Subject::Decision, id, otherwise } => {
                 self.archived(id, archive).and_then(|item| {
                     let Some(Item::Decision(decision)) = item else {
@@ -155,7 +158,7 @@ impl Lookup {
                 })
             }
             Search::Archived { id, otherwise, .. } => {
-                self.answer_proposal(request, id, otherwise, archive)
+                self.answer_proposal(request, id, otherwise, &mut links)
             }
             Search::Chain { from, limit, times, at_the_gate } => {
                 let link = |number| {
@@ -167,7 +170,7 @@ impl Lookup {
                 chain.map(|chain| Reply::Chain(Box::new(chain)))
             }
             Search::Stream(page) => page.finish(archive),
-            Search::History(page) => page.finish(self.slot, &self.recall, &mut links),
+            Search::History(page) => page.finish(&self, &mut links),
         };
         Gated { answer, reveals }
     }
@@ -211,10 +214,11 @@ impl Lookup {
         request: &Request,
         id: &Id,
         otherwise: &Failure,
-        archive: &impl ArchiveReader,
+        links: &mut ReadAhead<'_, impl ArchiveReader>,
     ) -> Answer {
+        let archive = links.archive;
         if let Some(Item::Proposal(proposal)) = self.archived(id, archive)? {
-            return Ok(about_proposal(request, &proposal)?.expect("it has ended"));
+            return self.answer_ended(request, &proposal, links);
         }
         // The chain outlasts a retention and a rebuild, so a retried winner says "executed" for ever,
         // and whoever waited on one while its shard was lost does not hear that it was interrupted.
@@ -224,25 +228,50 @@ impl Lookup {
         };
         let searched = if id.generation() == self.recall.generation { 0 } else { WINNERS_SEARCHED };
         for number in named.into_iter().chain((2..=self.live).rev().take(searched)) {
-            if let Some(winner) = self.winner(number, id, archive)? {
+            let Some(link) = archive.links(self.committee, number, number)?.pop() else { continue };
+            if let Some(winner) = self.winner(&link, id, links)? {
                 return Ok(about_proposal(request, &winner)?.expect("it has ended"));
             }
         }
         Err(self.absence(Subject::Proposal, id, otherwise, archive))
     }
 
-    /// The proposal that made epoch `number`, if it has this id.
+    fn answer_ended(
+        &self,
+        request: &Request,
+        proposal: &ProposalState,
+        links: &mut ReadAhead<'_, impl ArchiveReader>,
+    ) -> Answer {
+        let proved = self.proved(proposal, links)?;
+        Ok(about_proposal(request, proved.as_ref().unwrap_or(proposal))?.expect("it has ended"))
+    }
+
+    /// A restore interrupts a proposal that was open in the backup. If it ran afterwards and its epoch
+    /// is proved, the chain knows better than the record.
+    pub(super) fn proved(
+        &self,
+        proposal: &ProposalState,
+        links: &mut ReadAhead<'_, impl ArchiveReader>,
+    ) -> Result<Option<ProposalState>, Failure> {
+        if !proposal.may_have_won(self.live) {
+            return Ok(None);
+        }
+        let link = links.link(proposal.next().number())?;
+        self.winner(&link, &proposal.id, links)
+    }
+
+    /// The proposal that made `link`, if it has this id.
     fn winner(
         &self,
-        number: EpochNumber,
+        link: &Link,
         id: &Id,
-        archive: &impl ArchiveReader,
+        links: &mut ReadAhead<'_, impl ArchiveReader>,
     ) -> Result<Option<ProposalState>, Failure> {
-        let link = archive.links(self.committee, number, number)?.pop();
-        let has_id = |link: &Arc<Link>| matches!(&**link, Link::Rotation { proposal, .. } if proposal.body.id() == *id);
-        let Some(link) = link.filter(has_id) else { return Ok(None) };
-        let parent = ReadAhead::new(archive, self.committee).link(number - 1)?.epoch().clone();
-        Ok(ProposalState::winner(self.slot, parent, &link))
+        if !matches!(link, Link::Rotation { proposal, .. } if proposal.body.id() == *id) {
+            return Ok(None);
+        }
+        let parent = links.epoch(link.epoch().number() - 1)?;
+        Ok(ProposalState::winner(self.slot, parent, link))
     }
 }
 

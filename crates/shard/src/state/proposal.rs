@@ -8,8 +8,8 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::ledger::Record;
 use quorate_protocol::reply::{Change, LockView, Outcome, ProposalView};
 use quorate_protocol::{
-    Choice, Endorsement, Epoch, Id, Link, Millis, Name, Proposal, Refusal, Signed, Subject,
-    Succession, Vote, Wait,
+    Choice, Endorsement, Epoch, EpochNumber, Id, Link, Millis, Name, Proposal, Refusal, Signed,
+    Subject, Succession, Vote, Wait,
 };
 use std::sync::Arc;
 
@@ -60,6 +60,11 @@ impl ProposalState {
 
     pub fn deadline_ms(&self) -> Millis {
         self.proposal.body.terms.deadline_ms
+    }
+
+    /// Whether only the chain, which ends at `live`, can tell if it ran.
+    pub fn may_have_won(&self, live: EpochNumber) -> bool {
+        self.outcome == Outcome::Interrupted && self.next().number() <= live
     }
 
     pub fn is_waiting(&self) -> bool {

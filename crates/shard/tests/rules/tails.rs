@@ -1,11 +1,12 @@
 //! What is in flight, or not yet witnessed, must leave nothing behind that could later be wrong.
 
-use crate::shard::{Shard, config};
+use crate::shard::{Shard, config, outcome_of};
 use quorate_protocol::Choice::Approve;
 use quorate_protocol::ledger::{Ballot, EntryId};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
 use quorate_shard::state::{Adoption, Clocks, Command, Draft};
+use std::collections::HashMap;
 
 /// Logs a request in an entry that says nothing of the witnesses.
 fn log_unwitnessed(shard: &mut Shard, request: &Request) {
@@ -91,4 +92,35 @@ fn a_restore_interrupts_what_was_open_and_keeps_what_had_ended() {
         [approved, open, rotation].map(|item| shard.outcome(&item)),
         [Outcome::Approved, Outcome::Interrupted, Outcome::Interrupted]
     );
+}
+
+#[test]
+fn an_interrupted_proposal_reads_executed_once_its_epoch_is_proved() {
+    let [(mut lost, ..), (mut shard, retry, [winner, rival])] = [(); 2].map(|()| {
+        let mut shard = Shard::new("abc", 2);
+        let live = shard.live();
+        let (request, winner) = shard.proposing(&live, 'b', config("bc", 2));
+        shard.run(request.clone()).unwrap();
+        let rival = shard.propose('c', config("bc", 2)).unwrap();
+        (shard, request, [winner, rival])
+    });
+    lost.approve(&winner, "bc");
+    shard.command(Command::Restored { until_ms: shard.now });
+    shard.command(Command::Prove(lost.chain().links[1].clone()));
+
+    for _in_memory_then_archived in 0..2 {
+        assert_eq!(shard.outcome(&winner), Outcome::Executed);
+        assert_eq!(outcome_of(&shard.run(retry.clone()).unwrap()), Outcome::Executed);
+        assert_eq!(shard.vote(&winner, 'c', Approve), Ok(Outcome::Executed));
+        assert_eq!(shard.outcome(&rival), Outcome::Interrupted);
+        let history = shard.run(Request::History { committee: shard.name, after: None, limit: 9 });
+        let Ok(Reply::Items(page)) = history else { panic!("no history") };
+        let outcomes =
+            HashMap::<_, _>::from_iter(page.proposals.iter().map(|it| (it.id, it.outcome)));
+        assert_eq!(
+            outcomes,
+            [(winner.id, Outcome::Executed), (rival.id, Outcome::Interrupted)].into()
+        );
+        shard.restart();
+    }
 }
