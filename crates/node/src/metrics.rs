@@ -30,7 +30,7 @@ pub fn collect(
         loop_waiting_ratio = f64::from(report.load.waiting) / 100.0, "The part that it has waited for a core.";
         clients_off_loop = u8::from(report.clients_away), "1 while the loop is so busy that other threads serve the clients.";
         peers_off_loop = u8::from(report.peers_away), "1 while other threads serve the peers too.";
-        verifier_cached_bytes = verifier.cached_bytes(), "Memory of the tables in the verifier's cache.";
+        verifier_cached_bytes = verifier.cached_bytes(), "Memory of the verifier's tables.";
         verifier_cached_keys = verifier.cached_keys(), "Keys with tables in the verifier's cache.";
     };
     let why = Metric::new("quorate_unready", "1, with the reason, while /readyz fails.", 1.0);

@@ -3,29 +3,33 @@
 use super::slab::Slab;
 use crate::engine::{Engine, Row, Shape, Table};
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
-use std::sync::{LazyLock, OnceLock};
+use std::sync::LazyLock;
 
-/// A small table that all verifiers share, until a large one has been built.
+/// A large table, or by default a small one that all verifiers share.
 #[derive(Default)]
-pub(super) struct Base(OnceLock<Option<Slab>>);
+pub(super) struct Base(Option<Slab>);
 
 impl Base {
+    /// It is small if there is no memory.
+    pub fn large(engine: Engine) -> Self {
+        let mut slab = Slab::huge(Shape::LARGE_BASE, 1);
+        let Some(slot) = slab.grow() else { return Self::default() };
+        slab.set(slot, &rows(engine, Shape::LARGE_BASE));
+        Self(Some(slab))
+    }
+
     pub fn table(&self) -> Table<'_> {
         static SMALL: LazyLock<Vec<Row>> =
             LazyLock::new(|| rows(Engine::chosen(), Shape::SMALL_BASE));
-        match self.0.get() {
-            Some(Some(large)) => large.get(0),
-            _ => Table { shape: Shape::SMALL_BASE, rows: &SMALL },
+        match &self.0 {
+            Some(large) => large.get(0),
+            None => Table { shape: Shape::SMALL_BASE, rows: &SMALL },
         }
     }
 
-    pub fn enlarge(&self, engine: Engine) {
-        self.0.get_or_init(|| {
-            let mut slab = Slab::huge(Shape::LARGE_BASE, 1);
-            let slot = slab.grow()?;
-            slab.set(slot, &rows(engine, Shape::LARGE_BASE));
-            Some(slab)
-        });
+    /// Of its own.
+    pub fn bytes(&self) -> usize {
+        self.0.as_ref().map_or(0, Slab::bytes)
     }
 }
 

@@ -7,9 +7,13 @@
 //! a wide table too, in the place of a key that has gone cold if there is one. A warm key keeps its
 //! own, so more hot keys than there is room for do not take turns at being rebuilt.
 //!
+//! Threads count heat under a shared lock, so any two readings of it may differ. It only ever chooses
+//! among keys. What belongs to which key changes under the exclusive lock alone.
+//!
 //! Little of this stays in the CPU's cache, so the index is one whose every read can be prefetched.
 
 use super::Bytes;
+use super::base::Base;
 use super::slab::Slab;
 use crate::engine::{Row, Shape, Table, prefetch};
 use std::hash::BuildHasher;
@@ -41,6 +45,7 @@ pub(super) struct Cache {
     wide_owners: Vec<u32>,
     wide: Slab,
     wide_hand: AtomicUsize,
+    pub base: Base,
 }
 
 /// One cache line.
@@ -103,6 +108,7 @@ impl Cache {
             wide_owners: Vec::new(),
             wide: Slab::huge(Shape::WIDE, wide_bytes / Shape::WIDE.bytes()),
             wide_hand: AtomicUsize::new(0),
+            base: Base::default(),
         }
     }
 
@@ -111,7 +117,7 @@ impl Cache {
     }
 
     pub fn bytes(&self) -> usize {
-        self.narrow.bytes() + self.wide.bytes()
+        self.narrow.bytes() + self.wide.bytes() + self.base.bytes()
     }
 
     /// Starts to fetch what [`Self::find`] will most likely read.
@@ -217,6 +223,8 @@ impl Cache {
         let Some(slot) = self.find(&key).filter(|it| it.wide_slot == NONE).map(|it| it.slot) else {
             return;
         };
+        // The victim may be of a cache that has been emptied since.
+        let victim = victim.filter(|slot| *slot < self.wide_owners.len());
         let Some(wide_slot) = victim.or_else(|| self.wide.grow()) else { return };
         let loser = self.wide_owners.get(wide_slot).copied().unwrap_or(NONE);
         if let Some(loser) = self.owners.get_mut(loser as usize) {
@@ -241,7 +249,7 @@ fn put<T>(items: &mut Vec<T>, slot: usize, item: T) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::ops::Range;
+    use std::{collections::BTreeSet, ops::Range};
 
     fn with_room(narrow: usize, wide: usize) -> Cache {
         Cache::new(narrow * (Shape::NARROW.bytes() + BOOKKEEPING_BYTES), wide * Shape::WIDE.bytes())
@@ -299,6 +307,47 @@ mod tests {
         assert_eq!(holders(&cache)[1], [2, 3, 4, 5]);
         heat_up(&mut cache, 10..12, 4);
         assert_eq!(holders(&cache)[1], [4, 5, 10, 11]);
+    }
+
+    #[test]
+    fn a_promotion_outlives_the_cache_that_chose_it() {
+        let (mut old, mut new) = (with_room(9, 4), with_room(9, 4));
+        heat_up(&mut old, 0..4, 0);
+        let owners = Vec::from_iter((4..6).map(|n| [n; 32]));
+        for key in &owners {
+            old.admit(*key, &rows(Shape::NARROW, key[0]));
+            new.admit(*key, &rows(Shape::NARROW, key[0]));
+            old.find(key).unwrap().set_heat(Era(9), HOT);
+        }
+        let owners = Vec::from_iter(owners.iter().map(|key| old.find(key)));
+        for promotion in old.promotions(&owners, Era(9), 2).into_iter().rev() {
+            assert!(promotion.victim.is_some());
+            let rows = rows(Shape::WIDE, promotion.key[0]);
+            new.promote(promotion, &rows);
+        }
+        assert!(holders(&new)[1].contains(&4));
+    }
+
+    #[test]
+    fn hot_keys_are_chosen_while_another_thread_changes_their_heat() {
+        let mut cache = with_room(200, 8);
+        (0..128).for_each(|n| cache.admit([n; 32], &rows(Shape::NARROW, n)));
+        let owners = Vec::from_iter((0..128).map(|n| cache.find(&[n; 32])));
+        let stir = |round: usize| {
+            for (i, owner) in owners.iter().flatten().enumerate() {
+                owner.set_heat(Era(0), HOT + ((i + 1) * round % 199) as u8);
+            }
+        };
+        std::thread::scope(|scope| {
+            let chooser = scope.spawn(|| {
+                for round in 0..20_000 {
+                    stir(round);
+                    let chosen = cache.promotions(&owners, Era(0), 8);
+                    assert_eq!(BTreeSet::from_iter(chosen.iter().map(|it| it.key)).len(), 8);
+                }
+            });
+            (0..).take_while(|_| !chooser.is_finished()).for_each(stir);
+        });
     }
 
     #[test]

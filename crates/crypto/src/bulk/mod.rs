@@ -35,6 +35,9 @@ const CLAIMS_PER_ROUND: usize = 128;
 /// Wide tables may take one part in so many of the memory.
 const WIDE_SHARE: usize = 16;
 
+/// Tables are idle if less than one part in so many is used.
+const IDLE_SHARE: usize = 4;
+
 /// A point or a scalar as RFC 8032 encodes it.
 pub(crate) type Bytes = [u8; 32];
 
@@ -50,7 +53,7 @@ pub struct Claim<'a> {
 pub struct BulkVerifier {
     engine: Engine,
     cache: RwLock<Cache>,
-    base: Base,
+    cache_bytes: usize,
     signatures: AtomicU64,
     is_load_heavy: AtomicBool,
 }
@@ -71,10 +74,9 @@ impl BulkVerifier {
     }
 
     pub fn on(engine: Engine, cache_bytes: usize) -> Self {
-        let wide_bytes = cache_bytes / WIDE_SHARE;
-        let cache = RwLock::new(Cache::new(cache_bytes - wide_bytes, wide_bytes));
-        let (base, signatures, is_load_heavy) = Default::default();
-        Self { engine, cache, base, signatures, is_load_heavy }
+        let cache = RwLock::new(empty_cache(cache_bytes));
+        let (signatures, is_load_heavy) = Default::default();
+        Self { engine, cache, cache_bytes, signatures, is_load_heavy }
     }
 
     /// Under a heavy load the busiest keys get larger tables, and so does the base point, and all
@@ -82,7 +84,10 @@ impl BulkVerifier {
     /// about a millisecond at a time.
     pub fn set_heavy_load(&self, is_heavy: bool) {
         if is_heavy {
-            self.base.enlarge(self.engine);
+            if self.read().base.bytes() == 0 {
+                let base = Base::large(self.engine);
+                self.write().base = base;
+            }
             while self.write().narrow.turn_huge() {
                 let Some(chunk) = slab::HugeChunk::new() else { break };
                 let old = self.write().narrow.move_to(chunk);
@@ -90,6 +95,17 @@ impl BulkVerifier {
             }
         }
         self.is_load_heavy.store(is_heavy, Relaxed);
+    }
+
+    /// Drops every table if the last stretch of time, which had so many `signatures`, can have used
+    /// only a small part of their memory. The keys that still sign then earn theirs again.
+    pub fn give_back_if_idle(&self, signatures: u64) {
+        let used = signatures.saturating_mul(Shape::NARROW.bytes() as u64);
+        if used < (self.cached_bytes() / IDLE_SHARE) as u64 {
+            let old = std::mem::replace(&mut *self.write(), empty_cache(self.cache_bytes));
+            // To unmap them takes a while, and holds no lock.
+            drop(old);
+        }
     }
 
     /// How many signatures were judged with tables so far.
@@ -118,7 +134,7 @@ impl BulkVerifier {
         self.read().len()
     }
 
-    /// The memory of those tables.
+    /// The memory of all tables.
     pub fn cached_bytes(&self) -> usize {
         self.read().bytes()
     }
@@ -173,7 +189,7 @@ impl BulkVerifier {
                 pending.push((place, transcript.r, stranger));
             }
         }
-        let points = self.engine.0.evaluate(self.base.table(), &equations);
+        let points = self.engine.0.evaluate(cache.base.table(), &equations);
         drop(cache);
 
         let mut verdicts = vec![None; claims.len()];
@@ -205,6 +221,10 @@ impl BulkVerifier {
     fn read(&self) -> std::sync::RwLockReadGuard<'_, Cache> {
         self.cache.read().expect("no panic under the lock")
     }
+}
+
+fn empty_cache(bytes: usize) -> Cache {
+    Cache::new(bytes - bytes / WIDE_SHARE, bytes / WIDE_SHARE)
 }
 
 /// Asks for `[s]B - [k]A`. Both scalars are [`is_short`].

@@ -185,7 +185,8 @@ fn hot_keys_get_wide_tables_only_under_a_heavy_load() {
             for _ in 0..cache::HOT {
                 assert_eq!(verifier.judge(&claims), [Some(false), Some(true)].repeat(8));
             }
-            let bytes = 8 * Shape::NARROW.bytes() + wide * Shape::WIDE.bytes();
+            let base = if wide > 0 { Shape::LARGE_BASE.bytes() } else { 0 };
+            let bytes = 8 * Shape::NARROW.bytes() + wide * Shape::WIDE.bytes() + base;
             assert_eq!(verifier.cached_bytes(), bytes, "{}", verifier.engine());
         }
     }
@@ -214,7 +215,42 @@ fn threads_that_take_each_others_wide_tables_still_agree() {
             }
         };
         thread::scope(|scope| (1..3).for_each(|seed| drop(scope.spawn(move || run(seed)))));
-        assert!(verifier.cached_bytes() > verifier.cached_keys() * Shape::NARROW.bytes());
+        let not_wide = verifier.cached_keys() * Shape::NARROW.bytes() + Shape::LARGE_BASE.bytes();
+        assert!(verifier.cached_bytes() > not_wide);
+    }
+}
+
+#[test]
+fn tables_are_given_back_only_when_most_are_idle() {
+    let cases = cases_of_keys(0..40);
+    let claims: Vec<_> = cases.iter().map(Case::claim).collect();
+    let verifier = BulkVerifier::default();
+    for (is_heavy, signatures, is_kept) in [(false, 10, true), (false, 9, false), (true, 10, false)]
+    {
+        verifier.set_heavy_load(is_heavy);
+        assert_eq!(verifier.judge(&claims), [Some(false), Some(true)].repeat(40));
+        verifier.give_back_if_idle(signatures);
+        assert_eq!(verifier.cached_bytes(), usize::from(is_kept) * 40 * Shape::NARROW.bytes());
+    }
+}
+
+#[test]
+fn threads_still_agree_while_their_tables_are_moved_and_given_back() {
+    let cases = odd_cases(&mut StdRng::seed_from_u64(1));
+    let expected: Vec<_> = cases.iter().map(Case::reference).collect();
+    for verifier in verifiers(usize::MAX) {
+        let run = |seed| {
+            let rng = &mut StdRng::seed_from_u64(seed);
+            (0..4)
+                .for_each(|_| assert!(verify_in_random_calls(&verifier, &cases, rng) == expected));
+        };
+        thread::scope(|scope| {
+            let threads = [1, 2].map(|seed| scope.spawn(move || run(seed)));
+            while !threads.iter().all(|thread| thread.is_finished()) {
+                verifier.set_heavy_load(true);
+                verifier.give_back_if_idle(0);
+            }
+        });
     }
 }
 
@@ -271,8 +307,7 @@ fn check_curve(Engine(curve): Engine, bases: [Table<'_>; 2], rng: &mut StdRng) {
 #[test]
 fn curves_multiply_exactly_by_extreme_scalars() {
     for engine in Engine::available() {
-        let (small, large) = (Base::default(), Base::default());
-        large.enlarge(engine);
+        let (small, large) = (Base::default(), Base::large(engine));
         assert!(large.table().shape == Shape::LARGE_BASE);
         for seed in seeds() {
             check_curve(engine, [small.table(), large.table()], &mut StdRng::seed_from_u64(seed));

@@ -7,8 +7,9 @@
 //! `point` are the arithmetic, `table` the multiples of a key, `comb` the multiplication by them, and
 //! `sha512` the hash. `ifma`, `avx2` and `portable` each supply registers and a field product.
 //!
-//! Apart from [`prefetch`], the only `unsafe` is in the `registers` of `ifma` and `avx2`. It wraps
-//! instructions in types whose values exist only after the CPU was found to have them.
+//! Apart from [`prefetch`], the only `unsafe` is in the `registers` of `ifma` and `avx2`, and the latter's
+//! `product`. It wraps instructions in types whose values exist only after the CPU was found to
+//! have them.
 
 #[macro_use]
 mod lanes;

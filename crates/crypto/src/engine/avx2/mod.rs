@@ -2,9 +2,11 @@
 //!
 //! A fused multiply-add rounds once, so two of them give the high and the low part of a product
 //! exactly. That takes 27 products where the 32-bit multiplier takes 100. Every rounding here is
-//! deliberate, and what it drops is recovered: see `product`.
+//! deliberate, and what it drops is recovered: see `product`. It is rounding to nearest, the
+//! only mode in which Rust code may run. No value is subnormal, and -0 acts as 0 throughout.
 //!
-//! In magnitude, a tight limb of width w is at most 2^w, and a loose one is below 2^50.
+//! In magnitude, a tight limb of width w is at most 2^w, and a loose one is below 2^50. An `f64` holds
+//! every integer within 2^53, so a sum of three loose limbs is exact.
 
 #[allow(unsafe_code)]
 mod product;
@@ -53,7 +55,8 @@ impl Field for Avx2 {
     fn join(self, limbs: [Ymm; 6]) -> [Ymm; 5] {
         let mut joined = [self.splat(0); 5];
         unrolled!(6, |i| {
-            // The limbs of 2p make it positive.
+            // The limbs of 2p make it positive, and it stays below 3 * 2^w. Shifted, the last is
+            // below 2^53. Of the others only the low 51 bits are kept, so none is lost past bit 63.
             let bias = (2 << width(i)) - if i == 0 { 38 } else { 2 };
             let limb = limbs[i].plus(self.float(ROUNDER)) - self.splat(ROUNDER.to_bits() - bias);
             let (place, shift) = (start(i) / 51, start(i) % 51);
@@ -83,7 +86,8 @@ impl Field for Avx2 {
         unrolled!(6, |i| a[i] ^ sign)
     }
 
-    /// Each limb keeps at most half of 2^w, and gains at most 19 * 2^10.
+    /// A limb comes within 3 * 2^50. Its carry is the nearest integer to limb / 2^w, so within 2^10, and
+    /// taking that off is exact. It keeps at most half of 2^w and gains at most 19 * 2^10, so it is tight.
     #[inline(always)]
     fn carry(self, limbs: [Ymm; 6]) -> [Ymm; 6] {
         let rounder = self.float(ROUNDER);

@@ -10,10 +10,21 @@
 //! ones a1. As a = a0 + 2^43 a1, the even part of ab is a0 b0 + 2x a1 b1, and the odd part a0 b1 + a1 b0.
 //! Both start from (a0 + a1) b0. One goes on with a1 (2x b1 - b0), and the other with a0 (b1 - b0).
 //!
-//! **Bounds.** In units of 2^86, of which a column may hold 256, that start is within 1.5 * 39, and
-//! either rest within as much again. In the end each limb is its own `low`, within 6 * 2^42, and the
-//! `high` of the column before. That is within 67.5 * 2^43 from an even column and 39 * 2^44 from an
-//! odd one, or 19 * 3 * 2^44 from the last. So a limb is below 2^50.
+//! **Bounds,** in units of 2^86, of which a column may hold 256. A tight even limb is within 2^43, and
+//! an odd one within 2^42. The first column is the largest, since two of its three products wrap.
+//!
+//! | Part | Its factors, in units of 2^43 | The three columns |
+//! |---|---|---|
+//! | (a0 + a1) b0 | 1.5, and 1 | 58.5, 31.5, 4.5 |
+//! | a1 (2x b1 - b0) | 0.5, and 20, 2, 2 | 48, 30, 12 |
+//! | a0 (b1 - b0) | 1, and 1.5 | 58.5, 31.5, 4.5 |
+//! | The even part, once terms have cancelled | | 67.5, 40.5, 13.5 |
+//! | The odd part, likewise | | 39, 21, 3 |
+//!
+//! So no running sum passes 117. No factor passes 38 * 2^43, even wrapped, so each is exact. In the end a
+//! limb is its own `low`, within 6 * 2^42, and the `high` of the column before. That is within 67.5 * 2^43
+//! from an even column and 39 * 2^44 from an odd one, or 19 * 3 * 2^44 from the last. The most is
+//! about 117 * 2^43, so a limb is below 2^50.
 //!
 //! This is assembly because the compiler puts off the second half of every product, and spills what
 //! they need to memory, which loses all the gain.
