@@ -1,10 +1,10 @@
-//! Every version must read what version 0.1.0 wrote.
+//! Every release must read what earlier ones wrote.
 //!
-//! `fixtures/v1/made-by.sh` made the fixture with real processes. **Never regenerate or edit it.**
+//! Each `made-by.sh` made its fixture with real processes. **Never regenerate or edit a released one.**
 //! If a test here fails, the change would strand somebody's data: keep reading the old format, and
 //! give the new one a new version and a fixture of its own.
 //!
-//! The data directory holds a checkpoint, an archive, log entries after both, each kind of ledger
+//! The data directory in `v1` holds a checkpoint, an archive, log entries after both, each kind of ledger
 //! record, a write-off and a rebuild. What it must answer is what was exported before it stopped.
 
 mod desk;
@@ -45,7 +45,7 @@ fn name(text: &str) -> Name {
 
 /// The fixture's only node, on a clock of its own.
 struct Node {
-    replica: Core,
+    core: Core,
     disk: Arc<RealDisk>,
     elapsed_ms: u64,
 }
@@ -57,7 +57,7 @@ impl Node {
 
     /// Keeps the directory's lock: a child that another test is forking may hold it for a moment.
     fn restart(self, desk: &Desk) -> Self {
-        drop(self.replica);
+        drop(self.core);
         Self::on(desk, self.disk)
     }
 
@@ -72,13 +72,13 @@ impl Node {
             tuning: Tuning::default(),
         };
         let now = Now { monotonic_ms: 0, wall_ms: STARTED_MS, micros: 0 };
-        let replica =
+        let core =
             Core::open(settings, disk.clone(), Arc::new(BulkVerifier::default()), now).unwrap();
-        let mut node = Self { replica, disk, elapsed_ms: 0 };
+        let mut node = Self { core, disk, elapsed_ms: 0 };
         while node.elapsed_ms < 5000 {
             node.step();
         }
-        assert!(node.replica.metrics().ready);
+        assert!(node.core.metrics().ready);
         // With no peer to refill it, a store that was set aside would just look empty.
         assert_eq!(desk.ok("LC_ALL=C ls data"), "log\nowner\nwitness\n");
         node
@@ -90,17 +90,17 @@ impl Node {
 
     fn step(&mut self) -> Option<Reply> {
         self.elapsed_ms += 10;
-        let mut output = self.replica.step(self.now()).unwrap();
+        let mut output = self.core.step(self.now()).unwrap();
         assert!(output.frames.is_empty(), "the other nodes have left the roster");
         for job in output.jobs {
-            self.replica.handle_done(self.now(), job.run());
+            self.core.handle_done(self.now(), job.run());
         }
         output.responses.pop().map(|(_, response)| response.answer.unwrap())
     }
 
     fn ask(&mut self, request: Request) -> Reply {
         let request = admit(vec![request], &BulkVerifier::default()).next().unwrap().unwrap();
-        self.replica.handle_request(self.now(), 0, request);
+        self.core.handle_request(self.now(), 0, request);
         (0..1000).find_map(|_| self.step()).expect("every request is answered")
     }
 }
@@ -148,7 +148,7 @@ fn the_log_and_the_archive_hold_the_same_decisions_and_proposals() {
     let (mut node, committee) = (Node::start(&desk), name("treasury"));
     let (certificates, proposals) = exported(&desk);
     assert_eq!((certificates.len(), proposals.len()), (4, 3));
-    assert_eq!(node.replica.metrics().resident_items, 5, "one of each is in the archive");
+    assert_eq!(node.core.metrics().resident_items, 5, "one of each is in the archive");
 
     let Reply::Items(history) = node.ask(Request::History { committee, after: None, limit: 9 })
     else {
@@ -211,4 +211,26 @@ fn exports_signed_files_and_pins_are_still_read() {
 
     desk.ok("pin=$(ls home/pins/*/treasury.json) && cp home/pins/*/vault.json $pin");
     desk.exits(7, "quorate sign vote.json --review", "the pin says");
+}
+
+#[test]
+fn a_backup_and_the_files_of_version_2_are_still_read() {
+    let desk = Desk::new();
+    desk.ok(&format!("tar xJf '{FIXTURE}/../v2-backup/files.tar.xz' --no-same-owner"));
+    desk.exits(0, "quorate fleet backup --verify backup", "is whole");
+    desk.ok("quorate cluster restore --from backup --dir net && quorate cluster up --dir net");
+    let run = |line: &str| desk.ok(&format!("QUORATE_CLUSTER=net/cluster.toml quorate {line}"));
+    assert!(run("verify chain.json audit.jsonl").contains("verified treasury: 2 epochs"));
+    assert!(run("decision list treasury --all").contains("approved"));
+
+    let execute = |state| {
+        run(&format!(
+            "executor --committee treasury --state {state} --once --allow-gaps -- tee -a done"
+        ))
+    };
+    desk.write("done", "");
+    execute("executor.json");
+    assert_eq!(desk.read("done"), "", "its bookmark is past the approval");
+    execute("new.json");
+    assert!(desk.read("done").contains("paid"));
 }

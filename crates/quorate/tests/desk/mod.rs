@@ -7,7 +7,9 @@ use quorate_cluster::LocalCluster;
 use serde_json::Value;
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
-use std::process::{Child, ChildStdout, Command, Stdio};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
 use std::{env, fs, io};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_quorate");
@@ -22,18 +24,21 @@ pub fn treasury(cluster: &str) -> Desk {
 }
 
 /// A command that prints JSON lines until it is killed.
-pub struct Running(Child, io::Lines<BufReader<ChildStdout>>);
+pub struct Running(Child, Receiver<String>);
 
 impl Running {
     pub fn start(desk: &Desk, command: &str) -> Self {
         let mut child =
             desk.shell(&format!("exec {command}")).stdout(Stdio::piped()).spawn().unwrap();
         let lines = BufReader::new(child.stdout.take().unwrap()).lines();
-        Self(child, lines)
+        let (sender, receiver) = mpsc::sync_channel(0);
+        std::thread::spawn(move || lines.map_while(Result::ok).try_for_each(|it| sender.send(it)));
+        Self(child, receiver)
     }
 
     pub fn next(&mut self) -> Value {
-        serde_json::from_str(&self.1.next().unwrap().unwrap()).unwrap()
+        let line = self.1.recv_timeout(Duration::from_secs(120)).expect("it prints another line");
+        serde_json::from_str(&line).unwrap()
     }
 }
 

@@ -1,4 +1,4 @@
-//! The nodes of `fixtures/v1-fleet` in one thread, on simulated disks and a clock of their own.
+//! The nodes of a fleet's fixture in one thread, on simulated disks and a clock of their own.
 
 use crate::desk::Desk;
 use quorate_core::{Core, Now, Settings, Stop, Tuning};
@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::sync::Arc;
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v1-fleet/fleet.tar.xz");
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const STEP_MS: u64 = 10;
 const DOWNTIME_MS: Millis = 60_000;
 const PATIENCE_MS: u64 = 120_000;
@@ -27,6 +27,9 @@ pub fn key_of(owner: &str, algorithm: Algorithm) -> SecretKey {
 pub struct Recorded {
     pub network: Value,
     pub committees: Vec<Value>,
+    /// Each shard's outcomes. Version 1 has none.
+    #[serde(default)]
+    pub feeds: Vec<Vec<Value>>,
     pub key_owners: BTreeMap<NodeId, String>,
     stopped_ms: Millis,
 }
@@ -44,9 +47,9 @@ pub struct Fleet {
 
 impl Fleet {
     /// With every node stopped.
-    pub fn unpack() -> Self {
+    pub fn unpack(version: u32) -> Self {
         let desk = Desk::new();
-        desk.ok(&format!("tar xJf '{FIXTURE}'"));
+        desk.ok(&format!("tar xJf '{FIXTURES}/v{version}-fleet/fleet.tar.xz'"));
         let recorded: Recorded = read_json(&desk.path("answers.json")).unwrap();
         let load = |&id: &NodeId| {
             let disk = SimDisk::new(id.into());
@@ -96,7 +99,7 @@ impl Fleet {
         };
         let disk = Arc::new(self.disks[&id].clone());
         match Core::open(settings, disk, Arc::default(), self.now()) {
-            Ok(replica) => drop(self.running.insert(id, replica)),
+            Ok(core) => drop(self.running.insert(id, core)),
             Err(stop) => self.note_crash(id, stop),
         }
     }
@@ -121,23 +124,23 @@ impl Fleet {
         self.elapsed_ms += STEP_MS;
         let (now, mut answer) = (self.now(), None);
         for id in self.ids() {
-            let Some(mut replica) = self.running.remove(&id) else { continue };
-            let output = match replica.step(now) {
+            let Some(mut core) = self.running.remove(&id) else { continue };
+            let output = match core.step(now) {
                 Ok(output) => output,
                 Err(stop) => {
                     self.note_crash(id, stop);
                     continue;
                 }
             };
-            output.jobs.into_iter().for_each(|job| replica.handle_done(now, job.run()));
+            output.jobs.into_iter().for_each(|job| core.handle_done(now, job.run()));
             for (to, frame) in output.frames {
                 match self.running.get_mut(&to) {
                     Some(peer) => peer.handle_frame(now, id, frame),
-                    None => replica.handle_peer_down(now, to, true),
+                    None => core.handle_peer_down(now, to, true),
                 }
             }
             answer = output.responses.into_iter().map(|(_, it)| it.answer).next().or(answer);
-            self.running.insert(id, replica);
+            self.running.insert(id, core);
         }
         answer
     }
@@ -169,7 +172,7 @@ impl Fleet {
     /// Lets each node's scrubber read all its files, and counts what was repaired since it started.
     pub fn scrub(&mut self) -> u64 {
         self.run(60_000);
-        let all: Vec<_> = self.running.values().map(|replica| replica.metrics().health).collect();
+        let all: Vec<_> = self.running.values().map(|core| core.metrics().health).collect();
         assert!(all.iter().all(|it| it.scrub_passes > 0 && it.damaged == 0), "{all:#?}");
         all.iter().map(|it| it.repaired).sum()
     }

@@ -1,8 +1,11 @@
-//! A fleet that version 0.1.0 left behind carries on under today's code.
+//! A fleet that was stopped under each version of the formats carries on under today's code.
 //!
-//! `fixtures/v1-fleet/made-by.rs` made it. Its four nodes hold sealed segments in both stores, a full
-//! archive file, a trimmed log, two rebuilt shards, and a roster that grew, shrank and was rekeyed.
-//! Items of every outcome lie in the archive, in the last checkpoint and in the log after it.
+//! The four nodes of each hold sealed segments, a full archive file, a trimmed log, two rebuilt shards,
+//! and a roster that grew, shrank and was rekeyed. Items of every outcome lie in the archive, in the last
+//! checkpoint and in the log after it. Version 2 adds time locks, recoveries, the feed and the new orders.
+//!
+//! `examples/fleet_fixture.rs` made version 2. Version 1 is by the same program as it stood at commit
+//! 573e66b, in `fixtures/v1-fleet/made-by.rs`, on release 0.1.0.
 
 mod fleet;
 
@@ -18,6 +21,8 @@ use quorate_protocol::{
 use quorate_store::Disk;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+
+const VERSIONS: [u32; 2] = [1, 2];
 
 /// What has become of the items that were open when the fixture was made.
 #[derive(Clone, Copy, PartialEq)]
@@ -71,7 +76,7 @@ impl Fleet {
     }
 
     fn chain(&mut self, committee: Name, limit: u32) -> Chain {
-        let reply = self.ask(Request::Chain { committee, from: 1, limit, times: false });
+        let reply = self.ask(Request::Chain { committee, from: 1, limit, times: true });
         let Reply::Chain(chain) = reply else { panic!() };
         chain.verify(&self.trust(), None).unwrap();
         *chain
@@ -111,12 +116,32 @@ impl Fleet {
             self.check_committee(committee, open_items);
             self.check_unlisted(committee);
         }
+        (0..).zip(&recorded.feeds).for_each(|(shard, feed)| self.check_numbers(shard, feed));
     }
 
-    fn check_feeds(&mut self) {
+    /// Each outcome must keep its number, since executors have saved bookmarks.
+    fn check_numbers(&mut self, shard: u32, recorded: &[Value]) {
+        let (mut endings, mut query) = (Vec::new(), FeedQuery { shard, ..FeedQuery::default() });
+        loop {
+            let Reply::Outcomes(page) = self.ask(Request::Outcomes(query.clone().into())) else {
+                panic!()
+            };
+            endings.extend_from_slice(&page.endings);
+            if page.is_caught_up() {
+                break;
+            }
+            query.after = Some(page.bookmark);
+        }
+        for ending in recorded {
+            assert_says(json!(endings.iter().find(|it| ending["number"] == it.number)), ending);
+        }
+    }
+
+    /// Returns the most that one committee's feed inherited.
+    fn check_feeds(&mut self) -> usize {
         let recorded = self.recorded.clone();
         let inherited = recorded.committees.iter().map(|it| self.check_feed(parse(&it["name"])));
-        assert!(inherited.max() > Some(3));
+        inherited.max().unwrap()
     }
 
     /// The feed gives every decision that has ended, once. Returns how many were archived before the upgrade.
@@ -153,7 +178,9 @@ impl Fleet {
         let chain = self.chain(committee, length as u32);
         assert_says(json!(chain.links), links);
         let is_finished = |outcome: &Value| open_items == OpenItems::Finished && outcome == "open";
-        let rotated = list(recorded, "proposals").iter().any(|it| is_finished(&it["outcome"]));
+        let waits = |view: &Value| view["outcome"] == "open" && !view["lock"].is_null();
+        let rotated =
+            list(recorded, "proposals").iter().any(|it| is_finished(&it["outcome"]) && !waits(it));
         assert_eq!(self.live(committee).epoch.number(), length as u64 + u64::from(rotated));
 
         let (decisions, proposals) = self.history(committee);
@@ -177,7 +204,10 @@ impl Fleet {
         for view in list(recorded, "proposals") {
             let id = parse(&view["id"]);
             let listed = proposals.iter().find(|it| it.id == id).expect("a proposal is missing");
-            if is_finished(&view["outcome"]) {
+            if waits(view) {
+                assert_eq!(listed.outcome, Outcome::Interrupted, "the whole shard has restarted");
+                assert_says(json!(listed.lock), &view["lock"]);
+            } else if is_finished(&view["outcome"]) {
                 assert_eq!(listed.outcome, Outcome::Executed);
             } else {
                 assert_says(json!(listed), view);
@@ -238,7 +268,7 @@ impl Fleet {
                 }
             }
             let views: Vec<ProposalView> = parse(&committee["proposals"]);
-            for view in views.iter().filter(|view| view.outcome == Outcome::Open) {
+            for view in views.iter().filter(|it| it.outcome == Outcome::Open && it.lock.is_none()) {
                 let next = &view.proposal.body.next;
                 let live = self.live(next.committee()).epoch;
                 let item = (Subject::Proposal, view.id);
@@ -283,41 +313,49 @@ impl Fleet {
 
 #[test]
 fn the_fleet_answers_as_before_and_finishes_what_was_open() {
-    let mut fleet = Fleet::unpack();
-    fleet.restart_all();
-    assert_eq!(fleet.scrub(), 0, "an old file was taken for a damaged one");
-    fleet.check_everything(OpenItems::Untouched);
-    fleet.check_feeds();
-    fleet.finish_open_items();
-    fleet.decide_anew();
-    fleet.check_everything(OpenItems::Finished);
-    fleet.restart_all();
-    fleet.check_everything(OpenItems::Finished);
-    fleet.check_feeds();
+    for version in VERSIONS {
+        let mut fleet = Fleet::unpack(version);
+        let check_feeds = |fleet: &mut Fleet| {
+            let inherited = fleet.check_feeds();
+            assert!(if version == 1 { inherited > 3 } else { inherited == 0 }, "{inherited}");
+        };
+        fleet.restart_all();
+        assert_eq!(fleet.scrub(), 0, "an old file was taken for a damaged one");
+        fleet.check_everything(OpenItems::Untouched);
+        check_feeds(&mut fleet);
+        fleet.finish_open_items();
+        fleet.decide_anew();
+        fleet.check_everything(OpenItems::Finished);
+        fleet.restart_all();
+        fleet.check_everything(OpenItems::Finished);
+        check_feeds(&mut fleet);
+    }
 }
 
 /// A refilled replica replays the old entries, where its peers loaded an old checkpoint. A replica
 /// whose state then differs stops.
 #[test]
 fn every_disk_in_turn_is_wiped_and_refilled_from_the_others() {
-    let mut fleet = Fleet::unpack();
-    fleet.restart_all();
-    for id in fleet.ids() {
-        fleet.cut_power(id);
-        fleet.disks[&id].wipe();
-        fleet.start(id);
-        fleet.settle();
-        fleet.decide_anew();
+    for mut fleet in VERSIONS.map(Fleet::unpack) {
+        fleet.restart_all();
+        for id in fleet.ids() {
+            fleet.cut_power(id);
+            fleet.disks[&id].wipe();
+            fleet.start(id);
+            fleet.settle();
+            fleet.decide_anew();
+        }
+        fleet.check_everything(OpenItems::Untouched);
+        fleet.finish_open_items();
+        fleet.restart_all();
+        fleet.check_everything(OpenItems::Finished);
     }
-    fleet.check_everything(OpenItems::Untouched);
-    fleet.finish_open_items();
-    fleet.restart_all();
-    fleet.check_everything(OpenItems::Finished);
 }
 
+/// That start is the upgrade.
 #[test]
 fn the_power_may_fail_at_any_write_of_the_first_start() {
-    let mut fleet = Fleet::unpack();
+    let mut fleet = Fleet::unpack(1);
     let images: Vec<_> = fleet.disks.values().map(|disk| disk.snapshot()).collect();
     for writes in 0.. {
         for (id, image) in fleet.ids().into_iter().zip(&images) {
@@ -338,31 +376,34 @@ fn the_power_may_fail_at_any_write_of_the_first_start() {
 
 #[test]
 fn a_flipped_bit_in_every_file_of_every_node_is_repaired() {
-    let mut fleet = Fleet::unpack();
-    for (id, disk) in &fleet.disks {
-        for (path, size) in disk.files() {
-            // At a different place on each node, and short of the last batch, which may be torn.
-            disk.flip_bit(&path, size * (1 + u64::from(*id))).unwrap();
+    for mut fleet in VERSIONS.map(Fleet::unpack) {
+        for (id, disk) in &fleet.disks {
+            for (path, size) in disk.files() {
+                // At a different place on each node, and short of the last batch, which may be torn.
+                disk.flip_bit(&path, size * (1 + u64::from(*id))).unwrap();
+            }
         }
+        fleet.restart_all();
+        assert!(fleet.scrub() > 0);
+        fleet.check_everything(OpenItems::Untouched);
+        fleet.finish_open_items();
+        fleet.restart_all();
+        fleet.check_everything(OpenItems::Finished);
     }
-    fleet.restart_all();
-    assert!(fleet.scrub() > 0);
-    fleet.check_everything(OpenItems::Untouched);
-    fleet.finish_open_items();
-    fleet.restart_all();
-    fleet.check_everything(OpenItems::Finished);
 }
 
-/// No node has a good copy, so each replays the old entries, and must archive what 0.1.0 did.
+/// No node has a good copy, so each replays the old entries, and must archive what was archived then.
 #[test]
 fn old_archives_that_every_node_has_lost_are_computed_again() {
-    let mut fleet = Fleet::unpack();
-    for disk in fleet.disks.values() {
-        for (path, _) in disk.files().into_iter().filter(|(path, _)| path.ends_with(".archive")) {
-            disk.remove(&path).unwrap();
+    for mut fleet in VERSIONS.map(Fleet::unpack) {
+        for disk in fleet.disks.values() {
+            for (path, _) in disk.files().into_iter().filter(|(path, _)| path.ends_with(".archive"))
+            {
+                disk.remove(&path).unwrap();
+            }
+            disk.sync_dir("log").unwrap();
         }
-        disk.sync_dir("log").unwrap();
+        fleet.restart_all();
+        fleet.check_everything(OpenItems::Untouched);
     }
-    fleet.restart_all();
-    fleet.check_everything(OpenItems::Untouched);
 }
