@@ -1,6 +1,6 @@
 # The first working version
 
-The tag `first-working` is commit `20e65f5`. Later versions are measured against it.
+It is commit `20e65f5`. Later versions are measured against it.
 
 It ran the demo, and `smoke.toml`, `pileup.toml`, `storm.toml` and `peak.toml` were clean on five nodes a few commits
 before it (the last two at a tenth of their rate). It already had the restart protocol and the witnesses, because founding a

@@ -30,3 +30,9 @@ The files are 4 MB. An early draft packed to 1.35 MB with gzip; xz finds the cop
 
 The ledger's digest hashes a record's stored bytes, so reordering a field of an epoch would make every node see a fork.
 `vectors/ledger.json` was written by a separate encoder in Python, and the Rust code of 0.1.0 agreed with it.
+
+## Version 2
+
+The program that made the first fleet was a file that no build compiled, so it went stale. It is now the example `fleet_fixture`,
+and made `v2-fleet` with the same story plus safeguards, the new orders and the feed. The same tests run on both fleets. Retention now counts time
+that a shard has run, so a clock that jumps by days cannot trim it: the fleet orders a retention of 20 s, and then one of 16 days.
