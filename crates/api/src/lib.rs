@@ -3,6 +3,9 @@
 //! The types of `quorate-protocol` are the API. This crate gives them a protobuf form ([`pb`], reached
 //! through [`Wire`]), adds the few JSON shapes that they lack ([`json`]), and says once how each
 //! failure shows on every surface ([`code`], [`http_status`], [`grpc_code`], [`exit_code`]).
+//!
+//! Wire messages become the protocol's types once, here, so nothing behind this crate sees an unchecked
+//! field. It has no socket and checks no signature: `quorate-server` and `quorate-client` are its two ends.
 
 mod convert;
 mod failure;

@@ -3,6 +3,9 @@
 //! [`open_signer`] turns what the user typed into a [`Signer`]. A signature made outside this
 //! process is verified before it is returned, so a wrong slot or a broken script shows up here,
 //! and not as a refusal from the cluster.
+//!
+//! Files are read as people save them, and an [`Error`] names the file and the cause without quoting a
+//! secret. Left out: RSA, other curves and FIDO keys. PKCS#11 needs a command, such as the example's.
 
 mod agent;
 mod command;

@@ -3,7 +3,8 @@
 use crate::config::Config;
 use crate::inbox::{Inbox, Input};
 use crate::known_peers::KnownPeers;
-use crate::readiness::{Moment, Sample};
+use crate::readiness::Moment;
+use crate::report::Report;
 use crate::{metrics, transport};
 use quorate_core::{Frame, MAX_FRAME_BYTES};
 use quorate_crypto::BulkVerifier;
@@ -11,7 +12,6 @@ use quorate_protocol::{NodeId, Request, Response, Unknown, Verified};
 use quorate_server::{Backend, Metric, Responder, Ticket};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 use tokio::sync::{Semaphore, watch};
 
 /// Bytes of frames that may wait for the core thread before peers are no longer read.
@@ -27,23 +27,6 @@ pub struct Node {
     frame_budget: Arc<Semaphore>,
     report: Mutex<Report>,
     known: watch::Receiver<KnownPeers>,
-}
-
-/// What the core thread last said about itself.
-#[derive(Default, Clone)]
-pub struct Report {
-    /// Absent while the replica is being opened.
-    pub replica: Option<Sample>,
-    pub stopping: bool,
-    pub reload_failed: bool,
-    pub certificate_expiry: Option<i64>,
-    pub clients_away: bool,
-    pub peers_away: bool,
-    /// Zero unless it beats.
-    pub period: Duration,
-    pub load: quorate_core::Load,
-    pub steps: u64,
-    pub busy_seconds: f64,
 }
 
 impl Node {

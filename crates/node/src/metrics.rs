@@ -1,6 +1,6 @@
 //! The node's figures for `/metrics`. The server adds those of requests.
 
-use crate::backend::Report;
+use crate::report::Report;
 use crate::transport::Counters;
 use quorate_crypto::BulkVerifier;
 use quorate_server::Metric;

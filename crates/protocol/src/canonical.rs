@@ -1,4 +1,6 @@
-//! The one encoding of everything that is hashed or signed. `docs/signed-bytes.md` specifies it.
+//! The encoding of all that members and nodes sign. `docs/signed-bytes.md` specifies it.
+//!
+//! Only the ledger hashes another: its records as they are [stored](crate::stored).
 
 use quorate_crypto::{Hash, PublicKey};
 

@@ -1,6 +1,6 @@
 //! Epochs, changes, payloads and times, in words.
 
-use crate::session::now_ms;
+use crate::clock::now_ms;
 use crate::terminal::{indent, table};
 use crate::visible;
 use quorate_crypto::{Hash, PublicKey};

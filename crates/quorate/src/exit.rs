@@ -1,6 +1,9 @@
 //! How a command fails: one exit code and one JSON form for each kind of error.
 
-use crate::signing::Votes;
+mod votes;
+
+pub use votes::{KeyVote, Votes};
+
 use crate::terminal;
 use quorate_api::ErrorBody;
 use quorate_protocol::{Failure, Refusal};

@@ -1,7 +1,7 @@
 //! What every signer's command starts from: the options, the cluster, the keys and the pins.
 //! Each is opened when first needed, so an offline command touches no socket and asks no passphrase.
 
-use crate::exit::{unverified, usage};
+use crate::exit::{Stop, unverified, usage};
 use crate::pins::Pins;
 use crate::profiles::{Profile, Profiles};
 use crate::{edits, terminal};
@@ -9,12 +9,12 @@ use anyhow::{Context, Result};
 use quorate_client::{Client, ClusterFile};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_keys::{Problem, Signer};
-use quorate_protocol::{Epoch, Millis, Name, NodeId};
+use quorate_protocol::{Epoch, Name, NodeId};
 use serde::Serialize;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 use std::{env, io};
 
 /// Requests that one command keeps in flight.
@@ -167,7 +167,11 @@ impl Session {
     }
 
     pub fn confirm(&self, question: &str) -> Result<()> {
-        if self.options.yes { Ok(()) } else { terminal::confirm(question) }
+        match if self.options.yes { Some(true) } else { terminal::ask(question)? } {
+            Some(true) => Ok(()),
+            Some(false) => Err(Stop::Declined.into()),
+            None => Err(usage("nobody is there to confirm; pass --yes")),
+        }
     }
 
     /// Prints a result in the form that was asked for.
@@ -220,8 +224,4 @@ pub fn passphrase(prompt: &str) -> io::Result<String> {
             io::Error::other(format!("cannot ask ({why}); set QUORATE_PASSPHRASE_FILE"))
         }),
     }
-}
-
-pub fn now_ms() -> Millis {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as Millis
 }

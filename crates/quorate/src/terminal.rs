@@ -1,7 +1,6 @@
 //! The only way to the terminal. Results go to standard output; reviews, prompts and progress go
 //! to standard error. Nothing that passes through here can move the cursor or reorder text.
 
-use crate::exit::{Stop, usage};
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
@@ -50,18 +49,15 @@ pub fn note(text: impl AsRef<str>) {
     io::stderr().write_all(line(text.as_ref()).as_bytes()).ok();
 }
 
-/// Returns only if the person typed yes.
-pub fn confirm(question: &str) -> Result<()> {
+/// Whether the person typed yes. None if nobody is there.
+pub fn ask(question: &str) -> Result<Option<bool>> {
     write!(io::stderr(), "{} [y/N] ", line(question).trim_end())?;
     let mut answer = String::new();
     if io::stdin().read_line(&mut answer)? == 0 && !io::stdin().is_terminal() {
         note("");
-        return Err(usage("nobody is there to confirm; pass --yes"));
+        return Ok(None);
     }
-    match answer.trim().to_lowercase().as_str() {
-        "y" | "yes" => Ok(()),
-        _ => Err(Stop::Declined.into()),
-    }
+    Ok(Some(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes")))
 }
 
 /// A spinner that counts, on a terminal only. It is erased when dropped.

@@ -2,15 +2,13 @@
 
 use super::{Act, Signable};
 use crate::describe::{self, short};
-use crate::exit::{self, Stop};
+use crate::exit::{self, Stop, Votes};
 use crate::session::Session;
-use crate::terminal::{indent, table};
+use crate::terminal::indent;
 use anyhow::Result;
-use quorate_crypto::PublicKey;
 use quorate_protocol::Reply;
 use quorate_protocol::reply::{Opened, Outcome};
 use serde_json::{Value, json};
-use std::fmt;
 
 /// A signed item that took effect, wholly or in part, and the last reply to it.
 pub struct Done {
@@ -20,61 +18,6 @@ pub struct Done {
     pub votes: Votes,
     /// A further step that failed.
     pub setback: Option<anyhow::Error>,
-}
-
-/// One key's vote, which is a request of its own.
-#[derive(Debug)]
-pub struct KeyVote {
-    pub key: PublicKey,
-    pub voter: String,
-    /// Nothing if it was not sent, because the others had settled the matter.
-    pub result: Option<Result<()>>,
-}
-
-#[derive(Debug, Default)]
-pub struct Votes(pub Vec<KeyVote>);
-
-impl Votes {
-    pub fn codes(&self) -> impl Iterator<Item = u8> {
-        self.0.iter().filter_map(|vote| vote.result.as_ref().map(exit::code_of))
-    }
-
-    /// The failure that stands for them all, when no vote counted.
-    pub fn gravest(&self) -> &anyhow::Error {
-        let code = exit::overall(self.codes());
-        let mut failures = self.0.iter().filter_map(|vote| vote.result.as_ref()?.as_ref().err());
-        failures.find(|why| exit::code(why) == code).expect("every vote failed")
-    }
-
-    pub fn json(&self) -> Value {
-        let json = |KeyVote { key, voter, result }: &KeyVote| {
-            let mut json = json!({"key": key, "voter": voter, "result": "not_needed"});
-            match result {
-                Some(Ok(())) => json["result"] = "counted".into(),
-                Some(Err(why)) => {
-                    json["failure"] = exit::to_json(why);
-                    json["result"] = json["failure"]["error"].clone();
-                }
-                None => {}
-            }
-            json
-        };
-        self.0.iter().map(json).collect()
-    }
-}
-
-impl fmt::Display for Votes {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let row = |KeyVote { voter, result, .. }: &KeyVote| {
-            let result = match result {
-                Some(Ok(())) => "counted".into(),
-                Some(Err(why)) => format!("{}: {why:#}", exit::label(why)),
-                None => "not needed".into(),
-            };
-            [voter.clone(), result]
-        };
-        f.write_str(&indent(&table(self.0.iter().map(row))))
-    }
 }
 
 impl Done {

@@ -8,13 +8,14 @@ mod review;
 mod signable;
 mod submit;
 
-pub use done::{Done, Votes};
+pub use done::Done;
 pub use review::review;
 pub use signable::{Act, Signable};
 
+use crate::clock::now_ms;
 use crate::exit::{failure, usage};
 use crate::files::{self, Draft, Version};
-use crate::session::{Session, now_ms};
+use crate::session::Session;
 use crate::{describe, terminal};
 use anyhow::{Context, Result};
 use quorate_crypto::PublicKey;

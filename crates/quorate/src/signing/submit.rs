@@ -1,9 +1,9 @@
 //! Sending what was signed, so that a refusal is reported only for what can never take effect.
 
-use super::done::{self, Done, KeyVote, Votes};
+use super::done::{self, Done};
 use super::{Act, Bundle, Signable};
 use crate::describe::holder;
-use crate::exit::{self, Stop, failure};
+use crate::exit::{self, KeyVote, Stop, Votes, failure};
 use crate::session::{IN_FLIGHT, Session};
 use crate::terminal;
 use anyhow::{Context, Result};

@@ -9,10 +9,11 @@
 mod listing;
 mod spans;
 
+use crate::clock::now_ms;
 use crate::describe::{self, count, exact_time, is_certain};
 use crate::exit::{failure, usage};
 use crate::files::{self, Draft, Version};
-use crate::session::{IN_FLIGHT, Session, now_ms};
+use crate::session::{IN_FLIGHT, Session};
 use crate::verified::epoch_in;
 use crate::{edits, terminal};
 use anyhow::Result;

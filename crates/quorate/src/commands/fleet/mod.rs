@@ -8,9 +8,10 @@ mod rebuild;
 mod retention;
 mod trust;
 
+use crate::clock::now_ms;
 use crate::describe::numbered;
 use crate::exit::{failure, usage};
-use crate::session::{IN_FLIGHT, Session, now_ms};
+use crate::session::{IN_FLIGHT, Session};
 use crate::signing::{Act, Offline, Signable};
 use crate::{edits, files, terminal};
 use anyhow::Result;

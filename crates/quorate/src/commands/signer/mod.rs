@@ -12,11 +12,12 @@ mod monitor;
 mod policy;
 
 use super::decision;
+use crate::clock::now_ms;
 use crate::daemon::{self, FIRST_PAUSE, LONGEST_PAUSE, pauses};
 use crate::describe::{self, short};
 use crate::exit::{self, usage};
 use crate::hindsight::Hindsight;
-use crate::session::{IN_FLIGHT, Session, now_ms};
+use crate::session::{IN_FLIGHT, Session};
 use crate::signing::{Act, Signable};
 use crate::verified::epochs::Epochs;
 use crate::{edits, terminal};

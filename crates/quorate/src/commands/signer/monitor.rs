@@ -1,6 +1,6 @@
 //! The signer's `/healthz` and `/metrics`.
 
-use crate::session::now_ms;
+use crate::clock::now_ms;
 use anyhow::{Context, Result};
 use axum::{Router, extract::State, http::StatusCode, routing::get};
 use std::net::SocketAddr;

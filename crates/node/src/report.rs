@@ -1,0 +1,20 @@
+//! What the loop last said about the node, for the threads that answer `/readyz` and `/metrics`.
+
+use crate::readiness::Sample;
+use std::time::Duration;
+
+#[derive(Default, Clone)]
+pub struct Report {
+    /// Absent while the replica is being opened.
+    pub replica: Option<Sample>,
+    pub stopping: bool,
+    pub reload_failed: bool,
+    pub certificate_expiry: Option<i64>,
+    pub clients_away: bool,
+    pub peers_away: bool,
+    /// Zero unless it beats.
+    pub period: Duration,
+    pub load: quorate_core::Load,
+    pub steps: u64,
+    pub busy_seconds: f64,
+}
