@@ -52,3 +52,6 @@ withhold the newer history. What is left is for the reader to say so, in `distru
 An idle client used to send nothing, so all its nodes could go while it slept. It now reads the map at 200 ms for each node, from 1 to
 20 s: a small fleet's map is small, and only a small fleet can be replaced within seconds. The command line keeps the history among its
 pins, and tries those addresses after the file's own, which may be tunnels.
+
+A local cluster can be replaced faster still. `cluster grow` and `cluster remove` took 0.9 s together on two idle cores, so a running signer never
+read a map that named the new node, and its test waited for ever. On a busier machine the same test passed. `cluster remove` now keeps removed nodes up for two seconds.

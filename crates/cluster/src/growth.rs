@@ -141,6 +141,8 @@ impl LocalCluster {
     pub fn remove(&self, ids: &[NodeId]) -> Result<()> {
         ids.iter().try_for_each(|id| self.node(*id).map(drop))?;
         self.change_roster(Vec::new(), ids.into())?;
+        // A client that knows only these nodes reads their map once a second, and so finds the others.
+        std::thread::sleep(Duration::from_secs(2));
         self.end(ids, Signal::TERM)?;
         let removed = self.dir.join(REMOVED);
         files::create_private_dir(&removed)?;
