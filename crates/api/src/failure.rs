@@ -75,10 +75,12 @@ pub fn code(failure: &Failure) -> &'static str {
     classify(failure).0
 }
 
+/// 4xx for a refusal, and 503 for an unknown outcome.
 pub fn http_status(failure: &Failure) -> u16 {
     classify(failure).1.http
 }
 
+/// The status of a failed `Call`.
 pub fn grpc_code(failure: &Failure) -> Code {
     classify(failure).1.grpc
 }
@@ -102,6 +104,7 @@ pub enum Verdict {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[schemars(rename = "Error")]
 pub struct ErrorBody {
+    /// Whether the request may have had an effect.
     pub error: Verdict,
     /// The cause, for programs.
     pub code: String,

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 /// A committee's live epoch.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[allow(missing_docs, reason = "they are the fields of an epoch and its config")]
 pub struct LiveEpoch {
     pub committee: Name,
     /// The epoch's number. The genesis is 1.
@@ -58,6 +59,7 @@ impl From<&CommitteeView> for LiveEpoch {
 /// The reply to an order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Ordered {
+    /// The roster's version after the order.
     pub roster_version: u64,
 }
 
@@ -65,6 +67,7 @@ pub struct Ordered {
 #[derive(Debug, Serialize, JsonSchema)]
 #[serde(untagged)]
 #[schemars(rename = "Reply")]
+#[allow(missing_docs, reason = "each is the `Reply` of that name")]
 pub enum ReplyBody {
     Voted(Tally),
     Opened(Opened),
@@ -109,6 +112,7 @@ impl From<Reply> for ReplyBody {
 /// One signed request of a batch. Each holds the body of its own route.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each is the `Request` of that name")]
 pub enum BatchRequest {
     Vote(Box<Vote>),
     Open(Box<Signed<Open>>),
@@ -132,6 +136,7 @@ impl From<BatchRequest> for Request {
 /// The answer at the same place as its request.
 #[derive(Debug, Serialize, JsonSchema)]
 #[serde(untagged)]
+#[allow(missing_docs, reason = "a reply or a failure")]
 pub enum BatchAnswer {
     Done { reply: ReplyBody },
     Failed(ErrorBody),

@@ -3,6 +3,7 @@
 //! Two messages are declared by hand, with the same encoding as in that file but other Rust types.
 
 #![allow(clippy::large_enum_variant, reason = "the cases that matter are boxed in build.rs")]
+#![allow(missing_docs, reason = "that file documents what is generated from it")]
 
 use bytes::Bytes;
 

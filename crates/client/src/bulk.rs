@@ -7,10 +7,12 @@ use std::mem;
 use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::{sync::Notify, time::Instant};
 
+/// One request of a bulk.
 #[derive(Debug, Clone)]
 pub struct Submission {
     /// The caller's own. It comes back with the answer.
     pub tag: u64,
+    /// It is sent again until it is settled, or the client gives up.
     pub request: Request,
     /// Send to this node, for as long as it answers.
     pub via: Option<NodeId>,
@@ -19,6 +21,7 @@ pub struct Submission {
 /// The last word on a request.
 #[derive(Debug, Clone)]
 pub struct Finished {
+    /// That of its [`Submission`].
     pub tag: u64,
     /// `Unknown` only if the client gave up.
     pub answer: Answer,
@@ -26,6 +29,7 @@ pub struct Finished {
     pub served_by: Option<NodeId>,
     /// The node that the request was last sent to.
     pub entry: Option<NodeId>,
+    /// How many times it was sent.
     pub attempts: u32,
 }
 
@@ -49,6 +53,7 @@ impl Tray {
     }
 }
 
+/// The end of [`Client::bulk`] that takes requests.
 #[derive(Clone)]
 pub struct BulkSender {
     client: Client,
@@ -89,6 +94,7 @@ impl BulkReceiver {
         }
     }
 
+    /// Whatever has finished, without waiting.
     pub fn try_recv(&mut self) -> Vec<Finished> {
         mem::take(&mut self.0.lock())
     }

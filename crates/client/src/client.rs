@@ -103,6 +103,7 @@ impl Client {
         })
     }
 
+    /// A client on the same connections, which retries each request for this long.
     pub fn with_deadline(&self, deadline: Duration) -> Self {
         Self { deadline, ..self.clone() }
     }
@@ -176,6 +177,7 @@ impl Client {
         ask!(self, Request::Prove(Arc::new(chain)), Reply::Committee(view) => view)
     }
 
+    /// Founds a committee, from a genesis that every founder has signed.
     pub async fn found(&self, genesis: Link) -> Result<CommitteeView, Failure> {
         ask!(self, Request::Found(Arc::new(genesis)), Reply::Committee(view) => view)
     }
@@ -195,6 +197,7 @@ impl Client {
         ask!(self, Request::Chain { committee, from, limit, times: false }, Reply::Chain(page) => *page)
     }
 
+    /// Opens a decision. The reply names the epoch for which votes must be signed.
     pub async fn open(&self, open: Signed<Open>) -> Result<Opened, Failure> {
         ask!(self, Request::Open(Box::new(open)), Reply::Opened(opened) => opened)
     }
@@ -204,6 +207,7 @@ impl Client {
         ask!(self, Request::Vote(vote), Reply::Voted(tally) => tally)
     }
 
+    /// Where a decision stands now.
     pub async fn decision(&self, committee: Name, id: Id) -> Result<DecisionView, Failure> {
         let request = Request::Item { committee, subject: Subject::Decision, id, wait_ms: 0 };
         ask!(self, request, Reply::Decision(view) => *view)
@@ -226,6 +230,7 @@ impl Client {
         ask!(self, Request::Certificate { committee, id }, Reply::Certificate(it) => *it)
     }
 
+    /// Submits a proposal. Proposing is not a vote.
     pub async fn propose(&self, proposal: Signed<Proposal>) -> Result<ProposalView, Failure> {
         ask!(self, Request::Propose(Box::new(proposal)), Reply::Proposal(view) => *view)
     }
@@ -235,6 +240,7 @@ impl Client {
         ask!(self, Request::Vote(vote), Reply::Proposal(view) => *view)
     }
 
+    /// Where a proposal stands now.
     pub async fn proposal(&self, committee: Name, id: Id) -> Result<ProposalView, Failure> {
         let request = Request::Item { committee, subject: Subject::Proposal, id, wait_ms: 0 };
         ask!(self, request, Reply::Proposal(view) => *view)
@@ -273,6 +279,7 @@ impl Client {
         ask!(self, Request::Network, Reply::Network(view) => *view)
     }
 
+    /// The report of every node that can be reached.
     pub async fn fleet(&self) -> Result<FleetView, Failure> {
         ask!(self, Request::Fleet, Reply::Fleet(view) => *view)
     }

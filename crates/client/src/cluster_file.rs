@@ -11,10 +11,13 @@ use std::path::{Path, PathBuf};
 
 const VERSION: u32 = 1;
 
+/// `cluster.toml`: what a client trusts, and where it starts.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterFile {
+    /// The file's format, which is 1.
     pub version: u32,
+    /// The network's id.
     pub network: Hash,
     /// The hash of the fleet committee's first epoch.
     pub fleet_genesis: Hash,
@@ -23,7 +26,9 @@ pub struct ClusterFile {
     pub tls: bool,
     /// Use TLS, with only the authorities in this PEM file.
     pub ca_file: Option<PathBuf>,
+    /// The bearer token. Give at most one of this and `token_file`.
     pub token: Option<String>,
+    /// A file whose first line is the token. It is read for each connection.
     pub token_file: Option<PathBuf>,
     /// Keys that nodes once had. Their receipts still count.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -38,16 +43,21 @@ pub struct ClusterFile {
     directory: PathBuf,
 }
 
+/// A node to connect to, and whose receipts count.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NodeEntry {
+    /// Its number in the roster.
     pub id: NodeId,
+    /// The key of its receipts.
     pub key: PublicKey,
     /// `host:port`.
     pub address: String,
 }
 
+/// Why a `cluster.toml` cannot be used.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
 pub enum ConfigError {
     #[error(transparent)]
     Read(#[from] quorate_keys::Error),
@@ -88,6 +98,7 @@ impl ClusterFile {
         file
     }
 
+    /// Reads and checks the file. Relative paths in it start at its directory.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, ConfigError> {
         let path = path.as_ref();
         let text = quorate_keys::read_text(path)?;
@@ -134,6 +145,7 @@ impl ClusterFile {
         self.retired_keys.extend(retired);
     }
 
+    /// What proofs are verified against, by this file alone.
     pub fn trust(&self) -> Trust {
         let current = self.nodes.iter().map(|node| node.key);
         Trust {

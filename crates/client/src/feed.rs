@@ -18,7 +18,9 @@ pub type Bookmarks = BTreeMap<ShardId, Bookmark>;
 /// Which outcomes a [`Feed`] gives, and from where.
 #[derive(Debug, Clone)]
 pub struct FeedOptions {
+    /// Which outcomes are wanted.
     pub selection: Selection,
+    /// Where to resume, for each shard.
     pub after: Bookmarks,
     /// A shard with no bookmark starts after its newest outcome, and not with its oldest.
     pub from_now: bool,
@@ -27,6 +29,7 @@ pub struct FeedOptions {
 }
 
 impl FeedOptions {
+    /// Follows every shard, from the oldest outcome that is kept.
     pub fn new(selection: Selection) -> Self {
         Self { selection, after: Bookmarks::new(), from_now: false, shards: None }
     }
@@ -74,6 +77,7 @@ impl Client {
 }
 
 impl Feed {
+    /// The shards that it follows.
     pub fn shards(&self) -> &[ShardId] {
         &self.shards
     }

@@ -13,7 +13,9 @@ use std::sync::Arc;
 /// Shards whose inboxes are listed at once.
 const FAN_OUT: usize = 128;
 
+/// The chain could not be read, or does not verify.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each wraps the error of that name")]
 pub enum ChainError {
     #[error(transparent)]
     Failure(#[from] Failure),
@@ -24,7 +26,9 @@ pub enum ChainError {
 /// What a key can still vote on, in every committee.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Inbox {
+    /// Open decisions on which the key has yet to vote.
     pub decisions: Vec<DecisionView>,
+    /// Pending proposals on which it can still vote.
     pub proposals: Vec<ProposalView>,
     /// Shards whose part is missing. A watch catches up on each when it is back.
     pub unreachable: Vec<ShardId>,

@@ -3,6 +3,7 @@
 use quorate_protocol::NodeId;
 use std::time::Duration;
 
+/// How a [`Client`](crate::Client) retries, and how much it holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Options {
     /// How long a request is retried, on top of any time that it asks to wait.

@@ -3,18 +3,23 @@
 use quorate_crypto::{KeyError, PublicKey};
 use std::{fmt::Display, io, process::ExitStatus};
 
+/// The result of anything in this crate.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// What went wrong, and with which file or signer.
 #[derive(Debug, thiserror::Error)]
 #[error("{subject}: {problem}")]
 pub struct Error {
     /// The file, agent or command at fault.
     pub subject: String,
+    /// What went wrong.
     pub problem: Problem,
 }
 
+/// What can go wrong with a key file, an agent or a command.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
+#[allow(missing_docs, reason = "each message says it")]
 pub enum Problem {
     #[error(transparent)]
     Io(#[from] io::Error),

@@ -28,7 +28,9 @@ use std::{io, path::Path};
 
 /// Something that signs with one key. Signing may block, on a process or on a person.
 pub trait Signer: Send + Sync {
+    /// The key that verifies its signatures.
     fn public_key(&self) -> PublicKey;
+    /// Signs the message itself, not a digest of it.
     fn sign(&self, message: &[u8]) -> Result<Signature>;
 }
 

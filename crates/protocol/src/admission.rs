@@ -26,6 +26,7 @@ enum Place {
 }
 
 impl Verified {
+    /// The request, without the proof that it was checked.
     pub fn into_request(self) -> Request {
         match self.0 {
             Place::InBatch(batch, at) => batch[at].clone(),

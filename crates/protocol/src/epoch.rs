@@ -18,13 +18,17 @@ pub type Seat = u16;
 /// A sum of voting weights.
 pub type Weight = u32;
 
+/// One seat of an epoch.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
+    /// Distinct within the epoch. Another epoch may give it to another key.
     pub name: Name,
+    /// Distinct within the epoch.
     pub key: PublicKey,
     /// Zero for a member who opens decisions but neither votes nor proposes.
     pub weight: u16,
+    /// Whether it may open decisions.
     pub may_open: bool,
 }
 
@@ -40,14 +44,17 @@ impl Member {
 #[serde(remote = "Self", deny_unknown_fields)]
 #[schemars(rename = "Config")]
 pub struct Config {
+    /// From 1 to 1,000. Their order is part of the epoch's hash.
     pub members: Vec<Member>,
     /// The weight that approves a decision.
     pub threshold: Weight,
     /// The weight that approves a rotation.
     pub rotation_threshold: Weight,
+    /// How far ahead the deadline of a decision or proposal may lie.
     pub max_life_ms: Millis,
     /// A frozen epoch opens no decisions, but still rotates.
     pub frozen: bool,
+    /// A time lock or a recovery quorum, if it has either.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub safeguards: Option<Safeguards>,
 }
@@ -68,6 +75,7 @@ impl Config {
         config
     }
 
+    /// The sum of the members' weights.
     pub fn total_weight(&self) -> Weight {
         self.members.iter().fold(0, |sum, member| sum.saturating_add(member.weight.into()))
     }
@@ -84,10 +92,12 @@ impl Config {
         (Weight::from(heaviest) + 1).min(self.total_weight())
     }
 
+    /// The recovery quorum, if it has one.
     pub fn recovery(&self) -> Option<&RecoveryQuorum> {
         self.safeguards.as_ref()?.recovery.as_ref()
     }
 
+    /// Empty without a recovery quorum.
     pub fn guardians(&self) -> &[Guardian] {
         self.recovery().map_or(&[], |recovery| &recovery.guardians)
     }
@@ -150,7 +160,9 @@ impl Config {
     }
 }
 
+/// Why a configuration makes no valid epoch.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
 pub enum EpochError {
     #[error("a committee has 1 to {MAX_MEMBERS} members, not {0}")]
     Size(usize),
@@ -243,6 +255,7 @@ impl Epoch {
         Self::new(self.network(), self.committee(), self.genesis(), number, self.hash, config)
     }
 
+    /// Whether this is the very next epoch after `parent`, in the same committee.
     pub fn follows(&self, parent: &Epoch) -> bool {
         self.parent() == parent.hash
             && self.number() - 1 == parent.number()
@@ -275,6 +288,7 @@ impl Epoch {
         &self.parts
     }
 
+    /// What decides a decision that captured it.
     pub fn quorum(&self) -> Quorum {
         Quorum { threshold: self.config().threshold, total_weight: self.total_weight }
     }
@@ -289,14 +303,17 @@ impl Epoch {
         Canonical::new("quorate/1/found").raw(&self.hash.0).finish()
     }
 
+    /// Names this epoch, and through its parent every earlier one.
     pub fn hash(&self) -> Hash {
         self.hash
     }
 
+    /// The id of the network in which it counts.
     pub fn network(&self) -> Hash {
         self.parts.network
     }
 
+    /// The committee's name, which is only its address.
     pub fn committee(&self) -> Name {
         self.parts.committee
     }
@@ -306,22 +323,27 @@ impl Epoch {
         if self.number() == 1 { self.hash } else { self.parts.genesis }
     }
 
+    /// Counts from 1, without gaps.
     pub fn number(&self) -> EpochNumber {
         self.parts.number
     }
 
+    /// The hash of the epoch before, or zeroes in the first.
     pub fn parent(&self) -> Hash {
         self.parts.parent
     }
 
+    /// Its members, thresholds and safeguards.
     pub fn config(&self) -> &Config {
         &self.parts.config
     }
 
+    /// In the order of their seats.
     pub fn members(&self) -> &[Member] {
         &self.parts.config.members
     }
 
+    /// The place of `key` among the members.
     pub fn seat_of(&self, key: &PublicKey) -> Option<Seat> {
         self.likely_seats(key).find(|seat| self.members()[usize::from(*seat)].key == *key)
     }
@@ -336,14 +358,17 @@ impl Epoch {
         self.likely_seats(key).next().map(|seat| &self.members()[usize::from(seat)])
     }
 
+    /// Two bytes of each member's key, which [`Self::seat_of`] searches first.
     pub fn seat_tags(&self) -> &[u16] {
         &self.seat_tags
     }
 
+    /// The member that has `key`. A guardian is none.
     pub fn member(&self, key: &PublicKey) -> Option<&Member> {
         self.seat_of(key).map(|seat| &self.members()[usize::from(seat)])
     }
 
+    /// The guardian that has `key`.
     pub fn guardian(&self, key: &PublicKey) -> Option<&Guardian> {
         self.config().guardians().iter().find(|guardian| guardian.key == *key)
     }
@@ -416,7 +441,9 @@ impl Serialize for Epoch {
 /// All that an epoch has to say about a count of votes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Quorum {
+    /// The weight that approves.
     pub threshold: Weight,
+    /// The weight of all members.
     pub total_weight: Weight,
 }
 

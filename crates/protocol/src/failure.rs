@@ -6,6 +6,7 @@ use quorate_crypto::Hash;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+/// Why a request is not done.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
 pub enum Failure {
@@ -17,8 +18,10 @@ pub enum Failure {
     Unknown(#[from] Unknown),
 }
 
+/// Why a request had no effect. `docs/api.md` gives each one's code and status.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each message says it")]
 pub enum Refusal {
     #[error("invalid: {reason}")]
     Invalid { reason: String },
@@ -81,10 +84,12 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    /// The request is malformed, or breaks a rule that no state could change.
     pub fn invalid(reason: impl ToString) -> Self {
         Self::Invalid { reason: reason.to_string() }
     }
 
+    /// An order of the fleet committee cannot be obeyed.
     pub fn order(reason: impl ToString) -> Self {
         Self::OrderRefused { reason: reason.to_string() }
     }
@@ -147,8 +152,10 @@ impl Failure {
     }
 }
 
+/// Why it is not known whether a request had an effect.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each message says it")]
 pub enum Unknown {
     #[error("busy, retry")]
     Busy,

@@ -42,7 +42,9 @@ impl<'de> Deserialize<'de> for Record {
 /// Names one entry of a shard's log.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct EntryId {
+    /// The term of the leader that appended it.
     pub term: u64,
+    /// Its place in the log.
     pub index: u64,
 }
 
@@ -51,7 +53,9 @@ pub struct EntryId {
 pub struct Placement {
     /// Counts rebuilds. Each starts a new consensus group, whose versions start again at 0.
     pub lineage: u32,
+    /// Rises with each change within a lineage.
     pub version: u64,
+    /// The replicas that vote. During a move, the new ones.
     pub voters: Vec<NodeId>,
     /// The voters before a move, while both sets must agree.
     pub outgoing: Vec<NodeId>,
@@ -81,11 +85,14 @@ impl Placement {
 /// Identifies a prefix of a ledger. Records are numbered from 1, so `length` is the last one's position.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
+    /// How many records it covers.
     pub length: u64,
+    /// Of the last of them, and through it of all.
     pub digest: Hash,
 }
 
 impl Head {
+    /// The head of a ledger with no record.
     pub const EMPTY: Self = Self { length: 0, digest: Hash::ZERO };
 
     /// The head after one more record.
@@ -99,7 +106,9 @@ impl Head {
 /// Orders the attempts to lead a ledger. The default is below every real ballot.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Ballot {
+    /// It is compared first, so a rebuilt shard outbids the old one.
     pub lineage: u32,
+    /// Raised by each sweep.
     pub round: u64,
     /// Random, because a rolled-back node may pick the same round twice.
     pub tiebreak: u64,

@@ -10,11 +10,14 @@ use std::{collections::BTreeSet, sync::Arc};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Endorsement {
+    /// The signer.
     pub key: PublicKey,
+    /// Over a message that the context gives.
     pub signature: Signature,
 }
 
 impl Endorsement {
+    /// Signs `message`.
     pub fn new(key: &SecretKey, message: &[u8]) -> Self {
         Self { key: key.public_key(), signature: key.sign(message) }
     }
@@ -38,6 +41,7 @@ impl Endorsement {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(remote = "Self", rename_all = "snake_case", deny_unknown_fields)]
 #[schemars(rename = "Link")]
+#[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Link {
     /// Epoch 1, with each member's and guardian's signature over [`Epoch::founding_message`].
     Genesis {
@@ -63,12 +67,15 @@ crate::stored::in_json_or_stored_layout!(Link);
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Wait {
+    /// When the wait began, by the shard's time.
     pub approved_ms: Millis,
     /// Every veto that the service took. They fell short.
     pub vetoes: Vec<Endorsement>,
 }
 
+/// Why a link does not follow from its parent.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
 pub enum LinkError {
     #[error("it does not follow the epoch before it")]
     NotNext,
@@ -91,6 +98,7 @@ pub enum LinkError {
 }
 
 impl Link {
+    /// A first link, with no time of activation yet. Nothing is checked here.
     pub fn genesis(epoch: Arc<Epoch>, founders: Vec<Endorsement>) -> Self {
         Self::Genesis { epoch, founders, activated_ms: None }
     }
@@ -107,6 +115,7 @@ impl Link {
         Self::genesis(Arc::new(epoch), founders)
     }
 
+    /// The epoch that it made live.
     pub fn epoch(&self) -> &Arc<Epoch> {
         match self {
             Self::Genesis { epoch, .. } => epoch,
@@ -120,6 +129,7 @@ impl Link {
         all
     }
 
+    /// Present if it waited out a time lock or a recovery delay.
     pub fn wait(&self) -> Option<&Wait> {
         match self {
             Self::Genesis { .. } => None,
@@ -127,6 +137,7 @@ impl Link {
         }
     }
 
+    /// Absent if release 0.1.0 activated it, or if the chain was read without times.
     pub fn activated_ms(&self) -> Option<Millis> {
         let (Self::Genesis { activated_ms, .. } | Self::Rotation { activated_ms, .. }) = self;
         *activated_ms

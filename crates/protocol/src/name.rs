@@ -16,6 +16,7 @@ pub struct Name {
     len: u8,
 }
 
+/// The text is no name.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error(
     "{0:?} is not a name: use 1 to {MAX_LEN} lower-case letters, digits, `.`, `_`, `-` or `@`, starting with a letter or digit"
@@ -28,10 +29,12 @@ impl Name {
         "fleet".parse().expect("a valid name")
     }
 
+    /// It is always lower-case ASCII.
     pub fn as_str(&self) -> &str {
         std::str::from_utf8(&self.bytes[..usize::from(self.len)]).expect("names are ASCII")
     }
 
+    /// Compares text, so `acme` is a prefix of `acmeburg`.
     pub fn starts_with(&self, prefix: &Self) -> bool {
         self.bytes.starts_with(&prefix.bytes[..usize::from(prefix.len)])
     }

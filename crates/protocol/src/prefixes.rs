@@ -13,8 +13,10 @@ pub const MAX_PREFIXES: usize = 64;
 pub struct Prefixes(Option<Arc<[Name]>>);
 
 impl Prefixes {
+    /// Covers every committee.
     pub const ALL: Self = Self(None);
 
+    /// Covers no committee.
     pub fn none() -> Self {
         Self(Some(Arc::default()))
     }
@@ -39,10 +41,12 @@ impl Prefixes {
         Ok(Self((!is_all).then(|| starts.into())))
     }
 
+    /// Whether it is [`Self::ALL`].
     pub fn is_all(&self) -> bool {
         self.0.is_none()
     }
 
+    /// Whether it covers no committee.
     pub fn is_empty(&self) -> bool {
         self.starts().is_some_and(<[Name]>::is_empty)
     }
@@ -52,6 +56,7 @@ impl Prefixes {
         self.0.as_deref()
     }
 
+    /// Whether the name starts with one of them.
     pub fn covers(&self, committee: &Name) -> bool {
         self.starts().is_none_or(|starts| {
             let not_after = &starts[..starts.partition_point(|start| start <= committee)];

@@ -22,6 +22,7 @@ pub type Receipt = Endorsement;
 /// that the fleet committee has put in the roster.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trust {
+    /// The network's id.
     pub network: Hash,
     /// Keys of nodes whose receipts count.
     pub nodes: Vec<PublicKey>,
@@ -32,7 +33,9 @@ pub struct Trust {
     pub distrusted: Vec<PublicKey>,
 }
 
+/// Why a chain, a certificate or a roster's history does not verify.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
 pub enum ProofError {
     #[error("the chain holds no epoch")]
     Empty,
@@ -88,12 +91,16 @@ pub(crate) fn check_link(
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TimeReceipt {
+    /// The first epoch whose times it covers.
     pub first: EpochNumber,
+    /// The last.
     pub last: EpochNumber,
+    /// A node's signature over those times.
     pub receipt: Receipt,
 }
 
 impl TimeReceipt {
+    /// What a node signs for the times of these links.
     pub fn message(links: &[Arc<Link>]) -> Vec<u8> {
         let times = Canonical::new("quorate/1/times").list(links, |to, link| {
             let to = to.raw(&link.epoch().hash().0);
@@ -112,6 +119,7 @@ impl TimeReceipt {
 #[serde(remote = "Self", deny_unknown_fields)]
 #[schemars(rename = "Chain")]
 pub struct Chain {
+    /// Consecutive, and oldest first.
     pub links: Vec<Arc<Link>>,
     /// Says that the last of `links` was activated; its hash vouches for all before it.
     pub receipt: Receipt,
@@ -125,6 +133,7 @@ pub struct Chain {
 crate::stored::in_json_or_stored_layout!(Chain);
 
 impl Chain {
+    /// What a node signs to say that `last` was activated.
     pub fn receipt_message(last: &Epoch) -> Vec<u8> {
         Canonical::new("quorate/1/epoch-receipt").raw(&last.hash().0).finish()
     }
@@ -220,18 +229,26 @@ impl Chain {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Certificate {
+    /// The request, with its payload.
     pub open: Signed<Open>,
     /// The epoch that the decision captured.
     pub epoch: Arc<Epoch>,
+    /// When it opened, by the shard's time.
     pub opened_ms: Millis,
+    /// Check this before you act: a valid certificate need not be an approval.
     pub outcome: Outcome,
+    /// The votes for it.
     pub approvals: Vec<Endorsement>,
+    /// The votes against it.
     pub rejections: Vec<Endorsement>,
+    /// The opener's, if it withdrew.
     pub withdrawal: Option<Endorsement>,
+    /// A node's word that the service ran it, in this epoch and with this outcome.
     pub receipt: Receipt,
 }
 
 impl Certificate {
+    /// What a node signs for a certificate.
     pub fn receipt_message(
         open: &Open,
         epoch: &Epoch,

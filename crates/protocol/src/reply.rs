@@ -12,16 +12,21 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};
 
+/// Done, refused or unknown.
 pub type Answer = Result<Reply, Failure>;
 
 /// An answer and the node that gave it, from which a client learns who leads a shard.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Response {
+    /// Done, refused or unknown.
     pub answer: Answer,
+    /// For a write, the shard's leader.
     pub served_by: NodeId,
 }
 
+/// What a request that is done gives back. [`Request`](crate::Request) says which gets which.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each holds the type of that name")]
 pub enum Reply {
     /// The vote is counted, now or by an earlier try.
     Voted(Tally),
@@ -48,11 +53,15 @@ pub enum Reply {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
+    /// It has not ended.
     Open = 0,
     /// Decisions only.
     Approved = 1,
+    /// Rejections have put approval out of reach.
     Rejected = 2,
+    /// Its opener or proposer withdrew it.
     Withdrawn = 3,
+    /// Its deadline passed.
     Expired = 4,
     /// Proposals only.
     Executed = 5,
@@ -75,22 +84,31 @@ impl fmt::Display for Outcome {
 /// A decision's count, in weights of the epoch that it captured.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Tally {
+    /// The number of the epoch that it captured.
     pub epoch: EpochNumber,
+    /// Where it stands.
     pub outcome: Outcome,
+    /// The weight for it.
     pub approvals: Weight,
+    /// The weight against it.
     pub rejections: Weight,
+    /// The weight that approves it.
     pub threshold: Weight,
 }
 
+/// The reply to an open.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Opened {
     /// The captured epoch, which votes must name.
     pub epoch_hash: Hash,
+    /// The present count. A retry may find votes in it.
     pub tally: Tally,
 }
 
+/// A committee as it is now.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitteeView {
+    /// The live epoch.
     pub epoch: Arc<Epoch>,
     /// What new opens and proposals must name.
     pub generation: Generation,
@@ -99,30 +117,47 @@ pub struct CommitteeView {
 /// A vote that was counted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Cast {
+    /// The voter's name, in the epoch that judges the item.
     pub voter: Name,
+    /// The voter's key.
     pub key: PublicKey,
+    /// How it voted.
     pub choice: Choice,
 }
 
 /// A decision without its payload and signatures, which its certificate holds.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct DecisionView {
+    /// The committee's name.
     pub committee: Name,
+    /// The hash of its request, with its stamp.
     pub id: Id,
+    /// The captured epoch, which votes must name.
     pub epoch_hash: Hash,
+    /// Its count and its outcome.
     pub tally: Tally,
+    /// The opener's name, in the captured epoch.
     pub opener: Name,
+    /// When it opened, by the shard's time.
     pub opened_ms: Millis,
+    /// When it expires, if it is still open.
     pub deadline_ms: Millis,
+    /// Every vote that counts.
     pub votes: Vec<Cast>,
 }
 
+/// A proposal, and where it stands.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ProposalView {
+    /// The hash of its request, with its stamp.
     pub id: Id,
+    /// The request, with the whole next epoch.
     pub proposal: Signed<Proposal>,
+    /// Where it stands.
     pub outcome: Outcome,
+    /// How far each condition of its approval is met.
     pub tally: JointTally,
+    /// Every vote that counts, vetoes included.
     pub votes: Vec<Cast>,
     /// Present if it has to wait once it is approved. It stays `open` while it waits.
     pub lock: Option<LockView>,
@@ -146,17 +181,22 @@ impl ProposalView {
 pub struct LockView {
     /// Whether a guardian proposed it.
     pub recovery: bool,
+    /// How long it waits, once it is approved.
     pub delay_ms: Millis,
     /// When the wait began. It executes no earlier than `delay_ms` after, and no longer expires.
     pub approved_ms: Option<Millis>,
+    /// The weight that has vetoed it.
     pub veto_weight: Weight,
+    /// The weight that stops it.
     pub veto_needed: Weight,
 }
 
 /// One page, in the order of [`Id::stamp`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Items {
+    /// The page's decisions.
     pub decisions: Vec<DecisionView>,
+    /// The page's proposals.
     pub proposals: Vec<ProposalView>,
     /// Pass this as `after` for the next page. Absent on the last.
     pub next: Option<Id>,
@@ -169,11 +209,15 @@ pub struct Items {
 /// Items that opened from `from_ms` to `until_ms`, both included, may be missing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Gap {
+    /// Its start.
     pub from_ms: Millis,
+    /// Its end.
     pub until_ms: Millis,
+    /// Why they may be missing.
     pub cause: GapCause,
 }
 
+/// Why a history or a feed may be incomplete.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum GapCause {
@@ -186,30 +230,36 @@ pub enum GapCause {
     Restart,
 }
 
+/// Something that happened to a committee.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Event {
+    /// Resume from here, to get what follows it.
     pub cursor: Cursor,
+    /// The committee's name.
     pub committee: Name,
     /// The epoch that became live, that the decision captured, or that the proposal names.
     pub epoch: EpochNumber,
+    /// That epoch's hash.
     pub epoch_hash: Hash,
+    /// What happened.
     pub change: Change,
 }
 
+/// What an event tells.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the variant explains its fields")]
 pub enum Change {
+    /// The committee was founded, or rotated.
     EpochActivated,
     /// A decision or proposal opened (its outcome is `Open`) or ended.
-    Item {
-        subject: Subject,
-        id: Id,
-        outcome: Outcome,
-    },
+    Item { subject: Subject, id: Id, outcome: Outcome },
 }
 
+/// One page of a watch.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Events {
+    /// In the order of the shard's log.
     pub events: Vec<Event>,
     /// Resume from here. It moves on even when no event matched.
     pub cursor: Cursor,
@@ -220,7 +270,9 @@ pub struct Events {
 /// One page of live epochs, by name.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Committees {
+    /// The live epoch of each.
     pub epochs: Vec<Arc<Epoch>>,
+    /// Pass this as `after` for the next page. Absent on the last.
     pub next: Option<Name>,
     /// Shards whose committees may be missing from this page.
     pub unreachable: Vec<ShardId>,
@@ -229,21 +281,27 @@ pub struct Committees {
 /// What a client needs to sign and route.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct NetworkView {
+    /// The network's id.
     pub network: Hash,
+    /// Those that hold now.
     pub limits: Limits,
     /// How long ended items are kept. Absent if they are kept for ever.
     pub retention_ms: Option<Millis>,
     /// How many replicas a shard should have.
     pub replicas: u32,
+    /// How many orders have changed the roster.
     pub roster_version: u64,
     /// The lowest number that a joining node may take.
     pub next_node: NodeId,
+    /// The roster.
     pub nodes: Vec<Node>,
+    /// Nodes that are declared gone for good.
     pub written_off: Vec<NodeId>,
     /// By shard number.
     pub shards: Vec<ShardView>,
 }
 
+/// Where a shard is.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ShardView {
     /// Counts rebuilds.
@@ -257,7 +315,9 @@ pub struct ShardView {
 /// The reports of every node that could be reached.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct FleetView {
+    /// The view of the node that was asked.
     pub network: NetworkView,
+    /// One for each node that answered.
     pub reports: Vec<NodeReport>,
     /// Nodes of the roster that did not report.
     pub down: Vec<NodeId>,
@@ -266,11 +326,14 @@ pub struct FleetView {
     pub order_epoch: Option<Arc<Epoch>>,
 }
 
+/// What one node says of itself.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct NodeReport {
+    /// Its number.
     pub node: NodeId,
     /// The release that it runs.
     pub version: String,
+    /// It has less free space than its reserve.
     pub disk_low: bool,
     /// Whether its copy of every shard's ledger has caught up since it started.
     pub witness_sure: bool,
@@ -278,6 +341,7 @@ pub struct NodeReport {
     pub lacks: Vec<ShardId>,
     /// Damaged records that await repair.
     pub damaged: u32,
+    /// One for each shard that it holds.
     pub replicas: Vec<ReplicaReport>,
     /// In the shards that it leads, the nearest first. Only the first few are given.
     #[serde(default)]
@@ -287,22 +351,32 @@ pub struct NodeReport {
 /// A committee, or a member of it, that has lately used four fifths or more of a limit.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct NearLimit {
+    /// The limit's name.
     pub name: String,
+    /// The committee that is charged.
     pub committee: Name,
+    /// The committee or member, in words.
     pub whose: String,
+    /// How much it has used.
     pub used: u64,
+    /// How much it may use.
     pub limit: u64,
 }
 
+/// What a node says of one of its replicas.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ReplicaReport {
+    /// The shard's number.
     pub shard: ShardId,
     /// Whether this replica's votes and acknowledgements count.
     pub sure: bool,
+    /// Whether it is the shard's leader.
     pub leads: bool,
     /// A leader serves once the fleet has witnessed its ballot.
     pub serving: bool,
+    /// Its Raft term.
     pub term: u64,
+    /// The last entry that it has applied.
     pub applied: u64,
     /// Replicas that a shard without a sure majority waits for, or that its leader does not hear.
     pub waiting_for: Vec<NodeId>,

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 /// Each variant names the [`Reply`](crate::Reply) that it gets. All are safe to send twice.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Request {
     /// `Voted` for a decision, `Proposal` for a proposal.
     Vote(Vote),
@@ -58,17 +59,17 @@ pub enum Request {
 /// What a list or a watch is about.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the variant explains its fields")]
 pub enum Topic {
+    /// Everything in the committee of this name.
     Committee(Name),
     /// One shard's part of a signer's inbox. A list holds what the key can still vote on; a watch
     /// holds every event of the epochs, decisions and proposals in which the key has a say.
-    Inbox {
-        key: PublicKey,
-        shard: ShardId,
-    },
+    Inbox { key: PublicKey, shard: ShardId },
 }
 
 impl Topic {
+    /// None for an inbox.
     pub fn committee(&self) -> Option<Name> {
         match self {
             Self::Committee(committee) => Some(*committee),
@@ -82,14 +83,18 @@ impl Topic {
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
 )]
 pub struct Cursor {
+    /// A cursor of another generation has expired.
     pub generation: Generation,
+    /// Counts the shard's events.
     pub sequence: u64,
 }
 
 /// Who can answer a request.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Route {
+    /// Only this shard's leader.
     Shard(ShardId),
+    /// Whichever node it reaches.
     AnyNode,
 }
 
@@ -118,6 +123,7 @@ impl Request {
         }
     }
 
+    /// Who can answer it, in a network of `shards` shards.
     pub fn route(&self, shards: u32) -> Route {
         match self {
             Self::Pending { topic: Topic::Inbox { shard, .. }, .. }

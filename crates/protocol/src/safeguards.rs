@@ -17,6 +17,7 @@ pub struct Safeguards {
     pub rotation_delay_ms: Millis,
     /// The members' weight that stops a proposal which has to wait.
     pub veto_threshold: Weight,
+    /// Who can replace the committee from outside, if anyone.
     pub recovery: Option<RecoveryQuorum>,
 }
 
@@ -24,6 +25,7 @@ pub struct Safeguards {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RecoveryQuorum {
+    /// Their names and keys differ from the members'.
     pub guardians: Vec<Guardian>,
     /// How many guardians must approve.
     pub threshold: Weight,
@@ -31,10 +33,13 @@ pub struct RecoveryQuorum {
     pub delay_ms: Millis,
 }
 
+/// A key outside a committee, which can propose and approve its recovery.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Guardian {
+    /// Distinct within the epoch.
     pub name: Name,
+    /// Distinct within the epoch.
     pub key: PublicKey,
 }
 

@@ -26,6 +26,7 @@ impl Id {
         Self::from_parts(request.hash(), stamp)
     }
 
+    /// The inverse of [`Self::hash`] and [`Self::stamp`].
     pub fn from_parts(hash: Hash, stamp: u64) -> Self {
         let mut id = [0; 40];
         id[..32].copy_from_slice(&hash.0);
@@ -33,6 +34,7 @@ impl Id {
         Self(id)
     }
 
+    /// The hash of the whole request.
     pub fn hash(&self) -> Hash {
         Hash(*self.0.first_chunk().expect("an id starts with a hash"))
     }
@@ -42,10 +44,12 @@ impl Id {
         u64::from_be_bytes(*self.0.last_chunk().expect("an id ends with a stamp"))
     }
 
+    /// The last moment at which the request may be accepted.
     pub fn submit_by_ms(&self) -> Millis {
         self.stamp() >> 16
     }
 
+    /// The shard's generation for which the request was signed.
     pub fn generation(&self) -> Generation {
         self.stamp() as Generation
     }
@@ -57,6 +61,7 @@ impl Id {
 pub struct Terms {
     /// The shard's generation, as a read of the committee shows it.
     pub generation: Generation,
+    /// Random. The same request under another nonce is a second item.
     pub nonce: Nonce,
     /// The last moment at which the service may accept the request.
     pub submit_by_ms: Millis,
@@ -77,11 +82,15 @@ impl Terms {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Open {
+    /// The committee's name.
     pub committee: Name,
     /// The committee's genesis hash, which also binds the network.
     pub genesis: Hash,
+    /// A member who may open decisions.
     pub opener: PublicKey,
+    /// Its generation, nonce and times.
     pub terms: Terms,
+    /// What is to be decided. The service does not read it.
     pub payload: Payload,
 }
 
@@ -97,6 +106,7 @@ impl Open {
         self.terms.write(head.key(&self.opener)).bytes(&self.payload.0)
     }
 
+    /// Covers every field, so that the request can run only once.
     pub fn id(&self) -> Id {
         Id::new(self.canonical(), &self.terms)
     }
@@ -106,6 +116,7 @@ impl Open {
         Canonical::new("quorate/1/open").raw(&self.id().0).finish()
     }
 
+    /// `key` must be the opener's.
     pub fn sign(self, key: &SecretKey) -> Signed<Self> {
         Signed { signature: key.sign(&self.message()), body: self }
     }
@@ -115,8 +126,11 @@ impl Open {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Proposal {
+    /// The whole next epoch, which names its parent by number and hash.
     pub next: Arc<Epoch>,
+    /// A voter of the parent, or one of its guardians.
     pub proposer: PublicKey,
+    /// Its generation, nonce and times.
     pub terms: Terms,
 }
 
@@ -132,6 +146,7 @@ impl Proposal {
         )
     }
 
+    /// Covers every field, so that the request can run only once.
     pub fn id(&self) -> Id {
         Id::new(self.canonical(), &self.terms)
     }
@@ -141,6 +156,7 @@ impl Proposal {
         Canonical::new("quorate/1/propose").raw(&self.id().0).finish()
     }
 
+    /// `key` must be the proposer's.
     pub fn sign(self, key: &SecretKey) -> Signed<Self> {
         Signed { signature: key.sign(&self.message()), body: self }
     }
@@ -151,11 +167,14 @@ impl Proposal {
 #[serde(deny_unknown_fields)]
 #[schemars(rename = "Signed{T}")]
 pub struct Signed<T> {
+    /// The request.
     pub body: T,
+    /// Its author's, over its id.
     pub signature: Signature,
 }
 
 impl Signed<Proposal> {
+    /// The proposer's key and signature.
     pub fn endorsement(&self) -> Endorsement {
         Endorsement { key: self.body.proposer, signature: self.signature }
     }
@@ -164,16 +183,19 @@ impl Signed<Proposal> {
 /// What a vote is cast on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the names say it")]
 pub enum Subject {
     Decision = 1,
     Proposal = 2,
 }
 
+/// What a vote says.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Choice {
     /// From a key that a proposal adds, this is its consent.
     Approve = 1,
+    /// Counts against the item.
     Reject = 2,
     /// Only for the opener or proposer.
     Withdraw = 3,
@@ -186,13 +208,19 @@ pub enum Choice {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Vote {
+    /// The committee's name. It only routes the vote, and is not signed.
     pub committee: Name,
+    /// What kind of item it is on.
     pub subject: Subject,
+    /// The item's id.
     pub id: Id,
     /// The epoch that the decision captured or the proposal names. It binds network and genesis too.
     pub epoch_hash: Hash,
+    /// What it says.
     pub choice: Choice,
+    /// The voter's key.
     pub voter: PublicKey,
+    /// Over the subject, the epoch's hash, the id and the choice.
     pub signature: Signature,
 }
 
@@ -217,10 +245,12 @@ impl Vote {
         message
     }
 
+    /// The bytes that the voter signs.
     pub fn message(&self) -> [u8; Self::MESSAGE_BYTES] {
         Self::message_for(self.subject, &self.epoch_hash, &self.id, self.choice)
     }
 
+    /// The voter's key and signature.
     pub fn endorsement(&self) -> Endorsement {
         Endorsement { key: self.voter, signature: self.signature }
     }

@@ -16,11 +16,15 @@ pub const MAX_INBOX_KEYS: usize = 10_000;
 /// Asks for the outcomes of one shard's decisions, in the order in which they became final.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedQuery {
+    /// It is ignored if the selection names a committee.
     pub shard: ShardId,
+    /// Which outcomes are wanted.
     pub selection: Selection,
     /// If absent, it starts with the oldest that is kept, or with `from_now` after the newest.
     pub after: Option<Bookmark>,
+    /// It matters only without `after`.
     pub from_now: bool,
+    /// How long to wait for one, if there is none yet.
     pub wait_ms: u32,
     /// With a bookmark, a replica may answer from what it has, so `newest` may be behind. That saves
     /// a round among the replicas, and lets a follower serve a reader who is far behind.
@@ -39,6 +43,7 @@ pub struct Selection {
 }
 
 impl Selection {
+    /// Whether this committee's outcomes are wanted.
     pub fn covers(&self, name: &Name) -> bool {
         self.committee.is_none_or(|only| only == *name)
             && self.prefix.is_none_or(|prefix| name.as_str().starts_with(prefix.as_str()))
@@ -59,7 +64,9 @@ pub struct Bookmark {
     pub number: u64,
     /// Who gave it out, and when. After a rollback, these tell whether that number still means the same.
     pub generation: Generation,
+    /// The term of the leader that gave it out.
     pub term: u64,
+    /// The shard's time then.
     pub time_ms: Millis,
     /// The last of the outcomes that come before number 1, which release 0.1.0 archived, while more may follow.
     pub inherited: Option<(Name, Id)>,
@@ -120,9 +127,11 @@ impl From<Bookmark> for String {
 /// One page of a shard's feed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Outcomes {
+    /// The shard whose feed it is.
     pub shard: ShardId,
     /// Outcomes may be missing before this page. After a `loss`, some may also come again.
     pub gap: Option<GapCause>,
+    /// In the order in which they became final.
     pub endings: Vec<Ending>,
     /// Resume from here. It moves on even when no outcome matched.
     pub bookmark: Bookmark,
@@ -131,6 +140,7 @@ pub struct Outcomes {
 }
 
 impl Outcomes {
+    /// Whether the page reaches the shard's newest outcome.
     pub fn is_caught_up(&self) -> bool {
         self.bookmark.has_passed(self.newest)
     }
@@ -141,9 +151,13 @@ impl Outcomes {
 pub struct Ending {
     /// Its place among its shard's outcomes, or 0 if release 0.1.0 archived it.
     pub number: u64,
+    /// The committee's name.
     pub committee: Name,
+    /// The decision's id.
     pub id: Id,
+    /// Its final count and outcome.
     pub tally: Tally,
+    /// When it opened, by the shard's time.
     pub opened_ms: Millis,
     /// Absent unless it was asked for, or if the signatures are past the retention.
     pub proof: Option<Proof>,
@@ -152,10 +166,15 @@ pub struct Ending {
 /// A certificate without its epoch, which a reader takes from the chain that it has verified.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Proof {
+    /// The request, with its payload.
     pub open: Signed<Open>,
+    /// The votes for it.
     pub approvals: Vec<Endorsement>,
+    /// The votes against it.
     pub rejections: Vec<Endorsement>,
+    /// The opener's, if it withdrew.
     pub withdrawal: Option<Endorsement>,
+    /// A node's word that the service ran it, in this epoch and with this outcome.
     pub receipt: Receipt,
 }
 
@@ -194,17 +213,22 @@ pub enum Notice {
 /// All that is needed to judge a decision and vote on it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Invitation {
+    /// The decision's id.
     pub id: Id,
+    /// The request, with its payload.
     pub open: Signed<Open>,
     /// The epoch that it captured, which votes must name.
     pub epoch: EpochNumber,
+    /// That epoch's hash.
     pub epoch_hash: Hash,
+    /// When it opened, by the shard's time.
     pub opened_ms: Millis,
 }
 
 /// A node's one standing request to a shard, on behalf of all its inbox streams. No client sends it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Subscription {
+    /// The shard that is asked.
     pub shard: ShardId,
     /// If absent, there is no news.
     pub after: Option<Cursor>,
@@ -212,12 +236,15 @@ pub struct Subscription {
     pub committees: Option<Vec<Name>>,
     /// Keys that are new to the node, for which it wants to know how things stand.
     pub joining: Vec<PublicKey>,
+    /// Where their list goes on.
     pub place: Place,
+    /// How long to wait for news.
     pub wait_ms: u32,
 }
 
 /// Where the list for joining keys goes on. The numbers mean something only to the shard.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "only the shard reads them")]
 pub enum Place {
     Epochs { slot: u32 },
     Decisions { slot: u32, after: Option<Id> },
@@ -230,9 +257,12 @@ impl Default for Place {
     }
 }
 
+/// The answer to a [`Subscription`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Notices {
+    /// What has happened since its cursor.
     pub news: Vec<Addressed>,
+    /// Where the next one resumes.
     pub cursor: Cursor,
     /// The page was full before it reached the present.
     pub has_more: bool,
@@ -242,8 +272,10 @@ pub struct Notices {
     pub place: Option<Place>,
 }
 
+/// A notice, and the keys that it is for.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Addressed {
+    /// What they are told.
     pub notice: Notice,
     /// Empty for an epoch, and for a decision that is news: the live epoch says whom they concern.
     pub to: Vec<PublicKey>,

@@ -15,9 +15,12 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
+/// One epoch's replacement by the next, with the rules that govern it.
 #[derive(Debug, Clone, Copy)]
 pub struct Succession<'a> {
+    /// The epoch that is replaced.
     pub old: &'a Epoch,
+    /// The epoch that is proposed.
     pub new: &'a Epoch,
     recovery: Option<&'a RecoveryQuorum>,
 }
@@ -25,8 +28,11 @@ pub struct Succession<'a> {
 /// What one key's approval adds to each condition of a [`JointTally`].
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Say {
+    /// Its weight in the old epoch. In a recovery, 1 for a guardian.
     pub old_weight: Weight,
+    /// Its weight in the proposed epoch.
     pub new_weight: Weight,
+    /// Whether its consent is needed.
     pub is_added: bool,
 }
 
@@ -36,11 +42,13 @@ impl<'a> Succession<'a> {
         Self { old, new, recovery: None }
     }
 
+    /// It is a recovery if a guardian of `old` proposed it.
     pub fn of(old: &'a Epoch, proposal: &'a Proposal) -> Self {
         let is_guardian = old.guardian(&proposal.proposer).is_some();
         Self { old, new: &proposal.next, recovery: old.config().recovery().filter(|_| is_guardian) }
     }
 
+    /// Whether guardians approve it, in place of the old members.
     pub fn is_recovery(&self) -> bool {
         self.recovery.is_some()
     }
@@ -62,6 +70,7 @@ impl<'a> Succession<'a> {
         self.old.config().safeguards.as_ref().map_or(0, |it| it.veto_threshold)
     }
 
+    /// What an approval by `key` adds.
     pub fn say(&self, key: &PublicKey) -> Say {
         let old_weight = match self.recovery {
             Some(_) => self.old.guardian(key).is_some().into(),
@@ -108,27 +117,32 @@ impl<'a> Succession<'a> {
 pub struct JointTally {
     /// Approving weight in the epoch that is being replaced. In a recovery, approving guardians.
     pub old_weight: Weight,
+    /// The old rotation threshold. In a recovery, the guardians' threshold.
     pub old_needed: Weight,
     /// Approving weight in the proposed epoch. A member who stays counts on both sides.
     pub new_weight: Weight,
+    /// The new rotation threshold.
     pub new_needed: Weight,
     /// Added keys that have not consented.
     pub consents_missing: u32,
 }
 
 impl JointTally {
+    /// Whether all three conditions are met.
     pub fn passes(&self) -> bool {
         self.old_weight >= self.old_needed
             && self.new_weight >= self.new_needed
             && self.consents_missing == 0
     }
 
+    /// Counts one key's approval.
     pub fn add(&mut self, say: Say) {
         self.old_weight += say.old_weight;
         self.new_weight += say.new_weight;
         self.consents_missing -= u32::from(say.is_added);
     }
 
+    /// Undoes [`Self::add`].
     pub fn remove(&mut self, say: Say) {
         self.old_weight -= say.old_weight;
         self.new_weight -= say.new_weight;

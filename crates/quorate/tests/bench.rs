@@ -8,8 +8,9 @@ use tempfile::TempDir;
 
 const WORKLOADS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
 
-/// Two cores carry one cluster at a time.
-static MACHINE: Mutex<()> = Mutex::new(());
+/// Two cores carry one run that takes most of a core, beside one that takes under half.
+static HEAVY: Mutex<()> = Mutex::new(());
+static LIGHT: Mutex<()> = Mutex::new(());
 
 /// Runs in `dir`, which is also where a scratch cluster goes. `@` stands for the workloads' folder.
 fn quorate(dir: &Path, line: &str) -> Output {
@@ -47,14 +48,14 @@ fn holds_a_scratch_cluster(dir: &Path) -> bool {
     names.any(|name| name.to_string_lossy().starts_with("quorate-bench-"))
 }
 
-fn alone(test: impl FnOnce(&Path)) {
-    let _turn = MACHINE.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
+fn in_turn(queue: &Mutex<()>, test: impl FnOnce(&Path)) {
+    let _turn = queue.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
     test(TempDir::new().unwrap().path());
 }
 
 #[test]
 fn smoke_runs_clean_and_removes_its_cluster() {
-    alone(|dir| {
+    in_turn(&LIGHT, |dir| {
         let report = clean(dir, "@smoke.toml --nodes 5 --history h");
         for kind in ["open", "vote", "outcome", "read", "rotation"] {
             assert!(report["p99_ms"][kind].as_f64() > Some(0.0), "no {kind} in {report}");
@@ -75,7 +76,7 @@ fn smoke_runs_clean_and_removes_its_cluster() {
 
 #[test]
 fn lanes_take_turns_at_one_rotating_committee() {
-    alone(|dir| {
+    in_turn(&LIGHT, |dir| {
         let workload = "duration_s = 4\ncommittees = 1\nsize = [[5, 5, 1]]\noperators = 50\n\
             phases = [[1, 300]]\nvote_delay_ms = [[1, 100, 1]]\nrotations_per_min = 300\n\
             reads_per_s = 50\nremoved_share = 0.2\nduplicate_share = 0.05";
@@ -92,7 +93,7 @@ fn lanes_take_turns_at_one_rotating_committee() {
 
 #[test]
 fn each_pile_up_has_one_winner() {
-    alone(|dir| {
+    in_turn(&HEAVY, |dir| {
         let report = clean(dir, "@pileup.toml --nodes 5 --scale 0.2");
         let each = json!({"rounds": 3, "executed": 1, "stale": 39, "rejected": 0, "expired": 0, "refused": 0});
         assert_eq!(report["rounds"], json!([each]));
@@ -101,7 +102,7 @@ fn each_pile_up_has_one_winner() {
 
 #[test]
 fn time_locks_wait_and_vetoes_stop_them_across_a_failover() {
-    alone(|dir| {
+    in_turn(&LIGHT, |dir| {
         let report = clean(
             dir,
             "@locks.toml --nodes 3 --replicas 3 --duration 6 --fault-at 2:kill-leader,3:heal",
@@ -117,7 +118,7 @@ fn time_locks_wait_and_vetoes_stop_them_across_a_failover() {
 
 #[test]
 fn random_faults_cost_only_time() {
-    alone(|dir| {
+    in_turn(&HEAVY, |dir| {
         let report = clean(dir, "@smoke.toml --nodes 5 --duration 26 --faults all --fault-seed 1");
         assert!(report["faults_injected"].as_u64() >= Some(4), "{}", report["faults"]);
     });
@@ -125,7 +126,7 @@ fn random_faults_cost_only_time() {
 
 #[test]
 fn signers_and_an_executor_miss_nothing_across_a_failover_and_a_full_restart() {
-    alone(|dir| {
+    in_turn(&HEAVY, |dir| {
         let script = "2:kill-leader,3:heal,5:kill-all,6:heal";
         let report = clean(
             dir,
@@ -143,7 +144,7 @@ fn signers_and_an_executor_miss_nothing_across_a_failover_and_a_full_restart() {
 
 #[test]
 fn killing_two_nodes_and_then_all_loses_nothing() {
-    alone(|dir| {
+    in_turn(&HEAVY, |dir| {
         let script = "2:kill-leader,2:kill-leader,4:heal,7:kill-all,8:heal";
         let report =
             clean(dir, &format!("@smoke.toml --nodes 5 --duration 10 --fault-at {script}"));
@@ -155,7 +156,7 @@ fn killing_two_nodes_and_then_all_loses_nothing() {
 
 #[test]
 fn everything_is_drawn_and_no_answer_is_wrong_after_rot_and_a_rollback() {
-    alone(|dir| {
+    in_turn(&HEAVY, |dir| {
         let cluster = "--nodes 7 --replicas 3 --shards 2 --retention 5";
         let script = "3:rot-all,4:copy-shard,7:rollback-shard,8:heal,11:kill-leader,12:heal";
         let line =
@@ -184,7 +185,7 @@ fn everything_is_drawn_and_no_answer_is_wrong_after_rot_and_a_rollback() {
 #[test]
 #[cfg(feature = "outside-tools")]
 fn one_wrong_clock_changes_nothing_and_a_shard_outlives_most_being_wrong() {
-    alone(|dir| {
+    in_turn(&LIGHT, |dir| {
         let run = |script| {
             let cluster = "--nodes 3 --replicas 3 --shards 2 --retention 60";
             clean(dir, &format!("@everything.toml {cluster} --duration 12 --fault-at {script}"))
@@ -207,7 +208,7 @@ impl Drop for Cluster<'_> {
 
 #[test]
 fn a_standing_cluster_takes_a_second_run_in_two_parts() {
-    alone(|dir| {
+    in_turn(&LIGHT, |dir| {
         let _cluster = Cluster(dir);
         succeed(dir, "cluster up --dir net --nodes 3 --replicas 3");
         let smoke = "@smoke.toml --cluster net/cluster.toml --duration 3";
@@ -254,14 +255,8 @@ fn bad_input_is_named_before_anything_starts() {
 
 #[test]
 fn an_abuser_of_a_running_cluster_needs_a_credential_of_its_own() {
-    struct Running<'a>(&'a Path);
-    impl Drop for Running<'_> {
-        fn drop(&mut self) {
-            quorate(self.0, "cluster down --dir net");
-        }
-    }
-    alone(|dir| {
-        let _running = Running(dir);
+    in_turn(&LIGHT, |dir| {
+        let _cluster = Cluster(dir);
         succeed(dir, "cluster up --dir net --nodes 1");
         succeed(dir, "cluster down --dir net");
         let prepend = |path: &str, text: &str| {

@@ -15,7 +15,9 @@ use std::fmt;
 
 /// A value whose protobuf form is `P`.
 pub trait Wire<P>: Sized {
+    /// It cannot fail: every value has a protobuf form.
     fn to_wire(&self) -> P;
+    /// Checks all that protobuf cannot express, such as lengths, names and required fields.
     fn from_wire(wire: P) -> Result<Self, Malformed>;
 }
 
@@ -70,6 +72,7 @@ pub fn encode_request(request: &Request, buffer: &mut BytesMut) -> Result<Bytes,
     check_size(&encoded).map(|()| encoded)
 }
 
+/// Decodes one request of a batch. Bad bytes are refused as `invalid`.
 pub fn decode_request(encoded: Bytes) -> Result<Request, Refusal> {
     if let Some(vote) = vote::read(&encoded) {
         return Ok(Request::Vote(vote));

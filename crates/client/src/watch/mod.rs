@@ -61,10 +61,12 @@ impl Position {
 /// One step of a watch, in one topic.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Progress {
+    /// What has happened, in order.
     pub events: Vec<Event>,
     /// The events were worked out from the history. They share one cursor, and are in the order
     /// of their epochs and openings, since the history does not say when an item ended.
     pub recovered: bool,
+    /// What the watch could not recover.
     pub missing: Vec<Missing>,
     /// Most of the shard has restarted. If its disks were rolled back too, which it cannot always
     /// tell, outcomes may be gone that `missing` does not show.
@@ -74,6 +76,7 @@ pub struct Progress {
 /// What a watch could not recover.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "they name the item")]
 pub enum Missing {
     /// Items may have opened and ended then, and are gone.
     Period(Gap),
@@ -81,6 +84,7 @@ pub enum Missing {
     Item { committee: Name, subject: Subject, id: Id },
 }
 
+/// Follows events, and recovers from the history when its cursor expires.
 pub struct Watch {
     client: Client,
     position: Position,
@@ -92,6 +96,7 @@ pub struct Watch {
 }
 
 impl Client {
+    /// Starts or resumes a watch.
     pub fn watch(&self, position: Position) -> Watch {
         let (listing, polls) = Default::default();
         let watch = Watch { client: self.clone(), position, listing, polls, held: None };

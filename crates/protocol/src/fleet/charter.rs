@@ -19,13 +19,17 @@ const DEFAULT_MOST_LEADERS: u32 = 1000;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Charter {
+    /// Random, so that two networks with the same nodes have different ids.
     pub nonce: Nonce,
+    /// How many there are, for good.
     pub shards: u32,
     /// Replicas of each shard: 1, 3 or 5.
     pub replicas: u32,
+    /// Until the fleet committee changes them.
     pub limits: Limits,
     /// The first epoch of the fleet committee.
     pub fleet: Config,
+    /// The founders, which make version 0 of the roster.
     pub nodes: Vec<Node>,
     /// How long ended items are kept, until the fleet committee changes it. With none, for ever.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -64,6 +68,7 @@ impl Charter {
         Ok(self.fleet_genesis().check_new()?)
     }
 
+    /// The network's id.
     pub fn network(&self) -> Hash {
         let head = Canonical::new("quorate/1/charter")
             .raw(&self.nonce.0)
@@ -74,6 +79,7 @@ impl Charter {
         self.retention_ms.into_iter().fold(body, Canonical::number).hash()
     }
 
+    /// Epoch 1 of the fleet committee, which needs no founders' signatures.
     pub fn fleet_genesis(&self) -> Epoch {
         Epoch::first(self.network(), Name::fleet(), self.fleet.clone())
             .expect("the charter was checked")

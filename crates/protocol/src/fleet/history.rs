@@ -19,11 +19,13 @@ use std::sync::Arc;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RosterHistory {
+    /// Gives version 0 of the roster.
     pub charter: Charter,
     /// The fleet committee's rotations, up to the epoch that gave the last order.
     pub fleet: Vec<Arc<Link>>,
     /// The first made version 1.
     pub orders: Vec<Arc<SignedOrder>>,
+    /// Nodes' word that the orders ran.
     pub receipts: Vec<RosterReceipt>,
 }
 
@@ -31,7 +33,9 @@ pub struct RosterHistory {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RosterReceipt {
+    /// The version of the roster that it vouches for, with all before it.
     pub version: u64,
+    /// A node's signature over that roster's hash.
     pub receipt: Receipt,
 }
 
@@ -41,6 +45,7 @@ impl RosterReceipt {
         Canonical::new("quorate/1/roster-receipt").raw(&roster_hash.0).finish()
     }
 
+    /// Whether its signature is valid for this roster, whoever made it.
     pub fn is_for(&self, roster_hash: &Hash) -> bool {
         self.receipt.key.verify(&Self::message(roster_hash), &self.receipt.signature)
     }
@@ -52,6 +57,7 @@ pub(super) fn hash_after(roster_hash: Hash, order_digest: &Hash) -> Hash {
 }
 
 impl RosterHistory {
+    /// The version of the roster that the last order made.
     pub fn version(&self) -> u64 {
         self.orders.len() as u64
     }
@@ -84,6 +90,7 @@ impl RosterHistory {
         nodes.into_values().cloned().collect()
     }
 
+    /// Whether the charter lists a node with this key.
     pub fn is_founder(&self, key: &PublicKey) -> bool {
         self.charter.nodes.iter().any(|node| node.key == *key)
     }

@@ -8,8 +8,10 @@ use quorate_crypto::Hash;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+/// A change to the fleet.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Order {
     /// Makes the next version of the roster. A node in `put` joins, or replaces the key, addresses
     /// and zone of the node with its number.
@@ -81,11 +83,13 @@ impl Order {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SignedOrder {
+    /// What is to be done.
     pub order: Order,
     /// The fleet committee's live epoch. A rotation voids orders that were not yet submitted.
     pub epoch_hash: Hash,
     /// The last moment at which the service may accept the order.
     pub deadline_ms: Millis,
+    /// Their weight must meet that epoch's threshold.
     pub approvals: Vec<Endorsement>,
 }
 

@@ -25,16 +25,19 @@ pub type V2 = Version<2>;
 
 /// A type that can be written in the layout of version `N`.
 pub trait Write<const N: u8> {
+    /// Writes it in the layout of version `N`.
     fn write<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error>;
 }
 
 /// A type that can be read from the layout of version `N`.
 pub trait Read<const N: u8>: Sized {
+    /// Reads it from the layout of version `N`.
     fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error>;
 }
 
 /// Bytes that are not a value in the layout that they claim.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
 pub enum Unreadable {
     #[error("it has format {0}, which a later release wrote")]
     Newer(u8),
@@ -47,10 +50,12 @@ pub enum Unreadable {
 }
 
 impl<const N: u8> Version<N> {
+    /// For `#[serde(with = "V1")]` and its like.
     pub fn serialize<T: Write<N>, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
         value.write(to)
     }
 
+    /// For `#[serde(with = "V1")]` and its like.
     pub fn deserialize<'de, T: Read<N>, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
         T::read(from)
     }
@@ -61,6 +66,7 @@ impl<const N: u8> Version<N> {
         *to = bytes.expect("stored values serialise");
     }
 
+    /// Reads one value in this version's layout.
     pub fn decode<T: Read<N>>(bytes: &[u8]) -> Result<T, Unreadable> {
         Ok(postcard::from_bytes::<InLayout<T, N>>(bytes)?.0)
     }

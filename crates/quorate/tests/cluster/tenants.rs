@@ -173,9 +173,12 @@ fn a_credential_for_some_prefixes_learns_nothing_of_other_committees() {
     let mut inbox = BufReader::new(network.ask(0, &format!("GET /v1/inbox?keys={key}"))).lines();
     let mut seen = String::new();
     let mut read_until = |word: &str| {
-        while !seen.contains(word) {
-            seen += &inbox.next().expect("the stream goes on").unwrap();
-        }
+        until("the inbox tells it", || {
+            if !seen.contains(word) {
+                seen += &inbox.next().expect("the stream goes on").unwrap();
+            }
+            seen.contains(word)
+        });
     };
     own.iter().for_each(|words| read_until(&words[2]));
     // Events of one shard keep their order, so the later shows that the earlier was passed over.

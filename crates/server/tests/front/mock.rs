@@ -12,7 +12,8 @@ use quorate_protocol::*;
 use quorate_server::*;
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Once};
+use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -119,6 +120,18 @@ pub struct TestNode {
     pub credentials: Credentials,
 }
 
+/// Most of these tests await an answer with no deadline, so a bug would hang them. Together they take seconds.
+fn start_watchdog() {
+    static STARTED: Once = Once::new();
+    let watch = || {
+        std::thread::sleep(Duration::from_secs(300));
+        // The harness has captured `eprintln!`, and has named each test that is still running.
+        let _ = std::io::Write::write_all(&mut std::io::stderr(), b"a test hangs\n");
+        std::process::exit(1);
+    };
+    STARTED.call_once(|| drop(std::thread::spawn(watch)));
+}
+
 impl TestNode {
     pub async fn start() -> Self {
         Self::with(Setup::default()).await.unwrap()
@@ -129,6 +142,7 @@ impl TestNode {
     }
 
     pub async fn with(Setup { ip, network, security, limits }: Setup) -> Result<Self, SetupError> {
+        start_watchdog();
         let listener = TcpListener::bind((ip, 0)).await?;
         let address = (Ipv4Addr::LOCALHOST, listener.local_addr()?.port()).into();
         let responder = Responder::default();
