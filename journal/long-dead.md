@@ -33,7 +33,7 @@ another history cannot win unexamined. If three of the four have restarted there
 
 ## The model
 
-`consensus/tests/model.rs` gives each entry a rule: full, narrow or excused. It was checked before the code was written.
+`consensus/tests/model/` gives each entry a rule: full, narrow or excused. It was checked before the code was written.
 
 | Guard left out | Counterexample, on three replicas |
 |---|---|

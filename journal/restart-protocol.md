@@ -72,7 +72,7 @@ That sounds stronger than it is. Of the 28 planted bugs that were tried, 2,000 s
 11,960 seeds, and counting unsure acknowledgements survived 20,000. The guards that need a vote to be delayed across
 a rollback are held by the scripts and the model, not by the storms.
 
-**The model** (`tests/model.rs`, stateright) is a separate, more permissive statement of the protocol, with a removed
+**The model** (`tests/model/`, stateright) is a separate, more permissive statement of the protocol, with a removed
 replica as a rival. It checks that a term has one leader, and that each leader holds every earlier commit.
 It starts from a founded group. A leader appends beyond its first entry only while its log is shorter than the given length.
 

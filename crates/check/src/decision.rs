@@ -1,6 +1,5 @@
 //! One decision: which epoch it captured, and whether that epoch alone judges it.
 
-use crate::ballots::Ballots;
 use crate::chain::Chain;
 use crate::item::{Item, check_withdrawal};
 use crate::moment::Moment;
@@ -14,14 +13,11 @@ pub(crate) struct Decision {
     pub item: Item,
     pub captured: Option<Arc<Epoch>>,
     total_weight: u32,
-    /// Votes sent before any answer showed the captured epoch, which says what they weigh. If
-    /// it may yet turn out to have captured another, every vote stays here.
+    /// Votes sent before any answer showed the captured epoch, which says what they weigh.
     early: Vec<(Vote, Micros)>,
     final_tally: Option<Tally>,
     /// What the votes sent by then could have made of it, when it was first seen interrupted.
     possible_when_interrupted: Option<[bool; 2]>,
-    /// It expired, though enough votes had been sent. They may be in the log of a cut-off leader.
-    expired_with_stray_votes: bool,
 }
 
 impl Decision {
@@ -33,7 +29,6 @@ impl Decision {
             early: Vec::new(),
             final_tally: None,
             possible_when_interrupted: None,
-            expired_with_stray_votes: false,
         }
     }
 
@@ -43,38 +38,11 @@ impl Decision {
         if moment.upset_since(Upset::FleetLoss, moment.sent) {
             // An interruption is witnessed, so only the fleet can lose it.
             self.possible_when_interrupted = None;
-            self.item.outcome.take_if(|_| std::mem::take(&mut self.expired_with_stray_votes));
-        }
-    }
-
-    /// A rollback of the whole fleet can bring back an open that was overwritten, and that captured
-    /// another epoch. If this answer shows one, the decision is judged afresh, by that epoch.
-    pub fn follow_stray_open(&mut self, ask: Ask, answer: &Answer) {
-        let Some(first) = self.captured.as_ref().filter(|_| self.item.may_have_a_stray_send())
-        else {
-            return;
-        };
-        let is_another = match (ask, answer) {
-            (_, Answer::Opened { epoch, .. } | Answer::Decision { epoch, .. }) => {
-                *epoch != first.hash
-            }
-            (Ask::Vote(_, vote), Answer::Voted(_) | Answer::Refused(Refusal::DecisionEnded(_))) => {
-                !self.item.is_signed_for_it(vote)
-            }
-            (_, Answer::Refused(Refusal::NotAVoter { epoch } | Refusal::WrongEpoch { epoch })) => {
-                *epoch != first.number
-            }
-            _ => false,
-        };
-        if is_another {
-            let item = &mut self.item;
-            (item.outcome, item.judged_by, item.ballots) = (None, None, Ballots::default());
-            (self.captured, self.expired_with_stray_votes) = (None, false);
         }
     }
 
     pub fn handle_voting(&mut self, vote: Vote, at: Micros) {
-        if self.captured.is_none() || self.item.may_have_a_stray_send() {
+        if self.captured.is_none() {
             self.early.push((vote, at));
         }
         self.weigh(vote);
@@ -171,10 +139,6 @@ impl Decision {
         match (refusal, &self.captured) {
             (Refusal::DecisionEnded(tally), _) => {
                 require!(tally.outcome != Outcome::Open, Protocol, "it has not ended");
-                // The refused vote may be a stray too: a node forwards it again to a new leader.
-                if tally.outcome == Outcome::Expired && self.item.outcome.is_none() {
-                    self.expired_with_stray_votes = self.may_be_decided().contains(&true);
-                }
                 self.item.ballots.bar(vote.cast)?;
                 self.show(tally, moment, None)
             }
@@ -277,9 +241,6 @@ impl Decision {
                 let is_new =
                     is_first && self.possible_when_interrupted.is_some_and(|could| !could[side]);
                 require!(!is_new, F, "it was interrupted, and has been judged since");
-            }
-            Outcome::Expired if is_first => {
-                self.expired_with_stray_votes |= self.may_be_decided().contains(&true);
             }
             Outcome::Interrupted if is_news => {
                 self.item.check_interruption(false, moment)?;

@@ -15,12 +15,6 @@ pub(crate) struct Item {
     sends: Sends,
     /// It was refused for a reason that cannot pass.
     barred: bool,
-    /// When it was refused for good or first shown, another send of it had no answer. That one may
-    /// be in the log of a cut-off leader, which a rollback of the fleet can bring back.
-    had_stray_send: bool,
-    /// A node forwards a send again when the leader changes, so the very send that was refused as
-    /// too late may have left a stray copy with the old leader.
-    was_too_late: bool,
     /// When an answer first showed that it exists.
     pub accepted_at: Option<Micros>,
     /// The one way in which it ended. An interruption only says that this is not known.
@@ -52,8 +46,6 @@ impl Item {
             first_sent,
             sends: Sends::default(),
             barred: false,
-            had_stray_send: false,
-            was_too_late: false,
             accepted_at: None,
             outcome: None,
             may_have_lost_a_withdrawal: false,
@@ -65,11 +57,6 @@ impl Item {
 
     pub fn send(&mut self) {
         self.sends.add();
-    }
-
-    /// Whether some send that got no answer may have been logged, and then overwritten.
-    pub fn may_have_a_stray_send(&self) -> bool {
-        self.had_stray_send || self.accepted_at.is_none() && self.sends.several_stand()
     }
 
     pub fn may_exist(&self) -> bool {
@@ -92,10 +79,6 @@ impl Item {
     pub fn shake(&mut self, moment: &Moment) {
         if moment.upset_since(Upset::FleetLoss, moment.sent) {
             self.held.end = None;
-            if self.had_stray_send && !self.may_exist() {
-                self.barred = false;
-                self.sends.add();
-            }
             self.outcome = self.outcome.filter(|outcome| match outcome {
                 Outcome::Expired => !moment.upset_since(Upset::Clocks, self.first_sent),
                 outcome => matches!(outcome, Outcome::Approved | Outcome::Rejected),
@@ -113,19 +96,12 @@ impl Item {
     pub fn note_fleet_loss(&mut self) {
         let is_decided = matches!(self.outcome, Some(Outcome::Approved | Outcome::Rejected));
         self.may_have_lost_a_withdrawal |= !is_decided && self.may_be_withdrawn();
-        self.note_stray_copy();
-    }
-
-    /// The disks that the fleet now has may be older than a refusal as too late.
-    pub fn note_stray_copy(&mut self) {
-        self.had_stray_send |= self.was_too_late;
     }
 
     /// An answer says where it stood at some time after `moment.sent`.
     pub fn show(&mut self, outcome: Outcome, moment: &Moment) -> Checked {
         require!(self.may_exist(), R, "it was refused, yet it exists");
         require!(!self.held.is_gone, F, "it was interrupted, yet it exists");
-        self.had_stray_send = self.may_have_a_stray_send();
         self.accepted_at.get_or_insert(moment.at);
         // A winner that was lost can still be read for a while, from its link.
         if outcome != Outcome::Executed || !self.may_be_lost(moment) {
@@ -203,7 +179,6 @@ impl Item {
         require!(!self.accepted_by(sent), Retry, "it was accepted, yet a retry is refused");
         self.sends.refuse(sent);
         self.barred |= for_good;
-        self.had_stray_send |= for_good && self.sends.any_stands();
         require!(self.accepted_at.is_none() || self.may_exist(), R, "it is refused, yet it exists");
         Ok(())
     }
@@ -241,7 +216,6 @@ impl Item {
                 let is_late = moment.may_have_reached(self.terms.submit_by, moment.sent);
                 self.refuse(true, moment.sent)?;
                 require!(is_late, Justification, "it is not too late");
-                self.was_too_late = true;
                 Ok(())
             }
             (

@@ -18,10 +18,6 @@ impl Sends {
         self.standing > 0
     }
 
-    pub fn several_stand(&self) -> bool {
-        self.standing > 1
-    }
-
     /// The send that left at `sent` is refused.
     pub fn refuse(&mut self, sent: Micros) {
         self.standing = self.standing.saturating_sub(u32::from(sent >= self.from));

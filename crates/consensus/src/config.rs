@@ -37,7 +37,7 @@ pub struct Limits {
     pub append_bytes: usize,
     /// What may be on its way to one follower. Over the round trip, this bounds throughput.
     pub in_flight_bytes: usize,
-    /// What a leader may hold that is not yet both committed and durable.
+    /// What a leader may hold that is not yet both stable and durable.
     pub backlog_bytes: usize,
     /// The applied entries kept in memory for followers that are a little behind.
     pub tail_bytes: usize,

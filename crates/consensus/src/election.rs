@@ -16,7 +16,7 @@
 //! - **Any replica may stand.** The best log may be a learner's or a leaving replica's, and its
 //!   holder refuses everyone else.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rand::Rng;
 
@@ -24,7 +24,7 @@ use crate::leader::Leader;
 use crate::local::{Local, Peer};
 use crate::message::Body;
 use crate::raft::{Raft, State};
-use crate::{Membership, NodeId, Position, StartId, Term};
+use crate::{Claims, Membership, NodeId, Position, StartId, Term, stability};
 
 /// How many polls may find a sure majority, with every member willing and yet no election, before
 /// the poller stops waiting for it. That majority may be stuck under an older membership.
@@ -56,7 +56,7 @@ pub(crate) struct Campaign {
     pub membership: Membership,
     /// The starts whose votes a unanimous campaign needs. `None` in an ordinary one.
     electors: Option<BTreeMap<NodeId, Elector>>,
-    votes: BTreeSet<NodeId>,
+    votes: BTreeMap<NodeId, Claims>,
 }
 
 /// When a replica stands next, and what it remembers of its tries.
@@ -276,7 +276,7 @@ impl Raft {
             }
         }
         local.sure &= electors.is_none();
-        let votes = BTreeSet::from([own_id]);
+        let votes = BTreeMap::from([(own_id, local.claimant.claims(&local.log))]);
         self.state = State::Campaigning(Campaign { membership, electors, votes });
     }
 
@@ -291,15 +291,16 @@ impl Raft {
         if may_vote && term > self.local.term() && last >= self.local.log.last() {
             self.enter_term(term);
             self.local.sure &= !unanimous;
-            self.local.send_to_start(from, Body::Vote);
+            let claims = self.local.claimant.claims(&self.local.log);
+            self.local.send_to_start(from, Body::Vote(claims));
         }
     }
 
-    pub(crate) fn handle_vote(&mut self, from: NodeId) {
+    pub(crate) fn handle_vote(&mut self, from: NodeId, claims: Claims) {
         if let State::Campaigning(campaign) = &mut self.state
             && campaign.membership.contains(from)
         {
-            campaign.votes.insert(from);
+            campaign.votes.insert(from, claims);
             self.count_votes();
         }
     }
@@ -309,15 +310,23 @@ impl Raft {
             return;
         };
         let has_won = match electors {
-            Some(electors) => electors.keys().all(|node| votes.contains(node)),
-            None => membership.is_quorum(|node| votes.contains(&node)),
+            Some(electors) => electors.keys().all(|node| votes.contains_key(node)),
+            None => membership.is_quorum(|node| votes.contains_key(&node)),
         };
         // The candidate's own vote counts only once it is durable.
         if !has_won || !self.local.term_is_durable() {
             return;
         }
+        if electors.is_some() {
+            let proven = stability::proven(&self.local.log, votes);
+            self.local.log.commit_through(proven);
+            if self.local.claimed(proven).recorded < proven {
+                return self.restart_timer();
+            }
+        }
+        let kept = stability::unclaimed(&self.local.log, votes).max(self.local.log.commit());
         let unanimous = electors.as_ref().unwrap_or(const { &BTreeMap::new() });
-        let mut leader = Leader::new(&self.local, membership.clone(), unanimous);
+        let mut leader = Leader::new(&self.local, membership.clone(), unanimous, kept);
         // With a voter gone, a small fleet may have too few witnesses for the host to confirm anything.
         // Nor need it, if nothing is lost. An old disk may hold another history, which the term gives away.
         let is_whole = leader.membership.excuses

@@ -1,7 +1,7 @@
 //! Following: take the leader's entries or checkpoint, and say how much of them is durable.
 
 use crate::local::{Local, Peer};
-use crate::message::{Append, AppendReply, Body, Content, Gap};
+use crate::message::{Append, AppendReply, Body, Claimed, Content, Gap};
 use crate::{Base, Chunk, Entry, Index, Position, Round};
 
 /// What a follower knows about the leader of its current term.
@@ -15,11 +15,12 @@ pub(crate) struct Follower {
     /// This log is known to equal the leader's up to here.
     matched: Index,
     round: Round,
-    sure_at: Option<Index>,
+    /// It is sure once it holds the log up to the first index, and has recorded it up to the second.
+    sure_at: Option<(Index, Index)>,
     /// The index of the base on its way, and its bytes so far.
     receiving: Option<(Index, Vec<u8>)>,
     gap: Option<Gap>,
-    reported: Index,
+    reported: (Index, Claimed),
     owes_reply: bool,
 }
 
@@ -30,13 +31,14 @@ impl Follower {
         self.owes_reply |= append.round > self.round;
         self.round = self.round.max(append.round);
         if let Some(admission) = append.admission.filter(|it| it.start == local.config.start) {
-            self.sure_at = Some(admission.index);
+            self.sure_at = Some((admission.index, append.commit.min(admission.index)));
         }
         let misfit = match append.content {
             Content::Entries { previous, entries } => self.take_entries(local, previous, entries),
             Content::Chunk(chunk) => self.take_chunk(local, *chunk),
         };
         local.log.commit_through(append.commit.min(self.matched));
+        local.log.stabilise_through(append.stable.min(self.matched));
         // The first misfit of an attempt has the best hint. Later ones only repeat the last rewind.
         if let Err(hint) = misfit
             && self.gap.is_none_or(|gap| gap.attempt < append.attempt)
@@ -128,20 +130,24 @@ impl Follower {
 
     /// Sends one reply for everything since the last, if there is anything to say.
     pub fn flush(&mut self, local: &mut Local, is_whole: bool) {
-        let Some(leader) = self.leader.filter(|_| local.term_is_durable()) else { return };
-        let holds = self.matched.min(local.log.durable());
-        if !local.sure && self.sure_at.is_some_and(|index| holds >= index) {
+        let (holds, claimed) = (self.matched.min(local.log.durable()), local.claimed(self.matched));
+        let leader = self.leader.filter(|_| local.term_is_durable());
+        let is_admitted = |(index, commit)| holds >= index && claimed.recorded >= commit;
+        if leader.is_some() && !local.sure && self.sure_at.is_some_and(is_admitted) {
             local.become_sure();
             self.owes_reply = true;
         }
-        if self.owes_reply || holds > self.reported {
+        local.accept(self.matched);
+        if let Some(leader) =
+            leader.filter(|_| self.owes_reply || (holds, claimed) != self.reported)
+        {
             let receiving =
                 self.receiving.as_ref().map(|(base, bytes)| (*base, bytes.len() as u64));
             let (sure, round, gap) = (local.sure, self.round, self.gap.take());
-            let reply = AppendReply { sure, is_whole, round, holds, receiving, gap };
+            let reply = AppendReply { sure, is_whole, round, holds, claimed, receiving, gap };
             local.send_to_start(leader, Body::AppendReply(reply));
             self.owes_reply = false;
-            self.reported = holds;
+            self.reported = (holds, claimed);
         }
     }
 }

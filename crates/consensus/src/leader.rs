@@ -14,7 +14,7 @@ use crate::{Entry, History, Index, Membership, NodeId, Payload, Round};
 pub(crate) struct Leader {
     pub membership: Membership,
     pub followers: BTreeMap<NodeId, Progress>,
-    /// The entries of this term that are not yet both committed and durable here.
+    /// The entries of this term that are not yet both stable and durable here.
     pub backlog: Window,
     pub handover: Option<Handover>,
     /// It was elected unanimously, though a quorum had forgotten nothing.
@@ -42,22 +42,25 @@ pub(crate) struct Handover {
 
 impl Leader {
     /// A leader that has yet to [`begin`](Self::begin). `electors` is empty after an ordinary election.
+    /// A unanimous winner without an intact quorum drops the entries after `kept`.
     pub fn new(
         local: &Local,
         membership: Membership,
         electors: &BTreeMap<NodeId, Elector>,
+        kept: Index,
     ) -> Self {
         let widened = membership.widened(&local.written_off).filter(|it| {
             it.electors(&local.written_off).iter().all(|id| electors.contains_key(id))
         });
-        let first = local.log.last().index + 1;
+        let membership = widened.unwrap_or(membership);
+        let had_intact_quorum =
+            membership.is_vouched_for(|id| electors.get(&id).is_some_and(|it| it.intact));
+        let keeps_tail = electors.is_empty() || had_intact_quorum;
+        let first = 1 + if keeps_tail { local.log.last().index } else { kept };
         let followers = electors.iter().map(|(&id, it)| (id, Progress::elector(it.start, first)));
         let mut leader = Self {
-            had_intact_quorum: widened
-                .as_ref()
-                .unwrap_or(&membership)
-                .is_vouched_for(|id| electors.get(&id).is_some_and(|it| it.intact)),
-            membership: widened.unwrap_or(membership),
+            had_intact_quorum,
+            membership,
             followers: followers.collect(),
             backlog: Window::default(),
             handover: None,
@@ -71,12 +74,18 @@ impl Leader {
     }
 
     pub fn begin(&mut self, local: &mut Local, unanimous: bool) {
+        local.log.truncate_after(self.first - 1);
         local.log.prove_through(self.first);
         self.append(local, Payload::Elected { unanimous, membership: self.membership.clone() });
     }
 
     pub fn is_provisional(&self, local: &Local) -> bool {
-        local.log.last().index < self.first
+        local.log.last().term < local.term()
+    }
+
+    /// The end of its log, less the tail that it is about to drop.
+    fn last_index(&self, local: &Local) -> Index {
+        if self.is_provisional(local) { self.first - 1 } else { local.log.last().index }
     }
 
     /// Whether its first entry is committed, and so everything that earlier leaders committed.
@@ -94,19 +103,22 @@ impl Leader {
         }
         self.backlog.push(index, entry.size());
         local.log.push(entry);
+        local.accept(index);
         index
     }
 
     fn track_members(&mut self, local: &Local) {
+        let next = self.last_index(local) + 1;
         for node in self.membership.members() {
-            self.followers.entry(node).or_insert_with(|| Progress::new(local.log.last().index + 1));
+            self.followers.entry(node).or_insert_with(|| Progress::new(next));
         }
         self.followers.retain(|&node, _| node != local.id() && self.membership.contains(node));
     }
 
     pub fn handle_reply(&mut self, local: &mut Local, from: Peer, reply: AppendReply) {
+        let last = self.last_index(local);
         if let Some(progress) = self.followers.get_mut(&from.id) {
-            progress.handle_reply(local, from.start, reply);
+            progress.handle_reply(local, last, from.start, reply);
             self.advance_commit(local);
         }
     }
@@ -117,13 +129,30 @@ impl Leader {
     }
 
     fn advance_commit(&mut self, local: &mut Local) {
-        let held = self.reached_by_quorum(local.log.durable(), Progress::counted_index);
+        let own = local.log.durable().min(self.last_index(local));
+        let held = self.reached_by_quorum(own, Progress::counted_index);
         // An earlier term's entry may be overwritten even when a majority holds it.
         if held >= self.first && held > local.log.commit() {
             local.log.commit_through(held);
             self.followers.values_mut().for_each(|progress| progress.note_commit(held));
         }
-        self.backlog.release_through(local.log.commit().min(local.log.durable()));
+        self.advance_stable(local);
+        self.backlog.release_through(local.log.stable().min(local.log.durable()));
+    }
+
+    fn advance_stable(&self, local: &mut Local) {
+        let own = local.claimed(self.last_index(local));
+        let claimed = |node| self.followers.get(&node).map_or(own, |it| it.claimed);
+        let by_all = self.membership.voters.iter().map(|&node| claimed(node).accepted).min();
+        let from = self.first.max(local.log.membership_index());
+        let by_all = by_all.filter(|&index| index >= from && !self.membership.is_joint());
+        let recorded = self.membership.reached_by_quorum(|node| claimed(node).recorded);
+        local.log.stabilise_through(recorded.max(by_all.unwrap_or(0)));
+    }
+
+    /// Whether a commit should be recorded now, with no entry to ride on.
+    pub fn wants_record(&self, local: &Local) -> bool {
+        local.log.stable() < local.log.commit() && !local.holds_records
     }
 
     pub fn confirmed_round(&self, local: &Local) -> Round {
@@ -210,12 +239,12 @@ impl Leader {
             let marker = self.append(local, Payload::Marker);
             self.followers.values_mut().for_each(|progress| progress.note_marker(marker));
         }
-        let mut result = Ok(());
+        let (mut result, wants_record) = (Ok(()), self.wants_record(local));
         for (&node, progress) in &mut self.followers {
             if !is_provisional {
                 result = result.and(progress.send_more(local, node, history));
             }
-            progress.send_heartbeat(local, node);
+            progress.send_heartbeat(local, node, wants_record);
         }
         result
     }

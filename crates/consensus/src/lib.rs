@@ -17,7 +17,7 @@
 //! 4. **Drain [`Raft::poll_effect`].** Send each message at once; it may be lost, repeated or
 //!    reordered. Perform [`Write`]s in order, and report each to [`Raft::handle_durable`] once it is
 //!    synced and [`History`] can read it. If a write fails, stop the replica.
-//! 5. **Apply [`Raft::take_committed`].** It gives only what is both committed and durable here.
+//! 5. **Apply [`Raft::take_committed`].** It gives only what is both [stable](#stability) and durable here.
 //!    Store [`Raft::summary`] in each checkpoint.
 //!
 //! Two duties come with leading:
@@ -77,9 +77,15 @@
 //!
 //! A leader can [excuse](Raft::excuse) one dead voter from such elections, as `membership.rs` explains.
 //!
-//! No committed entry is lost while, in each voter set and at each moment, the replicas that have
+//! No stable entry is lost while, in each voter set and at each moment, the replicas that have
 //! lost data and are not yet sure again are a minority. A written-off replica counts among them.
 //! The arguments stand at the top of `election.rs` and `progress.rs`.
+//!
+//! # Stability
+//!
+//! An entry is applied once every voter has synced it, or a majority has synced a record of its commit.
+//! A unanimous winner drops the entries that no disk proves to have been committed, so old disks bring
+//! back nothing that a later leader overwrote. The argument opens `stability.rs`.
 //!
 //! # Left out
 //!
@@ -100,6 +106,7 @@ pub mod message;
 mod progress;
 mod raft;
 mod requests;
+mod stability;
 mod status;
 mod storage;
 mod window;
@@ -111,6 +118,7 @@ pub use membership::{MAX_LEARNERS, MAX_VOTERS, Membership};
 pub use message::Message;
 pub use raft::Raft;
 pub use requests::Refusal;
+pub use stability::Claims;
 pub use status::{FollowerStatus, Role, Status};
 pub use storage::{Base, Chunk, Committed, HardState, History, Restored, Summary, Write};
 

@@ -8,7 +8,10 @@ use std::collections::{BTreeSet, VecDeque};
 
 use crate::log::Log;
 use crate::message::Body;
-use crate::{Config, HardState, Membership, Message, NodeId, Role, Round, StartId, Term, Write};
+use crate::stability::{Claimant, Claimed};
+use crate::{
+    Config, HardState, Index, Membership, Message, NodeId, Role, Round, StartId, Term, Write,
+};
 
 /// The most messages that wait for a slow write of the term. Later ones are dropped.
 const MAX_HELD_MESSAGES: usize = 256;
@@ -48,6 +51,9 @@ pub(crate) struct Peer {
 pub(crate) struct Local {
     pub config: Config,
     pub log: Log,
+    pub claimant: Claimant,
+    /// Commits are recorded only along with entries for now.
+    pub holds_records: bool,
     pub sure: bool,
     /// It has been sure since it started. A vote in a unanimous election does not end this.
     pub intact: bool,
@@ -78,6 +84,8 @@ impl Local {
         let term = hard_state.term.max(log.last().term);
         Self {
             config,
+            claimant: Claimant::new(hard_state.claims, &log),
+            holds_records: false,
             log,
             sure: false,
             intact: false,
@@ -142,19 +150,34 @@ impl Local {
         }
     }
 
+    /// Claims the entries up to `index`, which are those of this term's leader, if it may.
+    pub fn accept(&mut self, index: Index) {
+        let entry = self.log.position(index);
+        if self.sure && entry.term == self.term {
+            self.claimant.accept(entry);
+        }
+    }
+
+    /// Its durable claims, on a log that equals the leader's up to `matched`.
+    pub fn claimed(&self, matched: Index) -> Claimed {
+        self.claimant.claimed(self.term, matched.min(self.log.durable()))
+    }
+
     pub fn has_unwritten(&self) -> bool {
         self.term_write == TermWrite::Needed || self.log.has_unwritten()
     }
 
-    pub fn write(&mut self) {
-        if !self.has_unwritten() {
+    /// Every write carries the claims. With `for_claims`, they are worth a write of their own.
+    pub fn write(&mut self, for_claims: bool) {
+        if !(self.has_unwritten() || for_claims && self.claimant.is_behind(&self.log)) {
             return;
         }
         self.last_sequence += 1;
-        let mut write = self.log.begin_write(self.last_sequence);
+        let (sequence, term) = (self.last_sequence, self.term);
+        let claims = self.claimant.begin_write(sequence, &self.log, self.sure.then_some(term));
+        let write = self.log.begin_write(sequence, HardState { term, claims });
         if self.term_write == TermWrite::Needed {
             self.term_write = TermWrite::UnderWay(write.sequence);
-            write.hard_state = Some(HardState { term: self.term });
         }
         self.effects.push_back(Effect::Persist(write));
     }
@@ -162,6 +185,7 @@ impl Local {
     pub fn finish_writes(&mut self, through: u64) {
         assert!(through <= self.last_sequence, "write {through} was never asked for");
         self.log.finish_writes(through);
+        self.claimant.finish_writes(through);
         if matches!(self.term_write, TermWrite::UnderWay(sequence) if sequence <= through) {
             self.term_write = TermWrite::Durable;
             self.effects.extend(self.held.drain(..));

@@ -1,13 +1,16 @@
 //! The log as a replica sees it: a recent tail in memory, and the rest behind [`History`].
 //!
-//! Four indexes trail the last one. Entries up to `written` have been handed to the host, those up
-//! to `durable` are synced, those up to `commit` are final, and those up to `applied` have been
-//! given back. `applied` passes neither `commit` nor `durable`. Only durable entries leave memory.
+//! Five indexes trail the last one. Entries up to `written` have been handed to the host, those up
+//! to `durable` are synced, those up to `commit` are committed, those up to `stable` are final, and
+//! those up to `applied` have been given back. `applied` passes neither `stable` nor `durable`. Only
+//! durable entries leave memory.
 
 use std::collections::VecDeque;
 use std::io;
 
-use crate::{Base, Committed, Entry, History, Index, Limits, Membership, Position, Summary, Write};
+use crate::{
+    Base, Committed, Entry, HardState, History, Index, Limits, Membership, Position, Summary, Write,
+};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Log {
@@ -21,6 +24,7 @@ pub(crate) struct Log {
     written: Index,
     durable: Index,
     commit: Index,
+    stable: Index,
     applied: Index,
     /// Entries that an earlier start wrote, and that no leader's have been compared with: the index
     /// and the fingerprint of each.
@@ -46,7 +50,8 @@ impl Log {
 
     fn after(Summary { index, terms, membership }: Summary) -> Self {
         let memberships = membership.map(|membership| (index, membership)).into_iter().collect();
-        Self { terms, memberships, last: index, written: index, commit: index, ..Self::default() }
+        let (last, written, commit, stable) = (index, index, index, index);
+        Self { terms, memberships, last, written, commit, stable, ..Self::default() }
     }
 
     pub fn last(&self) -> Position {
@@ -61,6 +66,10 @@ impl Log {
         self.commit
     }
 
+    pub fn stable(&self) -> Index {
+        self.stable
+    }
+
     pub fn applied(&self) -> Index {
         self.applied
     }
@@ -69,8 +78,13 @@ impl Log {
         self.memberships.last().map(|(_, membership)| membership)
     }
 
+    /// Where the latest membership begins, or the checkpoint if that is later.
+    pub fn membership_index(&self) -> Index {
+        self.memberships.last().map_or(0, |(index, _)| *index)
+    }
+
     pub fn membership_is_committed(&self) -> bool {
-        self.memberships.last().is_none_or(|(index, _)| *index <= self.commit)
+        self.membership_index() <= self.commit
     }
 
     /// The entry at `index`, which must not be past the end. Its term is 0 if it is forgotten.
@@ -82,6 +96,12 @@ impl Log {
 
     pub fn contains(&self, position: Position) -> bool {
         position.index <= self.last && self.position(position.index) == position
+    }
+
+    /// The last entry here that the leader who wrote `entry` had written by then, or 0 if it wrote none.
+    pub fn reach(&self, entry: Position) -> Index {
+        let last = self.last_possible_match(entry);
+        if last.term == entry.term && last.term > 0 { last.index } else { 0 }
     }
 
     /// The fingerprint of the entry at `index`, if its term and index may not tell it from another.
@@ -162,15 +182,19 @@ impl Log {
         self.commit = self.commit.max(index);
     }
 
+    pub fn stabilise_through(&mut self, index: Index) {
+        self.stable = self.stable.max(index.min(self.commit));
+    }
+
     pub fn has_unwritten(&self) -> bool {
         self.written < self.last || self.base_to_write.is_some()
     }
 
-    pub fn begin_write(&mut self, sequence: u64) -> Write {
+    pub fn begin_write(&mut self, sequence: u64, hard_state: HardState) -> Write {
         let entries = self.tail_from(self.written + 1).cloned().collect();
         self.written = self.last;
         self.writes.push_back((sequence, self.last));
-        Write { sequence, hard_state: None, base: self.base_to_write.take(), entries }
+        Write { sequence, hard_state, base: self.base_to_write.take(), entries }
     }
 
     pub fn finish_writes(&mut self, through: u64) {
@@ -210,7 +234,7 @@ impl Log {
     }
 
     pub fn applicable(&self) -> Index {
-        self.commit.min(self.durable)
+        self.stable.min(self.durable)
     }
 
     pub fn has_committed(&self) -> bool {

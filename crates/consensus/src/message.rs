@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Chunk, Entry, Index, Membership, Position, Round, StartId, Term};
+pub use crate::stability::Claimed;
+use crate::{Chunk, Claims, Entry, Index, Membership, Position, Round, StartId, Term};
 
 /// No honest counter gets here, and below it no sum overflows.
 const MAX_COUNTER: u64 = 1 << 62;
@@ -58,8 +59,8 @@ pub enum Body {
         /// Whether the candidate needs every member's vote.
         unanimous: bool,
     },
-    /// Grants a vote. Refusals are not sent.
-    Vote,
+    /// Grants a vote, with what a unanimous winner needs to judge its log. Refusals are not sent.
+    Vote(Claims),
     /// The leader asks a follower that holds its whole log to stand at once.
     TakeOver,
 }
@@ -69,6 +70,8 @@ pub enum Body {
 pub struct Append {
     /// The leader's commit index.
     pub commit: Index,
+    /// The entries up to here may be applied.
+    pub stable: Index,
     /// The leader's newest round.
     pub round: Round,
     /// Counts the leader's rewinds for this follower, so that one gap causes only one.
@@ -79,7 +82,8 @@ pub struct Append {
     pub content: Content,
 }
 
-/// Tells one start that it is sure once it durably holds the sender's log up to `index`.
+/// Tells one start that it is sure once it durably holds the sender's log up to `index`, and has
+/// recorded as much of it as the append says is committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admission {
     /// The start admitted.
@@ -113,6 +117,8 @@ pub struct AppendReply {
     pub round: Round,
     /// It durably holds the leader's log up to here.
     pub holds: Index,
+    /// What its disk says of those entries.
+    pub claimed: Claimed,
     /// How much it has of the base with this index, while one is on its way.
     pub receiving: Option<(Index, u64)>,
     /// Set if an append did not fit.

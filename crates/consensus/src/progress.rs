@@ -19,7 +19,7 @@
 use std::io;
 
 use crate::local::Local;
-use crate::message::{Admission, Append, AppendReply, Body, Content, Gap};
+use crate::message::{Admission, Append, AppendReply, Body, Claimed, Content, Gap};
 use crate::window::Window;
 use crate::{Base, Chunk, Entry, History, Index, NodeId, Round, StartId};
 
@@ -43,6 +43,8 @@ pub(crate) struct Progress {
     /// When it last replied, on the awake clock.
     pub heard: Option<u64>,
     pub matched: Index,
+    /// What it has reported while sure.
+    pub claimed: Claimed,
     pub is_whole: bool,
     /// It had no log when its stream last rewound.
     was_empty: bool,
@@ -57,6 +59,7 @@ pub(crate) struct Progress {
     pub is_held_up: bool,
     pub owes_heartbeat: bool,
     sent_round: Round,
+    sent_commit: Index,
 }
 
 /// A checkpoint on its way to the follower.
@@ -85,6 +88,7 @@ impl Progress {
             standing: Standing::Unheard,
             heard: None,
             matched: 0,
+            claimed: Claimed::default(),
             is_whole: false,
             was_empty: false,
             is_held_up: false,
@@ -96,6 +100,7 @@ impl Progress {
             paused: false,
             owes_heartbeat: true,
             sent_round: 0,
+            sent_commit: 0,
         }
     }
 
@@ -151,8 +156,8 @@ impl Progress {
         }
     }
 
-    pub fn handle_reply(&mut self, local: &Local, start: StartId, reply: AppendReply) {
-        let last = local.log.last().index;
+    /// `last` is the end of the log that the leader offers.
+    pub fn handle_reply(&mut self, local: &Local, last: Index, start: StartId, reply: AppendReply) {
         if reply.holds > last || reply.round > local.round {
             return;
         }
@@ -165,6 +170,7 @@ impl Progress {
         (self.paused, self.is_whole) = (false, reply.is_whole);
         if reply.sure {
             self.standing = Standing::Sure;
+            self.claimed.merge(reply.claimed);
             self.confirmed_round = self.confirmed_round.max(reply.round);
         } else if self.standing == Standing::Unheard {
             self.standing = Standing::NeedsMarker;
@@ -184,15 +190,15 @@ impl Progress {
                 *sent = *received;
             }
         } else if let Some(gap) = gap {
-            self.rewind(local, gap);
+            self.rewind(local, last, gap);
         }
     }
 
-    fn rewind(&mut self, local: &Local, gap: Gap) {
+    fn rewind(&mut self, local: &Local, last: Index, gap: Gap) {
         let guess = local.log.last_possible_match(gap.hint);
         // Where the terms are forgotten, only the follower's commit index can show a match.
         let guess = if guess.term == 0 { 0 } else { guess.index };
-        self.next = guess.max(gap.commit.min(local.log.last().index)).max(self.matched) + 1;
+        self.next = guess.max(gap.commit).min(last).max(self.matched) + 1;
         self.was_empty = gap.is_empty;
         self.in_flight = Window::default();
         self.owes_heartbeat = true;
@@ -255,10 +261,12 @@ impl Progress {
         Ok(Content::Entries { previous, entries })
     }
 
-    /// Sends a heartbeat if one is due, or if a new round has not ridden on entries.
-    pub fn send_heartbeat(&mut self, local: &mut Local, to: NodeId) {
-        let owes_round = self.sent_round < local.round && !self.paused;
-        if !std::mem::take(&mut self.owes_heartbeat) && !owes_round {
+    /// Sends a heartbeat if one is due, or if a new round, or a commit that `wants_record`, has not
+    /// ridden on entries.
+    pub fn send_heartbeat(&mut self, local: &mut Local, to: NodeId, wants_record: bool) {
+        let owes_commit = wants_record && self.sent_commit < local.log.commit();
+        let owes_news = (self.sent_round < local.round || owes_commit) && !self.paused;
+        if !std::mem::take(&mut self.owes_heartbeat) && !owes_news {
             return;
         }
         let content = match &mut self.transfer {
@@ -276,7 +284,8 @@ impl Progress {
             _ => None,
         };
         let (commit, round, attempt) = (local.log.commit(), local.round, self.attempt);
-        local.send(to, Body::Append(Append { commit, round, attempt, admission, content }));
-        self.sent_round = round;
+        let stable = local.log.stable();
+        local.send(to, Body::Append(Append { commit, stable, round, attempt, admission, content }));
+        (self.sent_round, self.sent_commit) = (round, commit);
     }
 }

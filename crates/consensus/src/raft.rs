@@ -118,6 +118,12 @@ impl Raft {
         self.local.config.limits.spare_bytes = bytes;
     }
 
+    /// While set, a leader has a commit recorded only along with its next entry. It is for a host that
+    /// appends in batches, and clears it as it makes each. Otherwise the second round starts at once.
+    pub fn hold_records(&mut self, hold: bool) {
+        self.local.holds_records = hold;
+    }
+
     /// Gives the time of day, right or wrong. With it, a unanimous election starts from a term that
     /// no lost disk has seen, so that [`Raft::is_contradicted`] can be relied on.
     pub fn set_time_of_day(&mut self, unix_ms: u64) {
@@ -163,9 +169,9 @@ impl Raft {
             Body::VoteRequest { last, unanimous } => {
                 self.handle_vote_request(from, term, last, unanimous);
             }
-            Body::Vote if is_current => self.handle_vote(from.id),
+            Body::Vote(claims) if is_current => self.handle_vote(from.id, claims),
             Body::TakeOver if is_current => self.handle_take_over(),
-            Body::AppendReply(_) | Body::Outdated | Body::Vote | Body::TakeOver => {}
+            Body::AppendReply(_) | Body::Outdated | Body::Vote(_) | Body::TakeOver => {}
         }
     }
 
@@ -192,11 +198,13 @@ impl Raft {
         self.local.finish_writes(sequence);
         if let State::Leader(leader) = &mut self.state {
             leader.handle_durable(&mut self.local);
-        } else if !term_was_durable && self.local.term_is_durable() {
+            return;
+        }
+        if !term_was_durable && self.local.term_is_durable() {
             // The votes or requests leave only now, so the election's time starts now.
             self.restart_timer();
-            self.count_votes();
         }
+        self.count_votes();
     }
 
     /// Hints that `node` is down. If it was the leader, an election follows in tens of milliseconds,
@@ -280,7 +288,12 @@ impl Raft {
             State::Follower(follower) => follower.flush(&mut self.local, history.is_whole()),
             State::Polling(_) | State::Campaigning(_) => {}
         }
-        self.local.write();
+        self.local.write(match &self.state {
+            State::Leader(leader) => leader.wants_record(&self.local),
+            State::Follower(follower) => follower.leader.is_some(),
+            State::Campaigning(_) => true,
+            State::Polling(_) => false,
+        });
         let wanted = match &self.state {
             State::Leader(leader) => leader.oldest_wanted_in_memory(&self.local),
             _ => None,

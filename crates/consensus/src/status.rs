@@ -109,6 +109,11 @@ impl Raft {
         self.local.log.commit()
     }
 
+    /// The last entry that it knows to be [stable](crate#stability).
+    pub fn stable_index(&self) -> Index {
+        self.local.log.stable()
+    }
+
     /// The last entry that [`take_committed`](Self::take_committed) would give now.
     pub fn applicable_index(&self) -> Index {
         self.local.log.applicable()

@@ -7,15 +7,17 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::log::Log;
-use crate::{Entry, Index, Membership, Position, Term};
+use crate::{Claims, Entry, Index, Membership, Position, Term};
 
 /// What a replica stores beside its log.
 ///
 /// There is no vote here: a replica votes only as it enters a term, so it cannot vote twice in one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HardState {
     /// The newest term that it has entered.
     pub term: Term,
+    /// What it can say of the log's last entries.
+    pub claims: Claims,
 }
 
 /// What a replica must know about a committed prefix of the log. At one index, it is the same on
@@ -90,15 +92,15 @@ impl Restored {
     }
 }
 
-/// One write to disk. Its parts take effect in the order given, and after every earlier write.
+/// One write to disk. Its parts take effect in the order given, after every earlier write, and all
+/// or none.
 #[derive(Clone, Debug)]
 pub struct Write {
     /// What to pass to [`handle_durable`](crate::Raft::handle_durable). It rises from 1 at each start.
     pub sequence: u64,
     /// Replaces the stored one.
-    pub hard_state: Option<HardState>,
-    /// Replaces the checkpoints and the whole log. A crash must leave all of the old or all of the new.
-    /// The history before it is for the host to copy.
+    pub hard_state: HardState,
+    /// Replaces the checkpoints and the whole log. The history before it is for the host to copy.
     pub base: Option<Base>,
     /// Consecutive entries, which supersede everything from the first one's index on.
     pub entries: Vec<Entry>,
@@ -126,7 +128,7 @@ pub struct Chunk {
     pub data: Bytes,
 }
 
-/// What the host applies next. It is committed, and durable here.
+/// What the host applies next. It is stable, and durable here.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Committed {
     /// Replace the whole state with this, which an earlier [`Write`] stored.

@@ -4,7 +4,7 @@ use crate::Stop;
 use quorate_protocol::stored::Unreadable;
 use serde::{Serialize, de::DeserializeOwned};
 
-/// Consensus's types have not changed, so an entry has the same bytes on every replica.
+/// The type of an entry has not changed, so it has the same bytes on every replica.
 const VERSION: u8 = 1;
 
 /// Replaces the contents of `to`.

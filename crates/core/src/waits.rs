@@ -51,7 +51,7 @@ impl Stopwatch {
         if raft.last_index() > self.last_index {
             self.sealed.push_back((raft.last_index(), now));
         }
-        while let Some((_, since)) = self.sealed.pop_front_if(|it| it.0 <= raft.commit_index()) {
+        while let Some((_, since)) = self.sealed.pop_front_if(|it| it.0 <= raft.stable_index()) {
             record("commit", Some(since));
         }
         record("gate", self.gated_since.take_if(|_| replica.held() == 0));

@@ -192,6 +192,7 @@ impl Replica {
         self.replicated.raft.set_time_of_day(cx.now.wall_ms);
         self.replicated.raft.tick(cx.clock());
         self.replicated.raft.set_spare_bytes(cx.spare_log_bytes);
+        self.replicated.raft.hold_records(!cx.may_seal);
         self.replicated.is_whole = history.is_whole();
         self.follow_role(cx);
         self.apply_committed(cx, history, budget)?;
@@ -372,7 +373,7 @@ impl Replica {
         self.replicated.group
     }
 
-    /// The last entry in its state, which is committed and durable here.
+    /// The last entry in its state, which is stable and durable here.
     pub fn applied(&self) -> quorate_consensus::Index {
         self.replicated.applied
     }

@@ -83,14 +83,18 @@ impl Executor {
     }
 
     /// It has caught up since `id` was reported to have ended in `outcome`.
-    pub fn check_has(&self, id: &Id, outcome: Outcome, client: &Client) {
+    pub fn check_has(&self, id: &Id, outcome: Outcome, is_signed_both_ways: bool, client: &Client) {
         let has_befallen = |upset| client.upsets.has_befallen(self.shard, upset);
         match self.collected.get(id) {
             None => assert!(self.may_have_missed, "the feed skipped {id}, which is {outcome}"),
             Some(&collected) => {
+                let both = [collected, outcome];
+                let are_verdicts =
+                    both.iter().all(|it| matches!(it, Outcome::Approved | Outcome::Rejected));
                 let is_excused = has_befallen(Upset::FleetLoss)
                     || has_befallen(Upset::Loss)
-                        && [collected, outcome].contains(&Outcome::Interrupted);
+                        && (both.contains(&Outcome::Interrupted)
+                            || is_signed_both_ways && are_verdicts);
                 assert!(
                     collected == outcome || is_excused,
                     "{id} is {outcome}, and in the feed {collected}"

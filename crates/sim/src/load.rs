@@ -41,6 +41,8 @@ pub(crate) struct Load {
     epochs: BTreeMap<Hash, Arc<Epoch>>,
     /// Items, each with an epoch under which its votes have been cast.
     voted: BTreeSet<(Id, Hash)>,
+    /// Items that one key has both approved and rejected.
+    signed_both_ways: BTreeSet<Id>,
     /// Proposals that were seen to wait out their delay.
     awaited: BTreeSet<Id>,
     signed: Vec<Request>,
@@ -66,6 +68,7 @@ impl Load {
             executors: Vec::new(),
             epochs: BTreeMap::new(),
             voted: BTreeSet::new(),
+            signed_both_ways: BTreeSet::new(),
             awaited: BTreeSet::new(),
             signed: Vec::new(),
             watched: Vec::new(),
@@ -103,7 +106,8 @@ impl Load {
             let (committee, subject) = self.items[id];
             let executor = self.executors.get(committee.shard(world.scenario.shards) as usize);
             if let Some(executor) = executor.filter(|_| subject == Subject::Decision) {
-                executor.check_has(id, *outcome, &self.client);
+                let is_signed_both_ways = self.signed_both_ways.contains(id);
+                executor.check_has(id, *outcome, is_signed_both_ways, &self.client);
             }
         }
     }
@@ -461,8 +465,12 @@ impl Load {
             4 => Some(Vote { voter: author, ..sign(&other, Choice::Approve) })
                 .filter(|_| other != author),
             5 => Some(Vote { choice: Choice::Reject, ..sign(&author, Choice::Approve) }),
-            // Perhaps both ways.
-            6 => Some(sign(&other, Choice::Reject)),
+            6 => {
+                if votes.iter().any(|it| (it.voter, it.choice) == (other, Choice::Approve)) {
+                    self.signed_both_ways.insert(id);
+                }
+                Some(sign(&other, Choice::Reject))
+            }
             _ => None,
         });
         let within_ms = pick(&mut world.rng, &[5, 100, 2000]);

@@ -294,10 +294,22 @@ impl Run {
             fleet.reports.iter().all(|it| it.damaged == 0)
         });
         let is_lost = |shard| self.load.client.upsets.has_befallen(shard, Upset::Loss);
-        let has_given_up =
-            |id: &_| self.world.metrics(*id).is_some_and(|it| it.ready && it.health.damaged > 0);
-        if !(0..self.world.scenario.shards).any(is_lost) {
-            assert_eq!(self.world.ids().find(has_given_up), None, "a node gave up on a repair");
+        if (0..self.world.scenario.shards).any(is_lost) {
+            return;
+        }
+        let given_up = |world: &World| {
+            let metrics = world.ids().filter_map(|id| Some((id, world.metrics(id)?)));
+            Vec::from_iter(metrics.filter(|(_, it)| it.ready && it.health.damaged > 0))
+        };
+        // A replica that its shard has left may be past repair, and its damage must go when it does.
+        let deadline = self.world.now() + PATIENCE_MS;
+        while !given_up(&self.world).is_empty() {
+            let shards = self.await_fleet("answer", |_| true).network.shards;
+            for (id, metrics) in given_up(&self.world) {
+                let placed = shards.iter().filter(|it| it.replicas.contains(&id)).count();
+                let may_drop_it = metrics.shards > placed && self.world.now() < deadline;
+                assert!(may_drop_it, "node {id} gave up on a repair");
+            }
         }
     }
 

@@ -48,7 +48,6 @@ impl Committee {
     pub fn shake(&mut self, moment: &Moment) {
         if moment.upset_since(Upset::FleetLoss, moment.sent) {
             self.decisions.values_mut().for_each(|decision| decision.item.note_fleet_loss());
-            self.proposals.values_mut().for_each(|proposal| proposal.item.note_stray_copy());
         }
         self.decisions.values_mut().for_each(|decision| decision.shake(moment));
         self.proposals.values_mut().for_each(|proposal| proposal.shake(moment));
@@ -174,11 +173,6 @@ impl Committee {
     }
 
     fn handle_item(&mut self, item: ItemId, ask: Ask, answer: &Answer, moment: &Moment) -> Checked {
-        if moment.upset_since(Upset::FleetLoss, moment.sent)
-            && let Some(decision) = self.decisions.get_mut(&item)
-        {
-            decision.follow_stray_open(ask, answer);
-        }
         let captured = match (ask, answer) {
             (_, &(Answer::Opened { epoch, tally } | Answer::Decision { epoch, tally, .. })) => {
                 Some(self.resolve(tally.epoch, epoch, moment.at)?)

@@ -76,7 +76,7 @@ fn only_a_late_id_of_a_generation_that_met_a_loss_is_interrupted_within_it() {
 }
 
 #[test]
-fn only_a_loss_of_the_fleet_brings_back_a_deciding_vote_that_was_told_of_the_expiry() {
+fn no_loss_brings_back_a_deciding_vote_that_was_told_of_the_expiry() {
     let restored = |voter, kind| {
         let ended = Refused(Refusal::DecisionEnded(tally(&one(), Expired, 1)));
         let mut story = pending();
@@ -84,7 +84,7 @@ fn only_a_loss_of_the_fleet_brings_back_a_deciding_vote_that_was_told_of_the_exp
         story.ask("", Ask::Vote(ITEM, approve(voter)), ended).upset(kind);
         story.vote("", ITEM, approve(2), voted(&one(), Approved, 2)).clone()
     };
-    restored(2, FleetLoss).passes();
+    restored(2, FleetLoss).breaks_as(F, "Expired");
     restored(2, Loss).breaks_as(F, "Expired");
     restored(9, FleetLoss).breaks_as(F, "Expired");
 }
@@ -255,7 +255,7 @@ fn a_loss_of_the_fleet_may_cut_chains_and_undo_a_withdrawal_but_no_other_end() {
 }
 
 #[test]
-fn only_a_later_loss_of_the_fleet_brings_back_an_open_that_was_too_late() {
+fn no_loss_brings_back_an_open_that_was_too_late() {
     let refuse = |story: &mut Story| {
         story.wait(999).open("", ITEM, terms(1), Refused(Refusal::TooLate)).clone()
     };
@@ -263,7 +263,7 @@ fn only_a_later_loss_of_the_fleet_brings_back_an_open_that_was_too_late() {
         let mut story = refuse(&mut Story::founded(&one()));
         story.upset(kind).read(ITEM, shown(Interrupted, &[])).clone()
     };
-    restored(FleetLoss).passes();
+    restored(FleetLoss).breaks(R);
     restored(Loss).breaks(R);
     restored(Restart).breaks(R);
 
@@ -273,7 +273,7 @@ fn only_a_later_loss_of_the_fleet_brings_back_an_open_that_was_too_late() {
 }
 
 #[test]
-fn only_a_loss_of_the_fleet_brings_back_an_overwritten_open_and_its_epoch_then_judges_it() {
+fn no_loss_brings_back_an_overwritten_open_and_its_epoch() {
     let restored = |sends, kind| {
         let mut story = Story::founded(&one());
         (0..sends).for_each(|_| _ = story.add(Fact::Opening { item: ITEM, terms: terms(1) }));
@@ -283,8 +283,7 @@ fn only_a_loss_of_the_fleet_brings_back_an_overwritten_open_and_its_epoch_then_j
     };
     restored(1, FleetLoss).breaks_as(F, "captured");
     restored(2, Loss).breaks_as(F, "captured");
-    restored(2, FleetLoss).vote("", ITEM, approve(1), voted(&one(), Open, 1)).passes();
-    restored(2, FleetLoss).vote("", ITEM, approve(1), voted(&one(), Approved, 1)).breaks(P4);
+    restored(2, FleetLoss).breaks_as(F, "captured");
 }
 
 #[test]

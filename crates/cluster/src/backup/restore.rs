@@ -56,7 +56,7 @@ pub fn restore(
         for cut in &listing.cuts {
             let own = later.iter().filter(|(name, _)| name.shard(shards.len() as u32) == cut.shard);
             let links = Vec::from_iter(own.flat_map(|(_, links)| links.iter().cloned()));
-            shards[cut.shard as usize].declare_restored(&mut store, now_ms, &links);
+            shards[cut.shard as usize].declare_restored(&mut store, now_ms, &links)?;
         }
         store.flush()?;
     }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use quorate_consensus::{Entry, Limits, Refusal, Role};
+use quorate_consensus::{Entry, Limits, Raft, Refusal, Role};
 
 use crate::host::Disk;
 use crate::network::{Fate, Group, Packet};
@@ -213,9 +213,12 @@ fn a_wiped_follower_replays_tens_of_megabytes_a_second() {
     group.restore(C, Disk::default());
     let began = group.now;
     while !group.raft(C).is_sure() {
-        let proposed = group.now;
-        group.commit(A, "live");
-        assert!(group.now - proposed < 100 && group.now - began < 2000);
+        let index = group.raft(A).propose("live".into()).unwrap();
+        // With a voter out, the commit takes one round trip and its record another.
+        for reached in [Raft::commit_index, Raft::stable_index] {
+            assert!(group.run_until(100, |it| reached(&it.running(A).unwrap().raft) >= index));
+        }
+        assert!(group.now - began < 2000);
     }
 }
 

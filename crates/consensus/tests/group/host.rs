@@ -26,7 +26,7 @@ pub struct Disk {
 
 impl Disk {
     fn write(&mut self, write: Write) {
-        self.hard_state = write.hard_state.unwrap_or(self.hard_state);
+        self.hard_state = write.hard_state;
         if write.base.is_some() {
             (self.base, self.checkpoint, self.entries) = (write.base.clone(), write.base, vec![]);
         }
@@ -125,7 +125,7 @@ pub struct Turn {
 impl Process {
     pub fn start(config: Config, disk: &Disk, now: u64) -> Self {
         let state = disk.checkpoint.as_ref().and_then(State::decode).unwrap_or_default();
-        let mut restored = Restored::new(disk.hard_state, state.summary.clone());
+        let mut restored = Restored::new(disk.hard_state.clone(), state.summary.clone());
         disk.after(state.summary.index).iter().for_each(|entry| restored.push(entry));
         let start = config.start;
         let raft = Raft::new(config, restored, now);

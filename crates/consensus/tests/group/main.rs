@@ -8,3 +8,4 @@ mod random;
 mod reported_bugs;
 mod restarts;
 mod script;
+mod tails;

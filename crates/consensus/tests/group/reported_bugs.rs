@@ -160,9 +160,9 @@ fn an_unsynced_write_is_not_acknowledged() {
     let mut group = Group::led_by_a(5, 5);
     group.connect(&[A, B, C]);
     group.node(C).sync_ms = LONG;
-    group.propose(A, "x");
+    let index = group.propose(A, "x");
     group.run(3000);
-    assert!(!group.is_committed("x"));
+    assert!(!group.is_committed("x") && group.raft(A).commit_index() < index);
     group.node(C).sync_ms = 1;
     group.run(SHORT);
     assert!(group.is_committed("x"));

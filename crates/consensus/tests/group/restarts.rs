@@ -187,8 +187,10 @@ fn a_learner_with_the_best_log_wins_and_hands_over() {
     group.node(A).sync_ms = 1;
     group.cut_power();
 
+    group.heal();
+    group.await_role(D, Role::Leader);
     group.converge();
-    assert!(group.is_committed("x"));
+    assert!(!group.is_committed("x"), "no voter had accepted it");
     assert_ne!(group.leader(), Some(D));
 }
 

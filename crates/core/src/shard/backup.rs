@@ -6,7 +6,7 @@
 //! that log has it. To the nodes, that is a power cut. An entry behind the cut says that it was not.
 
 use super::Group;
-use super::log::Log;
+use super::log::{self, Log};
 use crate::fleet::readiness;
 use crate::host::Host;
 use crate::router::Shards;
@@ -97,7 +97,12 @@ impl BackedUp {
     }
 
     /// Stages the cut in a copy of the store, and behind it the news of the restore and later links.
-    pub fn declare_restored(&self, store: &mut Store, now_ms: Millis, links: &[Arc<Link>]) {
+    pub fn declare_restored(
+        &self,
+        store: &mut Store,
+        now_ms: Millis,
+        links: &[Arc<Link>],
+    ) -> Result<(), Stop> {
         let links = links.iter().cloned().map(Command::Prove);
         let commands = [Command::Restored { until_ms: now_ms }].into_iter().chain(links);
         let (term, mut bytes) = (self.replay.reached().1.last().term, Vec::new());
@@ -108,5 +113,6 @@ impl BackedUp {
             format::encode(&Entry { term, index, payload }, &mut bytes);
             store.append(self.cut.group(), index, &bytes);
         }
+        log::cover_all(store, Group::from_id(self.cut.group()))
     }
 }

@@ -5,7 +5,7 @@ use crate::host::Host;
 use crate::router::Shards;
 use crate::stop::unless_damaged;
 use crate::{Stop, format};
-use quorate_consensus::{Entry, Index, Position, Restored, Write};
+use quorate_consensus::{Claims, Entry, HardState, Index, Position, Restored, Write};
 use quorate_shard::summary_of;
 use quorate_store::{RecoveredGroup, Store};
 
@@ -25,11 +25,10 @@ impl Log<'_> {
         &self,
         found: &'r RecoveredGroup,
     ) -> Result<(Restored, Option<&'r [u8]>), Stop> {
-        let stored = (!found.state.is_empty()).then(|| format::decode(&found.state)).transpose()?;
         let checkpoint = found.checkpoint.as_ref().map(|it| &it.bytes[..]);
         let summary = checkpoint.map(summary_of).transpose()?.unwrap_or_default();
         let mut next = summary.index + 1;
-        let mut restored = Restored::new(stored.map(|it| it.0).unwrap_or_default(), summary);
+        let mut restored = Restored::new(hard_state(&found.state)?, summary);
         while next <= found.last_index {
             let entries = self.read(next, 1 << 20)?;
             next += entries.len() as Index;
@@ -37,6 +36,30 @@ impl Log<'_> {
         }
         Ok((restored, checkpoint))
     }
+}
+
+fn hard_state(stored: &[u8]) -> Result<HardState, Stop> {
+    if stored.is_empty() {
+        return Ok(HardState::default());
+    }
+    match format::decode(stored)? {
+        // Release 0.1.0 stored only the term, and answered once a majority held an entry.
+        (term, []) => Ok(HardState { term, claims: Claims::covering_all() }),
+        _ => Ok(format::decode(stored)?.0),
+    }
+}
+
+fn set_hard_state(store: &mut Store, group: Group, state: &HardState) {
+    let mut bytes = Vec::new();
+    format::encode(state, &mut bytes);
+    store.set_state(group.id(), &bytes);
+}
+
+/// Has the next election keep the whole log, whose end no leader wrote.
+pub(super) fn cover_all(store: &mut Store, group: Group) -> Result<(), Stop> {
+    let term = hard_state(store.state(group.id()))?.term;
+    set_hard_state(store, group, &HardState { term, claims: Claims::covering_all() });
+    Ok(())
 }
 
 /// An entry at or after `index` in this node's log, whether or not its replica has started.
@@ -78,11 +101,7 @@ fn position(
 
 /// Stages a write. It is durable once the store has synced what is staged now.
 pub(super) fn stage(store: &mut Store, group: Group, write: Write) {
-    if let Some(state) = write.hard_state {
-        let mut bytes = Vec::new();
-        format::encode(&state, &mut bytes);
-        store.set_state(group.id(), &bytes);
-    }
+    set_hard_state(store, group, &write.hard_state);
     if let Some(base) = write.base {
         store.install_base(group.id(), base.summary.index, base.data);
     }

@@ -182,7 +182,8 @@ fn a_withdrawal_that_was_overwritten_does_not_come_back() {
     let backups = back_up_a_doomed_tail(&mut script, &shard, &[item.vote(Withdraw)], 10);
     assert_eq!(script.send(shard[1], item.vote(Approve)), Ok(Outcome::Approved));
     script.restore(&backups);
-    assert_eq!(script.outcome(shard[1], &item), Ok(Outcome::Interrupted));
+    assert_eq!(script.outcome(shard[1], &item), Ok(Outcome::Open));
+    assert_eq!(script.send(shard[1], item.vote(Withdraw)), Ok(Outcome::Interrupted));
 }
 
 #[test]
@@ -245,6 +246,48 @@ fn an_open_that_was_overwritten_and_then_too_late_does_not_come_back() {
     assert!(matches!(script.send(shard[1], item.request.clone()), Err(Refusal::TooLate { .. })));
     script.restore(&backups);
     assert_eq!(script.outcome(shard[1], &item), Err(Refusal::Interrupted));
+}
+
+/// No witness is left to tell of the later term.
+#[test]
+fn an_overwritten_tail_does_not_come_back_with_the_whole_fleet() {
+    for replicas in [3, 5] {
+        let mut script = Script::new(Scenario::calm(replicas, replicas as _, 1));
+        let shard = script.replicas(0);
+        let rotate = script.propose(shard[0], |_| ()).vote(Approve);
+        let expires = script.open(shard[0], 600);
+        let [late, captures] = [500, DAY_MS].map(|life_ms| script.sign_open(shard[0], life_ms));
+        let tail = [expires.vote(Approve), late.request.clone(), captures.request.clone()];
+        let backups = back_up_a_doomed_tail(&mut script, &shard, &tail, 10);
+
+        script.world.sleep(1000);
+        assert_eq!(script.outcome(shard[1], &expires), Ok(Outcome::Expired));
+        let refused = script.send(shard[1], late.request.clone());
+        assert!(matches!(refused, Err(Refusal::TooLate { .. })));
+        assert_eq!(script.send(shard[1], rotate), Ok(Outcome::Executed));
+        assert_eq!(script.send(shard[1], captures.request.clone()), Ok(Outcome::Open));
+
+        script.restore(&backups);
+        let outcomes = [&expires, &late, &captures].map(|item| script.outcome(shard[1], item));
+        assert!(outcomes.iter().cloned().all(is_unknown), "{outcomes:?}");
+    }
+}
+
+/// Its twin under one round of syncs. The power goes as the answer comes, and takes two disks along.
+#[test]
+fn an_answer_outlives_a_power_cut_and_any_minority_of_disks() {
+    for (absent, lost) in [(0, [0, 1]), (0, [3, 4]), (1, [0, 1]), (2, [0, 1]), (2, [1, 2])] {
+        let mut script = Script::new(Scenario::calm(5, 5, 1));
+        let shard = script.replicas(0);
+        let item = script.open(shard[0], DAY_MS);
+        let backups = script.back_up(&lost.map(|at| shard[at]));
+        script.cut_power(&shard[5 - absent..]);
+        assert_eq!(script.send(shard[0], item.vote(Approve)), Ok(Outcome::Approved));
+        script.cut_power(&shard);
+        script.restore(&backups);
+        script.restart(&shard);
+        assert_eq!(script.outcome(shard[0], &item), Ok(Outcome::Approved));
+    }
 }
 
 #[test]

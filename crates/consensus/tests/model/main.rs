@@ -1,4 +1,4 @@
-//! An exhaustive check of the restart protocol, apart from its implementation.
+//! An exhaustive check of the restart protocol and of stability, apart from their implementation.
 //!
 //! The model allows more than the code does. Anyone may start either kind of campaign at any time
 //! and in any higher term, so no timer or poll is trusted. There is no list of messages: a campaign
@@ -8,18 +8,24 @@
 //!
 //! Each entry has a [`Rule`], which says how the last replica counts. That is the one change of membership here.
 //!
+//! A backup is not a step. Each campaign notes every claim that a disk has ever made about its
+//! entries, which covers a recovery from disks of any moments.
+//!
 //! Left out: unsynced writes, other membership changes, base checkpoints, liveness, and rollback to entries
 //! that were since overwritten.
 //!
 //! `SIZE=replicas,campaigns,restarts,entries cargo test --release -p quorate-consensus --test model
 //! safe -- --nocapture` checks a larger size.
 
+mod stability;
+
 use stateright::{Checker, Model, Property};
 
 const MAX_REPLICAS: usize = 5;
+const MAX_TERMS: usize = 4;
 const OUTSIDER: usize = MAX_REPLICAS;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 enum Guard {
     StartsAreUnsure,
     Marker,
@@ -34,6 +40,19 @@ enum Guard {
     OneStepAtATime,
     ExcusedDoesNotCount,
     IntactMeetEveryQuorum,
+    // Those from here on are of stability.
+    WinnerDropsTail,
+    IntactQuorumKeepsTail,
+    AcceptedByAll,
+    RecordedByMajority,
+    AcceptsOnlyWhileSure,
+    AcceptsOnlyFirstHand,
+    ClaimsOfOlderTermsStay,
+    SureOnlyWithRecord,
+    WinnerRecordsFirst,
+    JointTakesTwoRounds,
+    RecordRidesWithRule,
+    AcceptancesCountFromRule,
 }
 
 /// How the last replica counts.
@@ -61,6 +80,8 @@ struct Protocol {
     first_rule: Option<Rule>,
     /// Any number of disks may be lost, but the only unanimous elections are those that need no sweep.
     has_no_sweep: bool,
+    /// If not, a commit is stable and no tail is dropped. That takes a tenth of the states.
+    has_claims: bool,
     without: Vec<Guard>,
 }
 
@@ -94,12 +115,26 @@ impl Log {
     fn push(&mut self, term: u8, rule: Rule) {
         self.0[usize::from(self.len())] = 4 * term + rule as u8;
     }
+
+    /// How much of this log an entry stands for.
+    fn reach(self, (term, len): (u8, u8)) -> u8 {
+        (1..=len).rfind(|&at| self.0[usize::from(at - 1)] / 4 == term).unwrap_or(0)
+    }
+
+    /// The first entry from which on its last rule has held.
+    fn rule_begins(self) -> u8 {
+        1 + (1..self.len()).rfind(|&len| self.prefix(len).rule() != self.rule()).unwrap_or(0)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Replica {
     term: u8,
     log: Log,
+    /// How much of its log it has recorded as committed.
+    recorded: u8,
+    /// For each term, how much it claims to have accepted from that term's leader.
+    accepted: [u8; MAX_TERMS + 1],
     sure: bool,
     /// It has lost data, and has not been sure since. Only the fault budget sees this.
     damaged: bool,
@@ -118,7 +153,18 @@ struct Campaign {
     has_won: bool,
     /// Its candidate has restarted or entered a later term.
     is_over: bool,
+    /// It was unanimous with no intact quorum, so its host doubts all that came before.
+    is_recovery: bool,
+    /// Where its first entry is.
+    first: u8,
+    /// What it knew to be committed before that entry.
+    proven: u8,
     commit: u8,
+    stable: u8,
+    /// For each entry that changed the rule, the commit that is sent and written along with it.
+    rides: [u8; 8],
+    /// How much of its log a recovery from some old disks would keep.
+    restorable: u8,
     peers: [Peer; MAX_REPLICAS],
 }
 
@@ -127,11 +173,16 @@ struct Peer {
     has_voted: bool,
     /// It still runs the start that a unanimous campaign fixed.
     is_elector: bool,
-    was_intact: bool,
     /// Where the marker for its current start is, or 0.
     marker: u8,
     /// The most that any of its starts has acknowledged while sure.
     acknowledged: u8,
+    /// The most that any of its starts has said that it recorded.
+    recorded: u8,
+    /// The most that its disk has ever claimed to have accepted in this term.
+    claimed: u8,
+    /// One bit for each of the candidate's entries that its vote claimed to have accepted.
+    vouches_for: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -165,11 +216,17 @@ enum Step {
         campaign: usize,
         follower: usize,
         len: u8,
+        tells_commit: bool,
+    },
+    /// The leader records its own commit.
+    Record {
+        campaign: usize,
     },
     Restart {
         replica: usize,
         term: u8,
         len: u8,
+        keeps_record: bool,
     },
 }
 
@@ -186,47 +243,96 @@ impl State {
     }
 
     fn make_sure(&mut self, id: usize) {
-        (self.replicas[id].sure, self.replicas[id].damaged) = (true, false);
+        let replica = &mut self.replicas[id];
+        (replica.sure, replica.intact, replica.damaged) = (true, true, false);
     }
 
-    fn winners_agree(&self) -> bool {
+    fn forget_claims(&mut self) {
+        for it in &mut self.replicas {
+            (it.recorded, it.accepted) = Default::default();
+        }
+        for it in &mut self.campaigns {
+            (it.proven, it.restorable, it.is_recovery, it.rides) = Default::default();
+            it.peers
+                .iter_mut()
+                .for_each(|it| (it.claimed, it.recorded, it.vouches_for) = (0, 0, 0));
+        }
+    }
+
+    /// Whether `holds` is true of each winner and each that came no earlier.
+    fn winners_agree(&self, holds: impl Fn(&Campaign, &Campaign) -> bool) -> bool {
         let winners = || self.campaigns.iter().enumerate().filter(|(_, it)| it.has_won);
         winners().all(|(a, earlier)| {
             let later = winners().filter(|&(b, later)| a != b && later.term >= earlier.term);
-            later.map(|(_, later)| later).all(|later| {
-                later.term > earlier.term
-                    && later.log.starts_with(earlier.log.prefix(earlier.commit))
-            })
+            later.map(|(_, later)| later).all(|later| holds(earlier, later))
+        })
+    }
+
+    fn is_safe(&self) -> bool {
+        self.keeps_what_is_stable() && self.keeps_what_is_restorable()
+    }
+
+    fn keeps_what_is_stable(&self) -> bool {
+        self.winners_agree(|earlier, later| {
+            later.term > earlier.term && later.log.starts_with(earlier.log.prefix(earlier.stable))
+        })
+    }
+
+    /// Only a recovery, whose host doubts the past, may drop what old disks could bring back.
+    fn keeps_what_is_restorable(&self) -> bool {
+        self.winners_agree(|earlier, later| {
+            let doubts = |it: &Campaign| {
+                it.is_recovery
+                    && it.term > earlier.term
+                    && later.log.reach((it.term, later.log.len())) > 0
+            };
+            later.log.starts_with(earlier.log.prefix(earlier.restorable))
+                || self.campaigns.iter().any(doubts)
         })
     }
 }
 
 impl Protocol {
     fn has(&self, guard: Guard) -> bool {
-        !self.without.contains(&guard)
+        !self.without.contains(&guard) && (self.has_claims || guard < Guard::WinnerDropsTail)
     }
 
-    fn is_majority(&self, rule: Rule, peers: &[Peer], agrees: impl Fn(&Peer) -> bool) -> bool {
+    fn is_majority<T>(&self, rule: Rule, peers: &[T], agrees: impl Fn(&T) -> bool) -> bool {
         let is_narrow = rule != Rule::Full && self.has(Guard::ExcusedDoesNotCount);
         let counted = self.replicas - usize::from(is_narrow);
         2 * peers[..counted].iter().filter(|peer| agrees(peer)).count() > counted
     }
 
+    fn reached_by_majority(&self, it: &Campaign, reached: impl Fn(&Peer) -> u8) -> u8 {
+        let is_common =
+            |len: &u8| self.is_majority(it.log.rule(), &it.peers, |peer| reached(peer) >= *len);
+        it.peers.iter().map(&reached).filter(is_common).max().unwrap_or(0)
+    }
+
     /// Merges states that differ only in what no later step can see.
     fn forget_details(&self, state: &mut State) {
         let votes_linger = !self.has(Guard::OneVoteATerm) || !self.has(Guard::RepliesNameTheStart);
-        state.replicas.iter_mut().for_each(|it| it.intact |= it.sure && self.has_no_sweep);
+        state.replicas.iter_mut().for_each(|it| it.intact &= self.has_no_sweep || self.has_claims);
         for it in &mut state.campaigns {
             for (peer, replica) in it.peers.iter_mut().zip(&state.replicas) {
                 peer.has_voted &= votes_linger || !(it.has_won || it.is_over);
-                peer.was_intact = false;
-                if it.is_over || peer.acknowledged <= it.commit {
-                    peer.acknowledged = 0;
+                for count in [&mut peer.acknowledged, &mut peer.recorded] {
+                    *count *= u8::from(!it.is_over && *count > it.stable);
+                }
+                peer.claimed *= u8::from(peer.claimed > it.restorable);
+                if it.has_won || it.is_over {
+                    peer.vouches_for = 0;
                 }
                 if replica.sure || (it.is_over && peer.marker > it.commit) {
                     peer.marker = 0;
                 }
             }
+        }
+        if !self.has_claims {
+            state.forget_claims();
+        }
+        for it in &mut state.replicas {
+            it.accepted.iter_mut().for_each(|len| *len *= u8::from(*len > it.recorded));
         }
         state.campaigns.sort_by_key(|it| (it.term, it.candidate));
     }
@@ -237,15 +343,16 @@ impl Protocol {
         let replica = *state.replicas.get(candidate).unwrap_or(&outsider);
         require(term > replica.term && (unanimous || replica.sure))?;
         let mut peers = [Peer { is_elector: unanimous, ..Peer::default() }; MAX_REPLICAS];
+        let mut is_recovery = false;
         if unanimous {
-            peers
-                .iter_mut()
-                .zip(&state.replicas)
-                .for_each(|(peer, it)| peer.was_intact = it.intact);
             peers[self.replicas - 1].is_elector =
                 replica.log.rule() != Rule::Excused || candidate == self.replicas - 1;
             let meets_every_quorum = replica.log.rule() == Rule::Excused
-                && !self.is_majority(Rule::Excused, &peers, |peer| !peer.was_intact);
+                && !self.is_majority(Rule::Excused, &state.replicas, |it| !it.intact);
+            is_recovery = match replica.log.rule() {
+                Rule::Excused => !meets_every_quorum,
+                _ => !self.is_majority(Rule::Full, &state.replicas, |it| it.intact),
+            };
             require(
                 !self.has_no_sweep || meets_every_quorum || !self.has(Guard::IntactMeetEveryQuorum),
             )?;
@@ -261,13 +368,21 @@ impl Protocol {
                     .for_each(|(new, old)| new.has_voted = old.has_voted);
             }
         }
+        let (log, offer, proven) = (replica.log, replica.log.end(), replica.recorded);
+        let mut campaign = Campaign {
+            candidate,
+            term,
+            unanimous,
+            offer,
+            log,
+            proven,
+            is_recovery,
+            peers,
+            ..Default::default()
+        };
         if candidate != OUTSIDER {
-            self.cast_vote(state, candidate, term, unanimous);
-            peers[candidate].has_voted = true;
+            self.cast_vote(state, &mut campaign, candidate);
         }
-        let (log, offer) = (replica.log, replica.log.end());
-        let campaign =
-            Campaign { candidate, term, unanimous, offer, log, peers, ..Campaign::default() };
         state.campaigns.push(campaign);
         Some(())
     }
@@ -282,14 +397,78 @@ impl Protocol {
         let may_vote = if unanimous { peers[voter].is_elector } else { replica.sure };
         require(voter != candidate && may_vote && offer >= replica.log.end())?;
         require(term > replica.term || may_repeat)?;
-        self.cast_vote(state, voter, term, unanimous);
-        state.campaigns[campaign].peers[voter].has_voted = true;
+        let mut it = state.campaigns[campaign];
+        self.cast_vote(state, &mut it, voter);
+        state.campaigns[campaign] = it;
         Some(())
     }
 
-    fn cast_vote(&self, state: &mut State, voter: usize, term: u8, unanimous: bool) {
-        state.enter_term(voter, term);
-        state.replicas[voter].sure &= !(unanimous && self.has(Guard::VotingGivesUpSureness));
+    fn cast_vote(&self, state: &mut State, it: &mut Campaign, voter: usize) {
+        state.enter_term(voter, it.term);
+        let (replica, peer) = (&mut state.replicas[voter], &mut it.peers[voter]);
+        replica.sure &= !(it.unanimous && self.has(Guard::VotingGivesUpSureness));
+        peer.has_voted = true;
+        if it.unanimous {
+            it.proven = it.proven.max(it.log.reach(replica.log.prefix(replica.recorded).end()));
+            for (at, &term) in it.log.0.map(|entry| entry / 4).iter().enumerate() {
+                peer.vouches_for |=
+                    u8::from(usize::from(replica.accepted[usize::from(term)]) > at) << at;
+            }
+        }
+    }
+
+    /// Notes on its disk that `id` has the first `len` entries of a campaign.
+    fn accept(&self, state: &mut State, campaign: usize, id: usize, len: u8) {
+        let (leader, Some(replica)) = (state.campaigns[campaign], state.replicas.get_mut(id))
+        else {
+            return;
+        };
+        if !replica.sure && self.has(Guard::AcceptsOnlyWhileSure) {
+            return;
+        }
+        for it in state.campaigns.iter_mut().filter(|it| it.has_won) {
+            let len = leader.log.reach((it.term, len));
+            if len == 0 || (it.term != leader.term && self.has(Guard::AcceptsOnlyFirstHand)) {
+                continue;
+            }
+            let term = usize::from(it.term);
+            if !self.has(Guard::ClaimsOfOlderTermsStay) {
+                replica.accepted[..term].fill(0);
+            }
+            replica.accepted[term] = replica.accepted[term].max(len);
+            it.peers[id].claimed = it.peers[id].claimed.max(len);
+            let is_chosen = |len: &u8| {
+                self.is_majority(it.log.prefix(*len).rule(), &it.peers, |it| it.claimed >= *len)
+            };
+            it.restorable = it.restorable.max((it.first..=len).rfind(is_chosen).unwrap_or(0));
+        }
+    }
+
+    fn count_acknowledgements(&self, it: &mut Campaign) {
+        it.commit = it.commit.max(self.reached_by_majority(it, |peer| peer.acknowledged));
+        let peers = it.peers[..self.replicas].iter();
+        let accepted = match self.has(Guard::AcceptedByAll) {
+            true => peers.clone().map(|peer| peer.acknowledged).min().unwrap(),
+            false => it.commit,
+        };
+        let is_full = it.log.rule() == Rule::Full || !self.has(Guard::JointTakesTwoRounds);
+        let is_of_rule =
+            accepted >= it.log.rule_begins() || !self.has(Guard::AcceptancesCountFromRule);
+        let accepted = if is_full && is_of_rule { accepted } else { 0 };
+        let recorded = match self.has(Guard::RecordedByMajority) {
+            true => self.reached_by_majority(it, |peer| peer.recorded),
+            false => peers.map(|peer| peer.recorded).max().unwrap(),
+        };
+        it.stable = it.stable.max(accepted).max(recorded);
+        it.restorable = it.restorable.max(it.commit);
+    }
+
+    fn record(&self, state: &mut State, campaign: usize) -> Option<()> {
+        let it = &mut state.campaigns[campaign];
+        let replica = state.replicas.get_mut(it.candidate).filter(|_| it.has_won && !it.is_over)?;
+        (replica.recorded, it.peers[it.candidate].recorded) = (it.commit, it.commit);
+        self.count_acknowledgements(it);
+        Some(())
     }
 
     fn win(&self, state: &mut State, campaign: usize) -> Option<()> {
@@ -305,7 +484,22 @@ impl Protocol {
                 state.make_sure(id);
             }
         }
-        state.campaigns[campaign].has_won = true;
+        let it = &mut state.campaigns[campaign];
+        if unanimous {
+            let is_chosen = |len: &u8| {
+                self.is_majority(log.rule(), &peers, |peer| peer.vouches_for >> (len - 1) & 1 == 1)
+            };
+            it.proven =
+                it.proven.max((log.rule_begins()..=log.len()).rfind(is_chosen).unwrap_or(0));
+            let may_drop = it.is_recovery || !self.has(Guard::IntactQuorumKeepsTail);
+            if may_drop && self.has(Guard::WinnerDropsTail) {
+                it.log = log.prefix(it.proven);
+            }
+            if self.has(Guard::WinnerRecordsFirst) {
+                state.replicas[candidate].recorded = it.proven;
+            }
+        }
+        (it.has_won, it.first, it.commit) = (true, it.log.len() + 1, it.proven);
         self.extend_log(state, campaign, log.rule());
         Some(())
     }
@@ -314,7 +508,7 @@ impl Protocol {
         let it = &mut state.campaigns[campaign];
         if rule != it.log.rule() {
             let is_same = |len| it.log.prefix(len).rule() == it.log.rule();
-            let is_settled = it.commit > it.offer.1 && (it.commit..it.log.len()).all(is_same);
+            let is_settled = it.commit >= it.first && (it.commit..it.log.len()).all(is_same);
             require(self.first_rule.is_some() && (is_settled || !self.has(Guard::OneStepAtATime)))?;
             require(match (it.log.rule(), rule) {
                 (Rule::Full, Rule::Excused) => !self.has(Guard::NarrowBeforeExcusing),
@@ -334,11 +528,24 @@ impl Protocol {
 
     fn extend_log(&self, state: &mut State, campaign: usize, rule: Rule) {
         let it = &mut state.campaigns[campaign];
+        if rule != it.log.rule() && self.has(Guard::RecordRidesWithRule) {
+            it.rides[usize::from(it.log.len())] = it.commit;
+            state
+                .replicas
+                .get_mut(it.candidate)
+                .into_iter()
+                .for_each(|own| own.recorded = it.commit);
+        }
         it.log.push(it.term, rule);
         if it.candidate != OUTSIDER {
             state.replicas[it.candidate].log = it.log;
             it.peers[it.candidate].acknowledged = it.log.len();
         }
+        let (candidate, len) = (it.candidate, it.log.len());
+        if !self.has(Guard::WinnerDropsTail) {
+            it.restorable = len;
+        }
+        self.accept(state, campaign, candidate, len);
     }
 
     fn replicate(
@@ -347,39 +554,60 @@ impl Protocol {
         campaign: usize,
         follower: usize,
         len: u8,
+        tells_commit: bool,
     ) -> Option<()> {
-        let mut it = state.campaigns[campaign];
+        let it = state.campaigns[campaign];
         require(
             it.has_won && follower != it.candidate && state.replicas[follower].term <= it.term,
         )?;
         state.enter_term(follower, it.term);
         state.end_campaigns_of(follower);
-        if !state.replicas[follower].log.starts_with(it.log.prefix(len)) {
-            state.replicas[follower].log = it.log.prefix(len);
+        let replica = &mut state.replicas[follower];
+        if !replica.log.starts_with(it.log.prefix(len)) {
+            replica.recorded = it.log.reach(replica.log.prefix(replica.recorded).end()).min(len);
+            replica.log = it.log.prefix(len);
         }
-        let (peer, first) = (it.peers[follower], it.offer.1 + 1);
-        let is_admitted = (peer.is_elector && len >= first)
-            || (1..=it.commit.min(len)).contains(&peer.marker)
+        let at_least = it.rides[..len.into()].iter().fold(it.proven, |a, b| a.max(*b));
+        let commit = if tells_commit { it.commit } else { at_least };
+        replica.recorded = replica.recorded.max(commit.min(len));
+        let (peer, recorded) = (it.peers[follower], replica.recorded.min(it.commit).min(len));
+        let has_record = |len| recorded >= len || !self.has(Guard::SureOnlyWithRecord);
+        let is_admitted = (peer.is_elector && len >= it.first && has_record(it.proven))
+            || ((1..=it.commit.min(len)).contains(&peer.marker) && has_record(peer.marker))
             || (len == it.log.len() && !it.is_over && !self.has(Guard::Marker));
         if is_admitted {
             state.make_sure(follower);
         }
-        if state.replicas[follower].sure && !it.is_over && len >= first {
-            it.peers[follower].acknowledged = peer.acknowledged.max(len);
-            if self.is_majority(it.log.rule(), &it.peers, |peer| peer.acknowledged >= len) {
-                it.commit = it.commit.max(len);
+        self.accept(state, campaign, follower, len);
+        let (it, is_sure) = (&mut state.campaigns[campaign], state.replicas[follower].sure);
+        if !it.is_over {
+            if is_sure && len >= it.first {
+                it.peers[follower].acknowledged = peer.acknowledged.max(len);
             }
-            state.campaigns[campaign] = it;
+            it.peers[follower].recorded = peer.recorded.max(recorded);
+            self.count_acknowledgements(it);
         }
         Some(())
     }
 
-    fn restart(&self, state: &mut State, id: usize, term: u8, len: u8) -> Option<()> {
+    fn restart(
+        &self,
+        state: &mut State,
+        id: usize,
+        term: u8,
+        len: u8,
+        keeps_record: bool,
+    ) -> Option<()> {
         let old = state.replicas[id];
         let log = old.log.prefix(len);
-        let damaged = old.damaged || (term, log) != (old.term, old.log);
-        state.replicas[id] =
-            Replica { term, log, sure: !self.has(Guard::StartsAreUnsure), damaged, intact: false };
+        // A write is atomic, so an entry that stays keeps the record that rode with it.
+        let rode =
+            state.campaigns.iter().flat_map(|it| &it.rides[..log.reach((it.term, len)).into()]);
+        let recorded = old.recorded.min(if keeps_record { len } else { *rode.max().unwrap_or(&0) });
+        let accepted = std::array::from_fn(|term| log.reach((term as u8, old.accepted[term])));
+        let damaged = old.damaged || (term, log, recorded) != (old.term, old.log, old.recorded);
+        let sure = !self.has(Guard::StartsAreUnsure);
+        state.replicas[id] = Replica { term, log, recorded, accepted, sure, intact: sure, damaged };
         let is_minority = 2 * state.replicas.iter().filter(|it| it.damaged).count() < self.replicas;
         require(
             term >= log.end().0
@@ -405,17 +633,20 @@ impl Model for Protocol {
     type State = State;
     type Action = Step;
 
-    /// Replica 0 leads term 1, and all hold its first entry.
+    /// Replica 0 leads term 1, and all have accepted its first entry. If that is enough, none has recorded it.
     fn init_states(&self) -> Vec<State> {
         let mut log = Log::default();
         log.push(1, self.first_rule.unwrap_or(Rule::Full));
-        let replicas =
-            [Replica { term: 1, log, sure: true, damaged: false, intact: self.has_no_sweep };
-                MAX_REPLICAS];
-        let peers = [Peer { acknowledged: 1, ..Peer::default() }; MAX_REPLICAS];
-        let first =
-            Campaign { term: 1, log, has_won: true, commit: 1, peers, ..Campaign::default() };
-        vec![State { replicas, campaigns: vec![first], restarts: 0 }]
+        let mut replica = Replica { term: 1, log, sure: true, intact: true, ..Replica::default() };
+        (replica.accepted[1], replica.recorded) = (1, u8::from(log.rule() != Rule::Full));
+        let mut first = Campaign { term: 1, log, has_won: true, ..Campaign::default() };
+        (first.first, first.commit, first.stable, first.restorable) = (1, 1, 1, 1);
+        let state =
+            State { replicas: [replica; MAX_REPLICAS], campaigns: vec![first], restarts: 0 };
+        // With nobody intact, a recovery takes fewer restarts to reach.
+        let mut shaken = state.clone();
+        shaken.replicas.iter_mut().for_each(|it| it.intact = !self.has_claims);
+        vec![state, shaken]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -428,18 +659,28 @@ impl Model for Protocol {
             steps.extend(self.has_outsider.then(|| stand(OUTSIDER, false)));
         }
         for (campaign, it) in state.campaigns.iter().enumerate() {
-            steps.push(Step::Win { campaign });
+            steps.extend([Step::Win { campaign }, Step::Record { campaign }]);
             steps.extend(RULES.map(|rule| Step::Append { campaign, rule }));
             for id in ids.clone() {
                 steps.push(Step::Vote { campaign, voter: id });
-                let lens = (0..=it.log.len()).filter(|_| it.has_won);
-                steps.extend(lens.map(|len| Step::Replicate { campaign, follower: id, len }));
+                for len in (0..=it.log.len()).filter(|_| it.has_won) {
+                    let step = |tells_commit| Step::Replicate {
+                        campaign,
+                        follower: id,
+                        len,
+                        tells_commit,
+                    };
+                    steps.extend([false, true].map(step));
+                }
             }
         }
         for replica in ids.filter(|_| state.restarts < self.restarts) {
             let Replica { term, log, .. } = state.replicas[replica];
             for term in 0..=term {
-                steps.extend((0..=log.len()).map(|len| Step::Restart { replica, term, len }));
+                for len in 0..=log.len() {
+                    let step = |keeps_record| Step::Restart { replica, term, len, keeps_record };
+                    steps.extend([false, true].map(step));
+                }
             }
         }
     }
@@ -454,21 +695,24 @@ impl Model for Protocol {
             Step::Vote { campaign, voter } => self.vote(state, campaign, voter),
             Step::Win { campaign } => self.win(state, campaign),
             Step::Append { campaign, rule } => self.append(state, campaign, rule),
-            Step::Replicate { campaign, follower, len } => {
-                self.replicate(state, campaign, follower, len)
+            Step::Replicate { campaign, follower, len, tells_commit } => {
+                self.replicate(state, campaign, follower, len, tells_commit)
             }
-            Step::Restart { replica, term, len } => self.restart(state, replica, term, len),
+            Step::Record { campaign } => self.record(state, campaign),
+            Step::Restart { replica, term, len, keeps_record } => {
+                self.restart(state, replica, term, len, keeps_record)
+            }
         }?;
         self.forget_details(&mut after);
         (after != *before).then_some(after)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![Property::always(SAFETY, |_, state: &State| state.winners_agree())]
+        vec![Property::always(SAFETY, |_, state: &State| state.is_safe())]
     }
 }
 
-const SAFETY: &str = "one leader a term, and each holds every earlier commit";
+const SAFETY: &str = "one leader a term, and each holds what was stable, or could be restored";
 
 const SMALL: Protocol = Protocol {
     replicas: 3,
@@ -478,6 +722,7 @@ const SMALL: Protocol = Protocol {
     has_outsider: true,
     first_rule: None,
     has_no_sweep: false,
+    has_claims: false,
     without: Vec::new(),
 };
 

@@ -1,0 +1,165 @@
+//! Which entries may be applied, and which of them a unanimous election keeps.
+//!
+//! A cut-off leader logs x, and every disk is copied. Its successor overwrites x, and says things
+//! that x contradicts. Then the copies are put back, and the log with x is the best one. It must
+//! lose x. But had three of five acknowledged x, and two of those lost their disks in a power cut,
+//! the disks would be the same, and x would have to stay. So a commit is not enough to apply an entry.
+//!
+//! Each disk holds [`Claims`]: what it accepted, and what it knows to be committed. An entry is
+//! *stable*, and may be applied, once either holds:
+//!
+//! - **Every voter claims to have accepted it.** That takes one round. A majority still says so
+//!   after the loss of a minority, and what a majority accepted was committed.
+//! - **A majority has recorded its commit.** That takes a second round, and one record survives.
+//!
+//! A unanimous winner keeps what its electors' claims prove to have been committed, and drops the
+//! rest. So it keeps all that was stable, and nothing that an ordinary successor can have overwritten.
+//! A claim stays true for ever, so the disks may be from different moments. The argument needs:
+//!
+//! - **Only a sure replica claims to accept.** C votes for E, rolls back, and takes x from A. A and
+//!   C are a majority, and E overwrites x.
+//! - **Only in the entry's own term.** To hold it is not enough, by figure 8 of the Raft paper.
+//! - **A replica is sure only once it has recorded what its leader knew.** Otherwise the disks
+//!   are lost and refilled one after another, and the entry is on all of them with no claim.
+//! - **The winner records what it keeps before it leads,** for the same reason.
+//! - **An intact quorum drops nothing.** Its host does not treat that election as a possible loss.
+//! - **Acceptances count only from the latest membership on,** since an earlier entry had other quorums.
+//!   What was committed before that step is in the record that was written along with it.
+//! - **A joint membership always takes two rounds.** A narrowed group of five needs three of four to
+//!   prove an entry, and may lose two of them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use crate::log::Log;
+use crate::{Index, NodeId, Position, Term};
+
+/// After this many terms without a known commit, a replica claims no more, and entries take two rounds.
+const MAX_ACCEPTED_TERMS: usize = 16;
+
+/// What a disk says about entries, for a unanimous election to judge them by.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claims {
+    /// This entry was committed.
+    committed: Position,
+    /// Past that, the last entry of each term that it took from that term's leader while sure.
+    accepted: Vec<Position>,
+    /// The log was written without claims up to here, so any of that may have been applied.
+    unclaimed: Option<Position>,
+}
+
+impl Claims {
+    /// For a log that was written without claims. A unanimous election drops none of it.
+    pub fn covering_all() -> Self {
+        Self { unclaimed: Some(Position { term: Term::MAX, index: Index::MAX }), ..Self::default() }
+    }
+
+    /// For each term, the last entry of `log` that it has accepted.
+    fn accepted_in<'a>(&'a self, log: &'a Log) -> impl Iterator<Item = Position> + 'a {
+        self.accepted.iter().map(|&it| Position { index: log.reach(it), ..it })
+    }
+}
+
+/// How much of `log` the electors' claims prove to have been committed.
+pub(crate) fn proven(log: &Log, votes: &BTreeMap<NodeId, Claims>) -> Index {
+    let recorded = votes.values().map(|claims| log.reach(claims.committed));
+    let is_chosen = |entry: &Position| {
+        let covers = |it: Position| it.term == entry.term && it.index >= entry.index;
+        let accepted = |node| votes.get(&node).is_some_and(|it| it.accepted_in(log).any(covers));
+        entry.index >= log.membership_index()
+            && log.membership().is_some_and(|it| it.is_quorum(accepted))
+    };
+    let chosen = votes.values().flat_map(|claims| claims.accepted_in(log)).filter(is_chosen);
+    recorded.chain(chosen.map(|entry| entry.index)).fold(log.commit(), Index::max)
+}
+
+/// How much of `log` may be on an elector's disk from before there were claims.
+pub(crate) fn unclaimed(log: &Log, votes: &BTreeMap<NodeId, Claims>) -> Index {
+    let ends = votes.values().filter_map(|claims| claims.unclaimed);
+    ends.map(|end| log.last_possible_match(end).index).max().unwrap_or(0)
+}
+
+/// How far a disk's claims reach in the log of the present term's leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claimed {
+    /// It has accepted the entries up to here in this term, or recorded their commit.
+    pub accepted: Index,
+    /// It has recorded the commit of those up to here.
+    pub recorded: Index,
+}
+
+impl Claimed {
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.accepted = self.accepted.max(other.accepted);
+        self.recorded = self.recorded.max(other.recorded);
+    }
+}
+
+/// This replica's claims, on their way to its disk.
+#[derive(Clone, Debug)]
+pub(crate) struct Claimant {
+    claims: Claims,
+    /// The last entry accepted, and how much of the log is recorded, as of the last finished write.
+    durable: (Position, Index),
+    /// The same for each write under way, by its sequence number.
+    writes: VecDeque<(u64, (Position, Index))>,
+    has_unwritten_acceptance: bool,
+}
+
+impl Claimant {
+    pub fn new(mut claims: Claims, log: &Log) -> Self {
+        claims.unclaimed = claims.unclaimed.map(|end| end.min(log.last()));
+        let durable = (Position::default(), log.reach(claims.committed));
+        Self { claims, durable, writes: VecDeque::new(), has_unwritten_acceptance: false }
+    }
+
+    /// Notes that this sure replica holds `entry`, which is of the present term.
+    pub fn accept(&mut self, entry: Position) {
+        let accepted = &mut self.claims.accepted;
+        let is_new = entry > self.claims.committed && accepted.last().is_none_or(|it| entry > *it);
+        if is_new && accepted.len() < MAX_ACCEPTED_TERMS {
+            accepted.pop_if(|last| last.term == entry.term);
+            accepted.push(entry);
+            self.has_unwritten_acceptance = true;
+        }
+    }
+
+    /// Whether a write would say more than the last one did.
+    pub fn is_behind(&self, log: &Log) -> bool {
+        self.has_unwritten_acceptance || log.reach(self.claims.committed) < log.commit()
+    }
+
+    /// All that it knows, whether or not that is on disk.
+    pub fn claims(&self, log: &Log) -> Claims {
+        let mut claims = self.claims.clone();
+        if log.reach(claims.committed) < log.commit() {
+            claims.committed = log.position(log.commit());
+            claims.accepted.retain(|entry| *entry > claims.committed);
+        }
+        claims
+    }
+
+    /// `sure_in` is the present term, if the replica is sure.
+    pub fn begin_write(&mut self, sequence: u64, log: &Log, sure_in: Option<Term>) -> Claims {
+        self.claims = self.claims(log);
+        self.claims.unclaimed.take_if(|_| sure_in == Some(self.claims.committed.term));
+        self.has_unwritten_acceptance = false;
+        let accepted = self.claims.accepted.last().copied().unwrap_or_default();
+        self.writes.push_back((sequence, (accepted, log.reach(self.claims.committed))));
+        self.claims.clone()
+    }
+
+    pub fn finish_writes(&mut self, through: u64) {
+        while let Some((_, durable)) = self.writes.pop_front_if(|write| write.0 <= through) {
+            self.durable = durable;
+        }
+    }
+
+    /// What is on disk, given that this log equals that of `term`'s leader up to `matched`.
+    pub fn claimed(&self, term: Term, matched: Index) -> Claimed {
+        let (entry, recorded) = (self.durable.0, self.durable.1.min(matched));
+        let accepted = if entry.term == term { entry.index.min(matched) } else { 0 };
+        Claimed { accepted: accepted.max(recorded), recorded }
+    }
+}
