@@ -487,23 +487,29 @@ fn two_plain_restarts_do_not_stall_a_shard_for_a_whole_refill() {
 }
 
 /// The same entry rots only after its node has started, and then makes that node's log the longest.
+/// Its election drops it, unless it was committed with two disks that have since been wiped.
 #[test]
 fn a_leader_gives_up_a_damaged_entry_that_it_alone_has_logged() {
-    let mut aged = Aged::new(1);
-    let leader = aged.script.replicas(0)[0];
-    let (open, _) = aged.script.decision(leader);
-    let Request::Open(signed) = open.clone() else { panic!() };
-    let others = aged.script.others(&[leader]);
-    aged.script.cut_power(&others);
-    aged.script.world.call(leader, open).unwrap_err();
-    aged.script.cut_power(&[leader]);
-    aged.script.start(&[leader]);
-    aged.spoil(leader, "log", &signed.signature.0);
-    aged.script.start(&others);
-    aged.script.world.sleep(20_000);
-    aged.decide();
-    assert_eq!((aged.damaged(), aged.copies_aside()), ([0; 5], vec![leader]));
-    aged.assert_all_reads();
+    for was_committed in [false, true] {
+        let mut aged = Aged::new(1);
+        let leader = aged.script.replicas(0)[0];
+        let (open, _) = aged.script.decision(leader);
+        let Request::Open(signed) = open.clone() else { panic!() };
+        let others = aged.script.others(&[leader]);
+        let helpers = &others[..if was_committed { 2 } else { 0 }];
+        aged.script.cut_power(&others[helpers.len()..]);
+        assert_eq!(aged.script.world.call(leader, open).is_ok(), was_committed);
+        aged.script.cut_power(&[&[leader], helpers].concat());
+        helpers.iter().for_each(|id| aged.script.world.machine(*id).disk.wipe());
+        aged.script.start(&[leader]);
+        aged.spoil(leader, "log", &signed.signature.0);
+        aged.script.start(&others);
+        aged.script.world.sleep(20_000);
+        aged.decide();
+        let set_aside = Vec::from_iter(was_committed.then_some(leader));
+        assert_eq!((aged.damaged(), aged.copies_aside()), ([0; 5], set_aside));
+        aged.assert_all_reads();
+    }
 }
 
 /// The leader stands for a replica that kept no checkpoint to trim to before the retention was lifted.
