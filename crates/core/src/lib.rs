@@ -36,6 +36,7 @@ mod router;
 mod settings;
 mod shard;
 mod slack;
+mod spacing;
 mod stand_ins;
 mod stop;
 mod waits;

@@ -12,6 +12,7 @@ use crate::repair::Repairs;
 use crate::rewind::{GREET_EVERY_MS, Rewinds};
 use crate::router::{Router, Shards};
 use crate::shard::{self, Group, Shard};
+use crate::spacing::Spacing;
 use crate::stop::unless_damaged;
 use crate::{Done, Frame, Job, Lane, Metrics, Now, Output, Settings, Stop, Ticket};
 use quorate_crypto::BulkVerifier;
@@ -40,6 +41,7 @@ pub struct Core {
     allowed_peers: AllowedPeers,
     repairs: Repairs,
     beat: Beat,
+    spacing: Spacing,
     balance: Balance,
     relay_pace: RelayPace,
     has_input: bool,
@@ -110,6 +112,7 @@ impl Core {
             router: Router::new(rng.random()),
             rewinds: Rewinds::new(start),
             beat: Beat::new(tuning, now),
+            spacing: Spacing::default(),
             relay_pace: RelayPace::new(tuning.pace_ms),
             host: Host {
                 witness: Witness::open(setup, disk, now.monotonic_ms)?,
@@ -225,6 +228,7 @@ impl Core {
         self.jobs_out -= 1;
         if lane == Lane::Log {
             self.beat.finish_sync(now.monotonic_us());
+            self.spacing.finish_sync(now.monotonic_us());
             self.host.fitness.finish_sync(now.monotonic_ms);
         }
         self.handle(now, |Self { host, shards, repairs, .. }| {
@@ -414,7 +418,8 @@ impl Core {
             // Even if damage has cut the work short, since these are what repair it.
             this.repairs.advance(&mut this.host, &mut this.shards)?;
             this.has_input |= this.drain_witness()?;
-            if this.beat.may_write(micros) {
+            // Each must see every step, to drop a deadline that has passed.
+            if this.beat.may_write(micros) & this.spacing.may_write(micros) {
                 this.host.disk.hand_out(this.host.clock(), &mut this.host.outbox.output);
             }
             Ok(())
@@ -422,6 +427,7 @@ impl Core {
         let output = &self.host.outbox.output;
         if output.jobs.iter().any(|job| job.lane() == Lane::Log) {
             self.beat.begin_sync(micros);
+            self.spacing.begin_sync(micros);
             self.host.fitness.begin_sync(now.monotonic_ms);
         }
         if !output.responses.is_empty() {
@@ -591,7 +597,7 @@ impl Core {
             self.fleet.next_deadline(),
         ];
         let due = self.shards.values().map(Shard::next_deadline).chain(timers).min();
-        (due.filter(|_| !self.has_input).unwrap_or(now) * 1000).min(self.beat.next_deadline())
+        (due.filter(|_| !self.has_input).unwrap_or(now) * 1000).min(self.beat.next_deadline()).min(self.spacing.next_deadline())
     }
 
     pub fn pin_files(&self) -> crate::Pinned {
