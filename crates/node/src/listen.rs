@@ -16,7 +16,16 @@ pub async fn listen(address: &str) -> Result<TcpListener> {
             None => TcpListener::bind(address).await?,
         })
     };
-    bind.await.with_context(|| format!("cannot listen on {address}"))
+    let listener = bind.await.with_context(|| format!("cannot listen on {address}"))?;
+    keep_pace_steady(&listener);
+    Ok(listener)
+}
+
+/// BBR holds a busy connection to four packets for 200 ms of every 10 s, to measure its round trip.
+/// So this asks for Linux's own default, where that is allowed. Accepted connections inherit it.
+pub(crate) fn keep_pace_steady(_socket: impl std::os::fd::AsFd) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::net::sockopt::set_tcp_congestion(_socket, "cubic");
 }
 
 async fn everywhere(port: u16) -> io::Result<TcpListener> {

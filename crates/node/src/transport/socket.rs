@@ -20,6 +20,7 @@ pub(super) struct Socket {
 impl Socket {
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
+        crate::listen::keep_pace_steady(&stream);
         Ok(Self { stream, ahead: Vec::new(), taken: 0 })
     }
 }
