@@ -168,3 +168,36 @@ impl Backlog {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::Sink;
+    use super::*;
+    use quorate_crypto::{Hash, SecretKey};
+    use quorate_protocol::{Millis, Name, Nonce, Open, Payload, Terms};
+    use std::time::Duration;
+
+    fn open(submit_by_ms: Millis, sent_at: Instant) -> Job {
+        let terms = Terms { generation: 0, nonce: Nonce::ZERO, submit_by_ms, deadline_ms: 0 };
+        let (key, committee) = (SecretKey::from_seed([1; 32]), Name::fleet());
+        let (opener, payload) = (key.public_key(), Payload::default());
+        let open = Open { committee, genesis: Hash::ZERO, opener, terms, payload }.sign(&key);
+        Job::new(Request::Open(open.into()), None, Sink::Nobody, sent_at, Duration::from_secs(10))
+    }
+
+    #[test]
+    fn the_newest_open_goes_first_unless_it_is_too_late_to_open() {
+        let (mut backlog, now, soon) = (Backlog::default(), Instant::now(), now_ms() + 3_600_000);
+        let first = backlog.admit(open(soon, now)).unwrap();
+        backlog.lanes.values_mut().for_each(|lane| lane.opens_window = 1);
+        for (nth, submit_by_ms) in (0..).zip([soon + 1, soon + 2, 3]) {
+            assert!(backlog.admit(open(submit_by_ms, now + Duration::from_secs(nth))).is_none());
+        }
+        backlog.settle(&first, None);
+        let order = std::iter::from_fn(|| match &backlog.pop_ready()?.request {
+            Request::Open(open) => Some(open.body.terms.submit_by_ms),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(order), [soon + 2, soon + 1, 3]);
+    }
+}

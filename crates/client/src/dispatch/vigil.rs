@@ -11,6 +11,8 @@ const BENEFIT_OF_DOUBT: u32 = 3;
 const MOST_DOUBLINGS: u32 = 4;
 /// How much of a quicker round trip is believed. A slower one is believed at once.
 const SMOOTHING: f32 = 0.125;
+/// How much of a slow moment is forgotten in each tick in which the node is heard unasked.
+const FADING: f32 = 0.02;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(super) enum Condition {
@@ -46,6 +48,8 @@ pub(super) struct Vigil {
     /// The ticks that the node takes to answer, and that its shards do.
     to_node: RoundTrip,
     to_shard: RoundTrip,
+    /// The least that `to_node` has been.
+    nearest: Option<f32>,
 }
 
 #[derive(Default, Clone, Copy)]
@@ -74,8 +78,7 @@ impl Vigil {
     pub fn note_answered(&mut self, tag: usize) {
         if let Some((_, age)) = self.timed.take_if(|(timed, _)| *timed == tag) {
             self.to_shard.add(age);
-            // The node is no farther than its shards. A busy stream is never probed, so this is
-            // how it forgets a slow moment.
+            // The node is no farther than its shards.
             if self.to_node.0.is_some_and(|ticks| ticks > age as f32) {
                 self.to_node.add(age);
             }
@@ -87,8 +90,13 @@ impl Vigil {
             // Connecting takes two round trips at least.
             (None, _) => self.to_node.add(self.silent / 2),
             (_, Some(age)) => self.to_node.add(age),
+            // A busy stream is never probed, and one that only waits times nothing either.
+            (Some(ticks), None) if self.silent > 0 => {
+                self.to_node.0 = Some(ticks - FADING * (ticks - self.nearest.unwrap_or(ticks)));
+            }
             _ => {}
         }
+        self.nearest = self.nearest.into_iter().chain(self.to_node.0).reduce(f32::min);
         self.silent = 0;
     }
 
@@ -176,6 +184,23 @@ mod tests {
         assert_eq!(first_alarm(&mut vigil, 0), None);
         vigil.note_heard();
         assert!(first_alarm(&mut vigil, 9999).unwrap() * TICK <= TICK * 12);
+    }
+
+    #[test]
+    fn a_stream_of_waiting_reads_forgets_a_slow_moment_but_not_its_distance() {
+        for (round_trip, expected) in [(0, 11), (15, 41)] {
+            let mut vigil = connected(round_trip);
+            for _ in 0..25 {
+                vigil.tick(PATIENCE, WAITING, || Some(0));
+                vigil.wants_probe(PATIENCE);
+            }
+            for _ in 0..250 {
+                vigil.note_heard();
+                vigil.tick(PATIENCE, WAITING, || Some(0));
+            }
+            vigil.note_heard();
+            assert_eq!(first_alarm(&mut vigil, 9999), Some(expected));
+        }
     }
 
     #[test]
