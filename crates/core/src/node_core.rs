@@ -597,7 +597,9 @@ impl Core {
             self.fleet.next_deadline(),
         ];
         let due = self.shards.values().map(Shard::next_deadline).chain(timers).min();
-        (due.filter(|_| !self.has_input).unwrap_or(now) * 1000).min(self.beat.next_deadline()).min(self.spacing.next_deadline())
+        (due.filter(|_| !self.has_input).unwrap_or(now) * 1000)
+            .min(self.beat.next_deadline())
+            .min(self.spacing.next_deadline())
     }
 
     pub fn pin_files(&self) -> crate::Pinned {

@@ -97,7 +97,10 @@ mod tests {
     fn syncs_are_spaced_just_enough_to_stay_within_a_ration() {
         for (ration, expected) in [(60, 4000), (35, 2000), (15, 1000)] {
             let (syncs, longest) = sync_under(ration);
-            assert!(syncs.abs_diff(expected) <= 2 && longest == 300, "{ration}: {syncs}, {longest}");
+            assert!(
+                syncs.abs_diff(expected) <= 2 && longest == 300,
+                "{ration}: {syncs}, {longest}"
+            );
         }
     }
 }

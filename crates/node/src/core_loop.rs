@@ -210,6 +210,9 @@ impl EventLoop {
         self.transport.send(frames);
         for Wait { shard, stage, micros } in waits {
             self.crew.waits().record_for_shard(shard, stage, Duration::from_micros(micros));
+            if stage == "commit" {
+                self.crew.note_commit(Duration::from_micros(micros));
+            }
         }
         if !responses.is_empty() {
             self.node.responder.respond(responses);

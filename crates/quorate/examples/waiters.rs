@@ -46,7 +46,8 @@ async fn main() -> Result<()> {
         bail!("usage: waiters CLUSTER.toml START_UNIX_SECONDS SECONDS");
     };
     let (file, seconds) = (ClusterFile::load(file)?, Duration::from_secs(seconds.parse()?));
-    let lead = Duration::from_secs(start.parse()?).saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?);
+    let lead =
+        Duration::from_secs(start.parse()?).saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?);
     let start = Instant::now() + lead;
     let voter = Client::new(&file, Options::default())?;
     let waiter = Client::new(&file, Options::default())?;

@@ -8,6 +8,7 @@
 //! what they read. So a socket is read once for many packets, and signatures are checked in full slices.
 
 use crate::Waits;
+use crate::commits::Commits;
 use async_task::{Runnable, Task};
 use rustix::time::{ClockId, clock_gettime};
 use std::collections::VecDeque;
@@ -58,6 +59,7 @@ struct State {
     last_turn: Option<(Instant, Duration)>,
     turn_time: Duration,
     lag: Duration,
+    commits: Commits,
     is_away: bool,
     helpers: usize,
     most_helpers: usize,
@@ -138,6 +140,17 @@ impl Crew {
 
     pub(crate) fn lag(&self) -> Duration {
         self.lock().lag
+    }
+
+    /// Notes how long a batch took to commit.
+    pub fn note_commit(&self, took: Duration) {
+        self.lock().commits.note(Instant::now(), took);
+    }
+
+    /// How long commits queue, if that can be for want of CPU.
+    pub(crate) fn commit_backlog(&self, now: Instant) -> Duration {
+        let state = self.lock();
+        if state.is_away { state.commits.backlog(now) } else { Duration::ZERO }
     }
 
     /// Requests that were read at `since` have had their signatures checked.

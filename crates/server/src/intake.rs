@@ -199,8 +199,12 @@ impl Intake {
         let queue = turns.of(&grant.account);
         queue.is_wasteful = grant.account.is_wasteful();
         let delay = queue.delay(now);
-        queue.pace.advance(now, delay.max(self.crew.lag()));
+        let (backlog, commit_backlog) = (delay.max(self.crew.lag()), self.crew.commit_backlog(now));
         session.with_desk(|desk| {
+            // A credential that is under its fair share is not to blame for slow commits.
+            let [own, all] = [desk.own_load(delay, &self.limits), desk.load(delay)];
+            let blame = own.in_flight as f32 / all.in_flight.max(1) as f32;
+            queue.pace.advance(now, backlog, commit_backlog.mul_f32(blame));
             for (more, (tag, decoded)) in (0..batch.len()).rev().zip(batch) {
                 let request = match decoded {
                     Ok(request) => request,

@@ -15,6 +15,7 @@ mod access;
 mod account;
 mod backend;
 mod body;
+mod commits;
 mod credential;
 mod crew;
 mod fair;

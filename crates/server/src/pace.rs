@@ -24,6 +24,8 @@ const CREEP: f32 = 0.001;
 /// and has doubled besides after this many, most of it in the last few.
 const DOUBLING_PERIODS: f32 = 100.0;
 const SHORT_BACKLOG: Duration = Duration::from_millis(15);
+/// Loops that are this far behind for a whole period have no room.
+const LONG_BACKLOG: Duration = Duration::from_millis(35);
 /// A step back takes this long to show. A crowded machine's backlog stays, and costs no more than the
 /// rate has gained by then.
 const SETTLING_PERIODS: f32 = 30.0;
@@ -57,6 +59,9 @@ pub(crate) struct Pace {
     allowance: f32,
     allowed_at: Option<Instant>,
     strain: u32,
+    /// When the loops last had no long backlog.
+    clear_at: Option<Instant>,
+    is_swamped: bool,
 }
 
 #[derive(Default)]
@@ -69,14 +74,20 @@ struct Period {
 }
 
 impl Pace {
-    /// `backlog` is how long a request would wait at this node now.
-    pub fn advance(&mut self, now: Instant, backlog: Duration) {
+    /// `backlog` is how long a request would wait at this node now, and `behind` how long it would wait
+    /// at each loop after that.
+    pub fn advance(&mut self, now: Instant, backlog: Duration, behind: Duration) {
         let start = *self.period_start.get_or_insert(now);
         let periods = (now - start).div_duration_f32(PERIOD);
         if periods >= 1.0 {
             self.period_start = Some(now);
             self.review(periods);
         }
+        if behind < LONG_BACKLOG {
+            self.clear_at = Some(now);
+        }
+        self.is_swamped = now - *self.clear_at.get_or_insert(now) > PERIOD;
+        let backlog = backlog.max(behind);
         let least = self.period.least_backlog.get_or_insert(backlog);
         *least = backlog.min(*least);
         self.period.had_backlog |= backlog >= SHORT_BACKLOG;
@@ -119,6 +130,7 @@ impl Pace {
 
     /// Whether to take one more piece of new work, given whether there is room for it.
     pub fn admit(&mut self, has_room: bool) -> bool {
+        let has_room = has_room && !self.is_swamped;
         let is_paced = self.is_strained() && self.allowance < 1.0;
         self.period.was_full |= !has_room;
         self.period.was_paced |= is_paced;
@@ -147,7 +159,7 @@ mod tests {
     ) -> usize {
         let period = |_| {
             *now += PERIOD.mul_f32(1.01);
-            pace.advance(*now, backlog);
+            pace.advance(*now, backlog, Duration::ZERO);
             (0..1000).filter(|_| pace.admit(has_room)).count()
         };
         (0..periods).map(period).fold(0, |_, last| last)
@@ -171,7 +183,7 @@ mod tests {
         assert!(offer(pace, now, 1, true) < 100);
         for _ in 0..31 {
             *now += PERIOD.mul_f32(1.01);
-            pace.advance(*now, Duration::ZERO);
+            pace.advance(*now, Duration::ZERO, Duration::ZERO);
             assert!((0..10).all(|_| pace.admit(true)));
         }
         assert_eq!(offer(pace, now, 1, true), 1000);
@@ -187,16 +199,17 @@ mod tests {
 
     /// A node that carries 10 decisions a millisecond is offered 30. Each is an open, and 12 votes over
     /// `spread_ms`. Gives the share of its capacity that it used, and its worst backlog, after 15 s.
-    fn overload(spread_ms: usize, quiet_ms: usize) -> (f32, Duration) {
+    fn overload(spread_ms: usize, quiet_ms: usize, is_in_loop: bool) -> (f32, Duration) {
         const CAPACITY: f32 = 130.0;
         let (mut pace, start) = (Pace::default(), Instant::now());
         let (mut opens, mut voting) = (Vec::new(), 0);
         let (mut queued, mut done, mut worst) = (0.0, 0.0, Duration::ZERO);
         for ms in 0..quiet_ms + 45_000 {
             let backlog = Duration::from_secs_f32(queued / CAPACITY / 1000.0);
-            pace.advance(start + Duration::from_millis(ms as u64), backlog);
+            let [here, behind] = [!is_in_loop, is_in_loop].map(|is| backlog * u32::from(is));
+            pace.advance(start + Duration::from_millis(ms as u64), here, behind / 3);
             let offered = if ms < quiet_ms { 2 } else { 30 };
-            let has_room = backlog < Duration::from_millis(50);
+            let has_room = here < Duration::from_millis(50);
             opens.push((0..offered).filter(|_| pace.admit(has_room)).count());
             voting = voting + opens[ms] - ms.checked_sub(spread_ms).map_or(0, |then| opens[then]);
             queued += opens[ms] as f32 + 12.0 * voting as f32 / spread_ms as f32;
@@ -212,8 +225,13 @@ mod tests {
     #[test]
     fn three_times_too_many_opens_leave_a_node_busy_and_quick() {
         for (spread_ms, quiet_ms) in [(100, 0), (2000, 0), (2000, 10_000), (3000, 10_000)] {
-            let (used, worst) = overload(spread_ms, quiet_ms);
-            assert!(used > 0.9 && worst.as_millis() < 80, "{spread_ms} ms: {used}, {worst:?}");
+            for (is_in_loop, most_ms) in [(false, 80), (true, 200)] {
+                let (used, worst) = overload(spread_ms, quiet_ms, is_in_loop);
+                assert!(
+                    used > 0.9 && worst.as_millis() < most_ms,
+                    "{spread_ms}: {used}, {worst:?}"
+                );
+            }
         }
     }
 }
