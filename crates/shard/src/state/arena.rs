@@ -6,10 +6,11 @@
 
 use super::decision::Decision;
 use super::ids::{IdHash, IdIndex};
-use super::listing::Listing;
+use super::listing::{Listing, SORTED_AFTER, order};
 use super::slab::{Place, Slab};
 use super::{Serial, Slot};
 use foldhash::HashMap;
+use itertools::Itertools;
 use quorate_protocol::Id;
 use std::collections::VecDeque;
 use std::ops::{Index, IndexMut};
@@ -89,6 +90,11 @@ impl Arena {
         let place = self.decisions.insert(decision);
         self.ring.push_back(place);
         self.index(place);
+        if self.is_indexed()
+            && let Some(old) = self.next_serial().0.checked_sub(SORTED_AFTER + 1)
+        {
+            self.sort(Serial(old));
+        }
         let longest = RING_AT_LEAST + RING_PER_DECISION * self.decisions.len();
         while let Some(&first) = self.ring.front()
             && (first == Place::VACANT || self.ring.len() > longest)
@@ -130,6 +136,9 @@ impl Arena {
         if is_wanted {
             for serial in self.serials_where(|_| true) {
                 self.index(self.find(serial).expect("it was just listed"));
+                if serial.0 + SORTED_AFTER < self.next_serial().0 {
+                    self.sort(serial);
+                }
             }
         }
     }
@@ -143,6 +152,13 @@ impl Arena {
         let mut listing = std::mem::take(&mut by_committee[at]);
         listing.push(serial, |serial| Some(&self[self.find(serial)?].id));
         self.indexes.as_mut().expect("it was just used").by_committee[at] = listing;
+    }
+
+    fn sort(&mut self, serial: Serial) {
+        if let (Some(place), Some(indexes)) = (self.find(serial), &mut self.indexes) {
+            let Decision { id, slot, .. } = &self.decisions[place];
+            indexes.by_committee[slot.0 as usize].sort(serial, id);
+        }
     }
 
     fn indexes(&self) -> &Indexes {
@@ -175,20 +191,24 @@ impl Arena {
         self.decisions.peek(place)
     }
 
-    pub fn of_committee(
+    /// The first `most` after `after`, in the order of lists. If more follow, also the last one's id.
+    pub fn of_committees(
         &self,
-        slot: Slot,
+        slots: &[Slot],
         after: Option<&Id>,
         most: usize,
     ) -> (Vec<&Decision>, Option<Id>) {
-        let Some(listing) = self.indexes().by_committee.get(slot.0 as usize) else {
-            return Default::default();
-        };
+        let listings = slots.iter().filter_map(|it| self.indexes().by_committee.get(it.0 as usize));
         let decision = |serial| Some(&self[self.find(serial)?]);
-        let mut sorted = listing.sorted_after(after).filter_map(decision);
-        let mut found = Vec::from_iter(sorted.by_ref().take(most));
-        let horizon = sorted.next().and(found.last()).map(|last| last.id);
-        found.extend(listing.unsorted().iter().copied().filter_map(decision));
+        let sorted = listings.clone().map(|it| it.sorted_after(after).filter_map(decision));
+        let sorted = sorted.kmerge_by(|a, b| order(&a.id) < order(&b.id)).take(most + 1);
+        let (unsorted, low) = (listings.flat_map(Listing::unsorted), after.map(order));
+        let unsorted =
+            unsorted.copied().filter_map(decision).filter(|it| Some(order(&it.id)) > low);
+        let first = sorted.chain(unsorted).k_smallest_relaxed_by_key(most + 1, |it| order(&it.id));
+        let mut found = Vec::from_iter(first);
+        let horizon = (found.len() > most).then(|| found[most - 1].id);
+        found.truncate(most);
         (found, horizon)
     }
 
@@ -261,8 +281,34 @@ mod tests {
         assert!(!arena.stragglers.is_empty() && arena.len() == plain.len());
         assert!(plain.iter().all(|it| arena.by_id(&decision(*it).id).unwrap().serial == *it));
         let listed = (0..7)
-            .flat_map(|slot| arena.of_committee(Slot(slot), None, usize::MAX).0)
+            .flat_map(|slot| arena.of_committees(&[Slot(slot)], None, plain.len()).0)
             .map(|it| it.serial);
         assert_eq!(BTreeSet::from_iter(listed), plain);
+    }
+
+    #[test]
+    fn pages_of_many_committees_scan_only_the_newest_decisions_and_miss_none() {
+        let (mut arena, slots) = (Arena::default(), Vec::from_iter((0..100).map(Slot)));
+        arena.set_indexed(true);
+        for serial in (0..10 * SORTED_AFTER).map(Serial) {
+            // One committee passes its own bound first, and the others never reach theirs.
+            let slot = Slot(if serial.0 % 3 > 0 { 0 } else { serial.0 as u32 % 100 });
+            arena.push(Decision { slot, ..decision(serial) });
+            if serial.0 % 5 == 0 {
+                arena.remove(arena.find(Serial(serial.0 / 5 * 4)).unwrap());
+            }
+        }
+        for _as_kept_then_as_a_new_leader_builds_it in 0..2 {
+            let scanned: usize = slots.iter().map(|slot| arena.cost_of_listing(*slot)).sum();
+            assert!(scanned as u64 <= SORTED_AFTER, "{scanned}");
+            let (mut listed, mut next) = (Vec::new(), Some(None));
+            while let Some(after) = next {
+                let (page, horizon) = arena.of_committees(&slots, after.as_ref(), 37);
+                listed.extend(page.iter().map(|it| it.id));
+                next = horizon.map(Some);
+            }
+            assert_eq!(listed, Vec::from_iter(arena.all().map(|it| it.id).sorted_by_key(order)));
+            arena.set_indexed(true);
+        }
     }
 }

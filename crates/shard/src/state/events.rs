@@ -153,14 +153,20 @@ impl ShardState {
         &self,
         cursor: Cursor,
     ) -> Result<impl Iterator<Item = (Cursor, EventView<'_>)>, Refusal> {
+        Ok(self.records_after(cursor)?.map(|(cursor, record)| (cursor, self.view(record))))
+    }
+
+    fn records_after(
+        &self,
+        cursor: Cursor,
+    ) -> Result<impl Iterator<Item = (Cursor, &EventRecord)>, Refusal> {
         let records = &self.events.records;
         let newer = self.saved.events.checked_sub(cursor.sequence);
         let newer = newer.filter(|_| cursor.generation == self.saved.generation);
         let first = newer.and_then(|newer| records.len().checked_sub(newer as usize));
         let cursors =
             (cursor.sequence..).map(move |before| Cursor { sequence: before + 1, ..cursor });
-        let views = records.range(first.ok_or(Refusal::CursorExpired)?..).map(|it| self.view(it));
-        Ok(cursors.zip(views))
+        Ok(cursors.zip(records.range(first.ok_or(Refusal::CursorExpired)?..)))
     }
 
     fn view<'a>(&'a self, record: &'a EventRecord) -> EventView<'a> {
@@ -183,17 +189,25 @@ impl ShardState {
         after: Option<Cursor>,
     ) -> Result<Events, Refusal> {
         topic.committee().map(|name| self.slot_of(name)).transpose()?;
-        let event = |(cursor, EventView { epoch, change, .. })| Event {
-            cursor,
-            committee: epoch.committee(),
-            epoch: epoch.number(),
-            epoch_hash: epoch.hash(),
-            change,
+        let event = |(cursor, record)| {
+            let EventView { epoch, change, .. } = self.view(record);
+            let (committee, epoch_hash) = (epoch.committee(), epoch.hash());
+            Event { cursor, committee, epoch: epoch.number(), epoch_hash, change }
         };
-        let all = self.events_after(after.unwrap_or(self.cursor()))?;
-        let wanted = all
-            .filter(|(_, it)| it.concerns(topic) && scope.covers(&it.epoch.committee()))
-            .take(MAX_PAGE as usize);
+        let judge = |record| {
+            let view = self.view(record);
+            scope.covers(&view.epoch.committee()) && view.concerns(topic)
+        };
+        // Looking for a key among 1,000 members takes as long as passing over a hundred events.
+        let mut verdicts = HashMap::default();
+        let mut is_wanted = |record| match record {
+            &EventRecord::Decision { slot, epoch, .. } => {
+                *verdicts.entry((slot, epoch)).or_insert_with(|| judge(record))
+            }
+            EventRecord::Governance(_) => judge(record),
+        };
+        let all = self.records_after(after.unwrap_or(self.cursor()))?;
+        let wanted = all.filter(move |&(_, record)| is_wanted(record)).take(MAX_PAGE as usize);
         let events = Vec::from_iter(wanted.map(event));
         let cursor = events.get(MAX_PAGE as usize - 1).map_or(self.cursor(), |last| last.cursor);
         Ok(Events { events, cursor, time_ms: self.saved.time_ms })

@@ -2,6 +2,8 @@
 //!
 //! Nearly every committee has few, which are only appended to a vector and are sorted when someone
 //! asks. Past [`MOST_UNSORTED`] the older ones move to a tree, so a page never scans more than that.
+//! So does any that outlasts [`SORTED_AFTER`] later ones of its shard, which bounds the scan of a key
+//! that has many committees.
 
 use super::Serial;
 use quorate_crypto::Hash;
@@ -10,6 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Unbounded};
 
 pub(super) const MOST_UNSORTED: usize = if cfg!(test) { 64 } else { 8192 };
+pub(super) const SORTED_AFTER: u64 = 4 * MOST_UNSORTED as u64;
 
 /// An item's place in a list.
 pub(super) fn order(id: &Id) -> (u64, Hash) {
@@ -18,7 +21,7 @@ pub(super) fn order(id: &Id) -> (u64, Hash) {
 
 #[derive(Default)]
 pub(super) struct Listing {
-    /// A serial that has left stays until the vector is full.
+    /// Ascending. A serial that has left or been sorted stays until the vector is full.
     unsorted: Vec<Serial>,
     sorted: BTreeMap<(u64, Hash), Serial>,
     /// Every sorted serial is before this.
@@ -29,7 +32,8 @@ impl Listing {
     /// `id_of` says which are still there.
     pub fn push<'a>(&mut self, serial: Serial, id_of: impl Fn(Serial) -> Option<&'a Id>) {
         if self.unsorted.len() == self.unsorted.capacity() {
-            self.unsorted.retain(|serial| id_of(*serial).is_some());
+            self.unsorted
+                .retain(|serial| *serial >= self.sorted_before && id_of(*serial).is_some());
             let surplus = self.unsorted.len().saturating_sub(MOST_UNSORTED);
             for old in self.unsorted.drain(..surplus) {
                 self.sorted.extend(id_of(old).map(|id| (order(id), old)));
@@ -40,6 +44,14 @@ impl Listing {
         self.unsorted.push(serial);
     }
 
+    /// Every earlier one must have been sorted, or have left.
+    pub fn sort(&mut self, serial: Serial, id: &Id) {
+        if serial >= self.sorted_before {
+            self.sorted.insert(order(id), serial);
+            self.sorted_before = Serial(serial.0 + 1);
+        }
+    }
+
     pub fn remove(&mut self, serial: Serial, id: &Id) {
         if serial < self.sorted_before {
             self.sorted.remove(&order(id));
@@ -47,7 +59,7 @@ impl Listing {
     }
 
     pub fn unsorted(&self) -> &[Serial] {
-        &self.unsorted
+        &self.unsorted[self.unsorted.partition_point(|serial| *serial < self.sorted_before)..]
     }
 
     pub fn sorted_after(&self, after: Option<&Id>) -> impl Iterator<Item = Serial> + use<'_> {

@@ -13,7 +13,7 @@ use quorate_protocol::{
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::sync::Arc;
 
-const MOST_PASSED_OVER: usize = 256;
+const MOST_PASSED_OVER: usize = 1024;
 
 /// Which part of a list is wanted.
 #[derive(Clone, Copy)]
@@ -140,12 +140,10 @@ impl ShardState {
         };
         let mut items = Vec::from_iter(proposals.into_iter().map(Listed::Proposal));
         // A page that has passed over many decisions ends early, where it can vouch for all before.
-        let (most, mut horizon) = (window.limit as usize + MOST_PASSED_OVER, None);
-        for slot in slots {
-            let (decisions, own) = self.decisions.of_committee(slot, window.after.as_ref(), most);
-            items.extend(decisions.into_iter().filter(is_listed).map(Listed::Decision));
-            horizon = horizon.into_iter().chain(own).min_by_key(order);
-        }
+        let most = window.limit as usize + MOST_PASSED_OVER;
+        let (decisions, horizon) =
+            self.decisions.of_committees(&slots, window.after.as_ref(), most);
+        items.extend(decisions.into_iter().filter(is_listed).map(Listed::Decision));
         items.retain(|item| horizon.is_none_or(|last| order(item.id()) <= order(&last)));
         let mut page = window.page(items.into_iter(), self.cursor(), Vec::new(), |decision| {
             Ok(self.committee(decision.slot).pinned(decision.epoch).epoch.clone())
@@ -158,7 +156,7 @@ impl ShardState {
     pub(super) fn begin_history(&self, slot: Slot, window: Window) -> (HistoryPage, u64) {
         let proposals = self.saved.proposals.values().filter(|it| it.slot == slot);
         let (decisions, _) =
-            self.decisions.of_committee(slot, window.after.as_ref(), window.limit as usize + 1);
+            self.decisions.of_committees(&[slot], window.after.as_ref(), window.limit as usize + 1);
         let decisions = decisions.into_iter().map(Listed::Decision);
         let resident = window.select(decisions.chain(proposals.map(Listed::Proposal)), Listed::id);
         let gate = self.last_gate(resident.iter().map(Listed::id));

@@ -5,7 +5,6 @@
 
 use super::PAGE_BYTES;
 use crate::state::decision::Decision;
-use crate::state::listing::order;
 use crate::state::votes::Mark;
 use crate::state::{Answering, Novelty, ProposalState, Serial, ShardState, Slot};
 use foldhash::HashSet;
@@ -200,14 +199,8 @@ impl Standing<'_> {
     fn add_decisions(&mut self, slot: Slot, mut after: Option<Id>) -> ControlFlow<Place> {
         let (state, place) = (self.state, |after| Place::Decisions { slot: slot.0, after });
         self.add(place(after), 1, None)?;
-        let (mut decisions, horizon) =
-            state.decisions.of_committee(slot, after.as_ref(), PAGE_WEIGHT);
-        let (looked_at, low, high) =
-            (decisions.len(), after.as_ref().map(order), horizon.as_ref().map(order));
-        decisions.retain(|it| {
-            Some(order(&it.id)) > low && high.is_none_or(|high| order(&it.id) <= high)
-        });
-        decisions.sort_unstable_by_key(|it| order(&it.id));
+        let (decisions, horizon) =
+            state.decisions.of_committees(&[slot], after.as_ref(), PAGE_WEIGHT);
         for decision in decisions {
             let members = state.captured_by(decision).members();
             let awaited = (0..).zip(members).filter(|(seat, it)| {
@@ -221,7 +214,7 @@ impl Standing<'_> {
             self.add(place(after), members.len(), line)?;
             after = Some(decision.id);
         }
-        self.looks += looked_at;
+        self.looks += state.decisions.cost_of_listing(slot);
         if horizon.is_some() { Break(place(horizon)) } else { Continue(()) }
     }
 }
