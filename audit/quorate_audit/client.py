@@ -92,16 +92,16 @@ class Client:
 
     async def follow(
         self, request: Request, node: int, seconds: float | None, surface: str | None = None
-    ) -> None:
-        """Holds an inbox stream open. Each batch is recorded as a call that was sent with it."""
-        call = self._call(request, node, surface)
+    ) -> Json:
+        """Holds a stream open, and returns its last reply. Each is recorded as a call."""
+        call, reply = self._call(request, node, surface), None
         with suppress(TimeoutError):
             async with asyncio.timeout(seconds):
-                async for notices in self._surfaces.notices(call):
-                    batch = replace(call, received=now(), status=200, reply={"notices": notices})
-                    self._recorder.add(batch)
+                async for reply in self._surfaces.replies(call):
+                    self._recorder.add(replace(call, received=now(), status=200, reply=reply))
         if call.status:
             self._recorder.add(replace(call, received=now()))
+        return reply
 
     def _call(self, request: Request, node: int, surface: str | None) -> Call:
         call = Call(request.kind, request.committee, request.item, request.content, node, now())

@@ -38,6 +38,8 @@ class Shape:
     tls: bool = False
     clocks: bool = False
     """Whether nodes run under libfaketime, so that their clocks can be set."""
+    proxies: bool = True
+    """Whether links can be cut. Without them, a dead node's port refuses connections."""
     tenants: bool = False
     """Whether nodes have a credentials file, and limits of the front that are quickly reached."""
 
@@ -82,7 +84,7 @@ class Cluster:
         for source, node in self._nodes().items():
             lines = ["", f'heal_after = "{shape.heal_after_s}s"', *credentials, "[dial]"]
             for target, peer in self._nodes().items():
-                if target != source:
+                if target != source and shape.proxies:
                     lines += [f'{target} = "{await network.link(source, target, peer["peer"])}"']
             with open(node["config"], "a") as config:
                 print(*lines, sep="\n", file=config)
@@ -204,11 +206,11 @@ class Cluster:
             await asyncio.to_thread(shutil.copytree, self._data(node), self._snapshot(node))
             self.signal([node], signal.SIGCONT)
 
-    async def back_up(self) -> None:
-        """Copies every disk while all nodes stand still."""
+    async def back_up(self, nodes: Nodes) -> None:
+        """Copies their disks while the whole fleet stands still."""
         self.signal(self.urls, signal.SIGSTOP)
         await asyncio.sleep(0.05)
-        for node in self.urls:
+        for node in nodes:
             await asyncio.to_thread(shutil.copytree, self._data(node), self._snapshot(node))
         self.signal(self.urls, signal.SIGCONT)
 

@@ -17,6 +17,8 @@ SHORT_LIFE_MS = 1500
 DOOMED_LIFE_MS = 300
 DECISIONS_IN_FLIGHT = 12
 WAIT_MS = 500
+RECOVERY_SHARE = 0.4
+VETOED_SHARE = 0.4
 
 
 @dataclass
@@ -32,17 +34,22 @@ class Pending:
 
     @property
     def voters(self) -> list[str]:
-        proposed = self.request.content["body"].get("next", self.judge)
-        return sorted({*_voters(self.judge), *_voters(proposed), *wire.added(self.judge, proposed)})
+        if self.subject == "decision":
+            return wire.voters(self.judge)
+        return sorted(proofs.proposal_voters(self.judge, self.request.content["body"]))
 
 
 class Committee:
-    def __init__(self, network: str, name: str, client: Client, rng: Random) -> None:
+    def __init__(self, network: str, name: str, client: Client, rng: Random, guarded: bool) -> None:
+        """If `guarded`, most of its epochs have safeguards."""
         self.name = name
+        self._guarded = guarded
         self._client = client
         self._rng = rng
         self._keys = Keyring(rng)
         self.live = configs.genesis(network, name, self._keys, rng)
+        if guarded:
+            self.live = configs.guarded(self.live, self._keys, rng, [])
         self._genesis = self.live
         self._generation = 0
         self._epochs = {wire.epoch_hash(self.live): self.live}
@@ -83,23 +90,38 @@ class Committee:
             self._client.spawn(self._decide()).add_done_callback(lambda _: self._slots.release())
             await asyncio.sleep(self._rng.uniform(0.05, 0.4))
 
-    def sign_open(self, opener: str | None = None, life_ms: int = LONG_LIFE_MS) -> Request:
-        opener = opener or self._rng.choice(_voters(self.live))
-        signed = self._keys.open(self.live, opener, self._generation, life_ms)
+    def sign_open(
+        self, opener: str | None = None, life_ms: int = LONG_LIFE_MS, window_ms: int = 0
+    ) -> Request:
+        opener = opener or self._rng.choice(wire.voters(self.live))
+        signed = self._keys.open(self.live, opener, self._generation, life_ms, window_ms)
         return Request("open", self.name, wire.decision_id(signed["body"]), signed)
 
-    def sign_proposal(self, parent: Json, life_ms: int = LONG_LIFE_MS) -> Request:
+    def sign_proposal(
+        self, parent: Json, life_ms: int = LONG_LIFE_MS, window_ms: int = 0
+    ) -> Request:
         frozen = self._rng.random() < self.freeze_share
         proposed = configs.successor(parent, self._keys, self._rng, frozen)
+        proposers = wire.voters(parent)
+        if self._guarded:
+            proposed = configs.guarded(
+                proposed, self._keys, self._rng, wire.named_guardians(parent)
+            )
+            # The checks tell proposals apart by their epochs, so each is proposed once.
+            if frozen and not parent["config"]["frozen"]:
+                freeze = configs.frozen(parent)
+                proposed = proposed if wire.epoch_hash(freeze) in self._epochs else freeze
+            if self._rng.random() < RECOVERY_SHARE:
+                proposers = wire.guardians(parent) or proposers
         self._epochs[wire.epoch_hash(proposed)] = proposed
         signed = self._keys.propose(
-            proposed, self._rng.choice(_voters(parent)), self._generation, life_ms
+            proposed, self._rng.choice(proposers), self._generation, life_ms, window_ms
         )
         return Request("propose", self.name, wire.proposal_id(signed["body"]), signed)
 
-    def sign_approval(self, pending: Pending) -> Request:
-        item, voter = pending.request.item, self._rng.choice(pending.voters)
-        vote = self._keys.vote(pending.judge, pending.subject, item, voter, "approve")
+    def sign_vote(self, pending: Pending, voter: str, choice: str) -> Request:
+        item = pending.request.item
+        vote = self._keys.vote(pending.judge, pending.subject, item, voter, choice)
         return Request("vote", self.name, item, vote)
 
     def some_keys(self) -> list[str]:
@@ -110,7 +132,7 @@ class Committee:
     async def open_one(self, life_ms: int) -> Pending:
         """Opens a decision on which nobody votes until `end`."""
         while True:
-            request, judge = await self._open(self._rng.choice(_voters(self.live)), life_ms)
+            request, judge = await self._open(self._rng.choice(wire.voters(self.live)), life_ms)
             if judge:
                 return Pending(request, judge)
 
@@ -173,20 +195,46 @@ class Committee:
         self._client.spawn(
             self._client.settle(Request("proposal", self.name, request.item, {"wait_ms": WAIT_MS}))
         )
-        proposed = request.content["body"]["next"]
+        body = request.content["body"]
+        proposed, delay_s = body["next"], proofs.delay_ms(parent, body) / 1000
         signers = Pending(request, parent).voters
         self._rng.shuffle(signers)
         for count, signer in enumerate(signers, start=1):
             if not call.done or call.reply["outcome"] != "open":
                 break
-            if proofs.approves_rotation(parent, proposed, set(signers[:count])):
-                _pulse(self.last_vote_leaves)
+            is_last = proofs.approves_rotation(
+                parent, proposed, set(signers[:count]), body["proposer"]
+            )
+            if is_last:
+                asyncio.get_running_loop().call_later(delay_s, _pulse, self.last_vote_leaves)
             call = await self._vote(parent, "proposal", request.item, signer, "approve")
+            if is_last and delay_s:
+                call = await self._sit_out(Pending(request, parent), delay_s)
         if call.done and call.reply["outcome"] == "executed":
             self._adopt(proposed)
             self.rotated_since = started
             _pulse(self.executed)
             self._probe_after_rotation(parent, request)
+
+    async def _sit_out(self, pending: Pending, delay_s: float) -> Call:
+        """Reads an approved proposal until it ends. Vetoes and a withdrawal may race its lock."""
+        item, parent, rng = pending.request.item, pending.judge, self._rng
+
+        async def object_to_it(voter: str, choice: str) -> None:
+            await asyncio.sleep(rng.uniform(0, 1.5 * delay_s))
+            await self._vote(parent, "proposal", item, voter, choice)
+
+        objections = [(wire.author(pending.request.content["body"]), "withdraw")]
+        if rng.random() < VETOED_SHARE:
+            outsiders = [*self._removed[-1:], *wire.guardians(parent)[:1]]
+            objections += [(key, "veto") for key in [*wire.weights(parent), *outsiders]]
+        for objection in objections:
+            self._client.spawn(object_to_it(*objection))
+        while True:
+            read = Request("proposal", self.name, item, {"wait_ms": WAIT_MS})
+            call = await self._client.settle(read)
+            if not call.done or call.reply["outcome"] != "open":
+                return call
 
     def _probe_after_rotation(self, parent: Json, winner: Request) -> None:
         """Tries at once all that the new epoch forbids, while other nodes may not know of it."""
@@ -210,7 +258,7 @@ class Committee:
         started, rng = now(), self._rng
         openers = list(wire.weights(self.live))
         if rng.random() < 0.1:
-            openers = self._removed[-2:] or openers
+            openers = self._removed[-2:] + wire.guardians(self.live)[:1] or openers
         opener = rng.choice(openers)
         life_ms = SHORT_LIFE_MS if rng.random() < 0.08 and not self.only_votes else LONG_LIFE_MS
         request, judge = await self._open(opener, life_ms)
@@ -219,7 +267,7 @@ class Committee:
         await self._intrude(judge, request.item)
         if rng.random() < 0.1:
             await self._forge(judge, request.item)
-        voters = _voters(judge)
+        voters = wire.voters(judge)
         rng.shuffle(voters)
         lingers_before = rng.choice(voters) if rng.random() < 0.4 else None
         for voter in voters:
@@ -244,14 +292,16 @@ class Committee:
 
     async def _intrude(self, judge: Json, item: str) -> None:
         """Votes as a removed member or a newcomer, signing for the judge or for the live epoch."""
-        recent = [*self._removed[-2:], *wire.weights(self.live)]
-        if outsiders := [key for key in recent if key not in _voters(judge)]:
+        recent = [*self._removed[-2:], *wire.holders(self.live)]
+        if outsiders := [key for key in recent if key not in wire.voters(judge)]:
             named = self._rng.choice([judge, self.live])
             await self._vote(named, "decision", item, self._rng.choice(outsiders), "approve")
 
     async def _forge(self, judge: Json, item: str) -> None:
         """Passes off an approval as a rejection, and one open's signature as another's."""
-        vote = self._keys.vote(judge, "decision", item, self._rng.choice(_voters(judge)), "approve")
+        vote = self._keys.vote(
+            judge, "decision", item, self._rng.choice(wire.voters(judge)), "approve"
+        )
         await self._client.settle(Request("vote", self.name, item, vote | {"choice": "reject"}))
         opened, other = self.sign_open(), self.sign_open()
         await self._client.settle(
@@ -265,10 +315,6 @@ class Committee:
         if call.done and call.served_by is not None:
             self.leader = call.served_by
         return call
-
-
-def _voters(epoch: Json) -> list[str]:
-    return [key for key, weight in wire.weights(epoch).items() if weight > 0]
 
 
 def _pulse(event: asyncio.Event) -> None:

@@ -7,6 +7,7 @@ from .signing import Keyring
 from .wire import Json
 
 WEEK_MS = 604_800_000
+DELAYS_MS = (100, 600)
 
 
 def genesis(network: str, committee: str, keys: Keyring, rng: Random) -> Json:
@@ -48,6 +49,28 @@ def successor(parent: Json, keys: Keyring, rng: Random, frozen: bool) -> Json:
     if rng.random() < 0.3:
         members[0] |= rng.choice([{"weight": 0}, {"may_open": False}])
     return _child(parent, _config(members, rng, frozen))
+
+
+def guarded(epoch: Json, keys: Keyring, rng: Random, guardians: list[Json]) -> Json:
+    """Mostly adds a brief time lock, or a recovery quorum with some of `guardians`, or both."""
+    if rng.random() < 0.1:
+        return epoch
+    delay_ms = rng.randint(*DELAYS_MS)
+    total = sum(wire.weights(epoch).values())
+    safeguards: Json = {"rotation_delay_ms": delay_ms, "veto_threshold": rng.randint(1, total)}
+    if rng.random() < 0.8:
+        key = keys.new_key()
+        guardians = [*guardians[-2:], {"name": "g" + key[-10:], "key": key}]
+        safeguards["rotation_delay_ms"] = rng.choice([0, delay_ms, delay_ms // 2, delay_ms // 2])
+        threshold = rng.randint(1, len(guardians))
+        recovery = {"guardians": guardians, "threshold": threshold, "delay_ms": delay_ms}
+        safeguards |= {"recovery": recovery}
+    return epoch | {"config": epoch["config"] | {"safeguards": safeguards}}
+
+
+def frozen(parent: Json) -> Json:
+    """The one change that never waits."""
+    return _child(parent, parent["config"] | {"frozen": True})
 
 
 def without(parent: Json, key: str) -> Json:

@@ -16,6 +16,7 @@ from .stage import Stage, until
 from .surfaces import surfaces_for
 
 Fault = Callable[[Stage], Awaitable[None]]
+EXCUSED_AFTER_S = 10
 BALLAST = Path(__file__).with_name("ballast.toml")
 
 
@@ -147,6 +148,54 @@ async def power_cut_with_lost_disks(stage: Stage) -> None:
     await stage.cluster.start([wiped, old, lagging])
     await stage.hold()
     await stage.cluster.start(sound)
+
+
+async def power_cut_with_one_good_copy(stage: Stage) -> None:
+    """Kill every node while two lag, and roll back two of the three that hold the last writes."""
+    _, *rest = stage.others([])
+    lagging, forgetful = rest[:2], rest[2:]
+    await stage.cluster.snapshot(forgetful)
+    await stage.isolate(lagging)
+    await stage.progress()
+    await stage.rotation(stage.any_committee())
+    await stage.cluster.kill(stage.nodes)
+    await stage.cluster.roll_back(forgetful)
+    await stage.heal()
+    await stage.cluster.start(stage.nodes)
+
+
+async def wipe_two_past_an_excused_node(stage: Stage) -> None:
+    """Leave one node dead until it is excused, then wipe two more, and go on without it."""
+    await _excuse_one(stage, gone := stage.others([])[:1])
+    await stage.rotation(stage.any_committee())
+    wiped = stage.others(gone)[:2]
+    await stage.cluster.kill(wiped)
+    await stage.cluster.wipe(wiped)
+    await stage.cluster.start(wiped)
+    await stage.progress()
+    await stage.cluster.start(gone)
+
+
+async def return_an_excused_node(stage: Stage) -> None:
+    """Bring an excused node back to two rolled-back disks, while the two that know stand still."""
+    gone, *rest = stage.others([])
+    forgetful, knowing = rest[:2], rest[2:]
+    await stage.cluster.snapshot(forgetful)
+    await _excuse_one(stage, [gone])
+    await stage.rotation(stage.any_committee())
+    stage.cluster.signal(knowing, SIGSTOP)
+    await stage.cluster.kill(forgetful)
+    await stage.cluster.roll_back(forgetful)
+    await stage.cluster.start([gone, *forgetful])
+    await stage.hold()
+    stage.cluster.signal(knowing, SIGCONT)
+
+
+async def _excuse_one(stage: Stage, gone: list[int]) -> None:
+    await stage.cluster.kill(gone)
+    await asyncio.sleep(EXCUSED_AFTER_S + 5)
+    stage.cluster.killed.clear()  # It earns its shards no allowance, and no new generation.
+    await stage.progress()
 
 
 async def grow(stage: Stage) -> None:

@@ -16,19 +16,23 @@ DELAY_S = 4
 
 
 @dataclass
-class _Waiting:
+class Waiting:
     """An approved proposal. Its committee has four members, of whom two can veto."""
 
     client: Client
     keys: Keyring
     parent: Json
     item: str = ""
+    ripe: float = 0.0
+    """About when a rotation's wait ends."""
 
     @staticmethod
-    async def start(stage: Stage, recovery: bool, early_vetoes: int = 0) -> "_Waiting":
-        keys, name = Keyring(stage.rng), LOCKED_PREFIX + stage.rng.randbytes(4).hex()
+    async def start(
+        stage: Stage, recovery: bool, early_vetoes: int = 0, shard: int | None = None
+    ) -> "Waiting":
+        keys, name = Keyring(stage.rng), stage.new_name(LOCKED_PREFIX, shard)
         parent = configs.locked(stage.cluster.access.network, name, keys, DELAY_S * 1000)
-        self = _Waiting(stage.client, keys, parent)
+        self = Waiting(stage.client, keys, parent)
         await stage.client.settle(Request("found", name, "", keys.found(parent)))
         live = await stage.client.settle(Request("epoch", name))
         proposed = configs.successor(parent, keys, stage.rng, frozen=False)
@@ -39,6 +43,7 @@ class _Waiting:
         await self.veto(early_vetoes)
         for voter in dict.fromkeys([*wire.weights(proposed), *old_side]):
             await self._vote(voter, "approve")
+        self.ripe = now() + DELAY_S
         await self._vote(old_side[0], "withdraw")
         return self
 
@@ -62,31 +67,31 @@ class _Waiting:
         await self.client.settle(Request("vote", vote["committee"], self.item, vote))
 
 
-async def _start_some(stage: Stage) -> list[tuple[_Waiting, int]]:
+async def _start_some(stage: Stage) -> list[tuple[Waiting, int]]:
     """Rotations and recoveries, each with the number of members who are to veto it."""
     plots = [(recovery, vetoes) for recovery in (False, True) for vetoes in (0, 1, 2)]
-    starting = (_Waiting.start(stage, recovery) for recovery, _ in plots)
+    starting = (Waiting.start(stage, recovery) for recovery, _ in plots)
     started = await stage.expect("proposals wait", asyncio.gather(*starting))
     return [(waiting, vetoes) for waiting, (_, vetoes) in zip(started, plots, strict=True)]
 
 
-async def _veto(stage: Stage, plots: list[tuple[_Waiting, int]]) -> None:
+async def veto(stage: Stage, plots: list[tuple[Waiting, int]]) -> None:
     vetoing = (waiting.veto(members) for waiting, members in plots)
     await stage.expect("vetoes are answered", asyncio.gather(*vetoing))
 
 
-async def _follow(stage: Stage, plots: list[tuple[_Waiting, int]]) -> None:
+async def follow(stage: Stage, plots: list[tuple[Waiting, int]]) -> None:
     await stage.expect("every wait ends", asyncio.gather(*(each.follow() for each, _ in plots)))
 
 
 async def kill_during_locks(stage: Stage) -> None:
     """Kill a minority while rotations and recoveries wait and are vetoed."""
     plots = await _start_some(stage)
-    early = await stage.expect("an early veto", _Waiting.start(stage, False, early_vetoes=2))
-    await _veto(stage, plots)
+    early = await stage.expect("an early veto", Waiting.start(stage, False, early_vetoes=2))
+    await veto(stage, plots)
     victims = stage.others([])[:2]
     await stage.cluster.kill(victims)
-    await _follow(stage, [*plots, (early, 2)])
+    await follow(stage, [*plots, (early, 2)])
     await stage.cluster.start(victims)
 
 
@@ -95,7 +100,7 @@ async def hasten_locks(stage: Stage) -> None:
     plots = await _start_some(stage)
     with stage.upsetting(Upset("clocks", list(stage.placement), now(), 0)):
         stage.cluster.set_clocks(stage.nodes, YEAR_S)
-        await _follow(stage, plots)
+        await follow(stage, plots)
         stage.cluster.set_clocks(stage.nodes, 0)
         await stage.hold()
         await stage.recovery()
@@ -105,10 +110,10 @@ async def restore_past_vetoes(stage: Stage) -> None:
     """Put the whole fleet back to before some waiting proposals were vetoed."""
     async with stage.load.without_rotations():
         plots, kept_until = await _start_some(stage), now()
-        await stage.cluster.back_up()
-        await _veto(stage, plots)
+        await stage.cluster.back_up(stage.nodes)
+        await veto(stage, plots)
         with stage.upsetting(Upset("restore", list(stage.placement), now(), 0, kept_until)):
             await stage.cluster.kill(stage.nodes)
             await stage.cluster.roll_back(stage.nodes)
             await stage.cluster.start(stage.nodes)
-            await _follow(stage, plots)
+            await follow(stage, plots)

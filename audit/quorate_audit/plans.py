@@ -1,6 +1,6 @@
 """The faults for each shape of cluster, in order."""
 
-from . import backups, clocks, errands, faults, locks, programs, rollbacks, tenants
+from . import backups, clocks, errands, faults, locks, programs, rollbacks, strays, tenants
 from .cluster import Shape
 
 PLANS: dict[Shape, list[faults.Fault]] = {
@@ -17,6 +17,7 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         faults.spoil_minority,
         faults.forgetful_majority,
         faults.power_cut_with_lost_disks,
+        faults.power_cut_with_one_good_copy,
         faults.grow,
         faults.shrink,
         faults.power_cut_with_write_off,
@@ -39,6 +40,7 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         rollbacks.roll_back_shard_past_withdrawals,
         rollbacks.roll_back_shard_majority,
         rollbacks.roll_back_shard_and_clocks,
+        strays.restore_stray_votes,
         rollbacks.roll_back_shard,
     ],
     Shape("clocks", nodes=5, clocks=True): [
@@ -57,11 +59,23 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         rollbacks.restore_stopped_fleet,
         rollbacks.restore_fleet_past_rotations,
     ],
-    Shape("backups", nodes=5): [programs.kill_the_executor, backups.restore_a_backup],
+    Shape("backups", nodes=5): [
+        programs.kill_the_signer,
+        programs.kill_the_executor,
+        backups.restore_a_backup,
+    ],
     Shape("tenants", nodes=5, tls=True, tenants=True): [
         tenants.change_scopes,
         tenants.exceed_quotas,
         tenants.crowd_a_shard,
+    ],
+    Shape("excuses", nodes=5, proxies=False): [
+        faults.wipe_two_past_an_excused_node,
+        faults.return_an_excused_node,
+    ],
+    Shape("strays", nodes=5, clocks=True): [
+        *[strays.restore_stray_votes, strays.restore_stray_executions] * 2,
+        strays.restore_stray_opens,
     ],
     Shape("wipe", nodes=5): [rollbacks.wipe_fleet],
     Shape("locks", nodes=5, clocks=True): [

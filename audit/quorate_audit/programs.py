@@ -1,4 +1,4 @@
-"""The shipped executor and audit export, run on the load's committees."""
+"""The shipped executor, signer and audit export, run beside the load."""
 
 import asyncio
 import json
@@ -6,12 +6,14 @@ from contextlib import suppress
 
 from . import faults
 from .cluster import CommandFailed
-from .record import NAME_PREFIX, Execution, Export, now
+from .record import NAME_PREFIX, Execution, Export, Verdict, now
 from .stage import Stage
 
 _NOTE = 'while read -r line; do printf "%s\\n" "$line" >> "$0"; '
 _ONE_SHOT = _NOTE + "done"
 _LONG_LIVED = _NOTE + """id=${line#*'"id":"'}; echo "${id%%'"'*}"; done"""
+_POLICY = r"""sed 's/.*"payload_text":"\([a-z]*\)".*/\1/'"""
+"""It answers with the decision's text."""
 
 
 async def execute(stage: Stage, state: str, kill_after_s: float | None = None) -> None:
@@ -35,6 +37,56 @@ async def execute(stage: Stage, state: str, kill_after_s: float | None = None) -
     stage.recorder.add(Execution(state, start, long_lived, exit_code, lines))
 
 
+async def _crash_nodes(stage: Stage) -> None:
+    for fault in (faults.kill_minority, faults.shifting_cuts, faults.kill_all):
+        await fault(stage)
+        await stage.recovery()
+
+
+async def kill_the_signer(stage: Stage) -> None:
+    """Kill the signer again and again, while a minority and then every node is killed."""
+    cluster, key, name = stage.cluster, stage.cluster.beside("bot.key"), "signed"
+    options = ("--cluster", cluster.file, "--key", key, "--json")
+    await cluster.quorate("key", "generate", key)
+    founding = ("committee", "found", name, key.with_suffix(".pub"), "--threshold", 1, "--yes")
+    await stage.expect("the signer's committee is founded", cluster.quorate(*founding, *options))
+    opened: dict[str, Verdict] = {}
+    crashing = True
+
+    async def keep_opening() -> None:
+        while crashing:
+            policy = stage.rng.choice(["approve", "reject", "abstain"])
+            with suppress(CommandFailed):
+                said = await cluster.quorate("decision", "open", name, policy, "--yes", *options)
+                opened[json.loads(said)["id"]] = Verdict(now(), policy, "open")
+            await asyncio.sleep(0.1)
+
+    async def keep_signing() -> None:
+        """Its last life lasts."""
+        while True:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(stage.rng.uniform(0.05, 4) if crashing else None):
+                    await cluster.quorate("signer", *options, "--", "/bin/sh", "-c", _POLICY)
+
+    async def all_are_signed() -> None:
+        while any(each.outcome == "open" and each.policy != "abstain" for each in opened.values()):
+            listed = await cluster.quorate("decision", "list", name, "--all", *options)
+            for decision in json.loads(listed)["decisions"]:
+                if decision["id"] in opened:
+                    opened[decision["id"]].outcome = decision["tally"]["outcome"]
+
+    opening, signing = stage.client.spawn(keep_opening()), stage.client.spawn(keep_signing())
+    await _crash_nodes(stage)
+    crashing = False
+    try:
+        await opening
+        await stage.expect("the signer catches up", all_are_signed())
+    finally:
+        signing.cancel()
+        for verdict in opened.values():
+            stage.recorder.add(verdict)
+
+
 async def kill_the_executor(stage: Stage) -> None:
     """Kill the executor again and again, while a minority and then every node is killed."""
     crashing = True
@@ -44,9 +96,7 @@ async def kill_the_executor(stage: Stage) -> None:
             await execute(stage, "killed.json", kill_after_s=stage.rng.uniform(0.05, 1.5))
 
     executing = stage.client.spawn(keep_executing())
-    for fault in (faults.kill_minority, faults.shifting_cuts, faults.kill_all):
-        await fault(stage)
-        await stage.recovery()
+    await _crash_nodes(stage)
     crashing = False
     await executing
     await stage.expect("the executor catches up", execute(stage, "killed.json"))

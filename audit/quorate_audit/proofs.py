@@ -21,7 +21,7 @@ def approves_rotation(
 
 
 def delay_ms(parent: Json, proposal: Json) -> int:
-    old, new = parent["config"], proposal["next"]["config"]
+    old, new = map(wire.without_nulls, (parent["config"], proposal["next"]["config"]))
     if proposal["proposer"] in wire.guardians(parent):
         return int(old["safeguards"]["recovery"]["delay_ms"])
     only_freezes = not old["frozen"] and new == old | {"frozen": True}
@@ -39,9 +39,21 @@ def supported_outcomes(judge: Json, approvals: int, rejections: int) -> set[str]
     return {"open", "expired", "withdrawn", "interrupted"}
 
 
-def rotation_is_out_of_reach(parent: Json, proposed: Json, rejecters: set[str]) -> bool:
-    everyone = wire.weights(parent).keys() | wire.weights(proposed).keys()
-    return not approves_rotation(parent, proposed, everyone - rejecters)
+def proposal_voters(parent: Json, proposal: Json) -> set[str]:
+    """Whoever can approve or reject it."""
+    proposed, is_recovery = proposal["next"], proposal["proposer"] in wire.guardians(parent)
+    old_side = wire.guardians(parent) if is_recovery else wire.voters(parent)
+    return {*old_side, *wire.voters(proposed), *wire.added(parent, proposed)}
+
+
+def rotation_is_out_of_reach(parent: Json, proposal: Json, rejecters: set[str]) -> bool:
+    rest = proposal_voters(parent, proposal) - rejecters
+    return not approves_rotation(parent, proposal["next"], rest, proposal["proposer"])
+
+
+def vetoes_suffice(parent: Json, keys: set[str]) -> bool:
+    safeguards = parent["config"].get("safeguards")
+    return bool(safeguards and wire.weight(parent, keys) >= safeguards["veto_threshold"])
 
 
 def is_well_signed(kind: str, request: Json) -> bool:
@@ -90,11 +102,10 @@ def _waited(rotation: Json, parent: Json) -> bool:
     if not (wait and delay):
         return not (wait or delay)
     veto = wire.vote_message("proposal", wire.epoch_hash(parent), wire.proposal_id(body), "veto")
-    needed = parent["config"]["safeguards"]["veto_threshold"]
     return bool(
         rotation["activated_ms"] >= wait["approved_ms"] + delay
         and _all_sign(wait["vetoes"], veto)
-        and wire.weight(parent, signers(wait["vetoes"])) < needed
+        and not vetoes_suffice(parent, signers(wait["vetoes"]))
     )
 
 

@@ -7,7 +7,7 @@ from random import Random
 from . import wire
 from .client import Client, Request
 from .committee import Committee
-from .record import NAME_PREFIX
+from .record import NAME_PREFIX, Call
 from .wire import Json
 
 WAIT_MS = 400
@@ -17,8 +17,9 @@ AWAY_MEAN_S = 8.0
 STREAM_MEAN_S = 6.0
 
 
-def is_at_present(page: Json) -> bool:
-    return bool(place_of(page["bookmark"]) == page["newest"])
+def is_at_present(page: Call) -> bool:
+    may_lag = page.request.keys() & {"may_lag", "stream"}
+    return not may_lag and place_of(page.reply["bookmark"]) == page.reply["newest"]
 
 
 def place_of(bookmark: str) -> int:
@@ -34,11 +35,26 @@ class _FeedReader:
         self._committee = committee
         self._query = query
         self._turn = asyncio.Lock()
+        self._event_id: str | None = None
+        self._has_paged = False
 
-    async def catch_up(self) -> None:
+    async def stream(self, seconds: float) -> None:
+        """Follows server-sent events, until the first `catch_up` takes over from their bookmark."""
         async with self._turn:
-            while True:
-                request = Request("outcomes", self._committee, "", self._query, reader=self._name)
+            if not self._has_paged:
+                after = {"after": self._event_id} if self._event_id else {}
+                request = self._request({"stream": {"committee": self._committee} | after})
+                node = self._client.pick_node()
+                if last := await self._client.follow(request, node, seconds, "http"):
+                    self._event_id = last["event_id"]
+                    self._query = self._query | {"after": last["bookmark"]}
+
+    async def catch_up(self, lagging_pages: int = 0) -> None:
+        async with self._turn:
+            self._has_paged = True
+            for tries in count():
+                may_lag = {"may_lag": True} if tries < lagging_pages else {}
+                request = self._request(self._query | may_lag)
                 node = self._client.pick_node()
                 call = await self._client.attempt(request, node, patience_s=PATIENCE_S)
                 if not call.done:
@@ -46,8 +62,11 @@ class _FeedReader:
                     continue
                 kept = {name: value for name, value in self._query.items() if name != "from_now"}
                 self._query = kept | {"after": call.reply["bookmark"]}
-                if is_at_present(call.reply):
+                if is_at_present(call):
                     return
+
+    def _request(self, query: Json) -> Request:
+        return Request("outcomes", self._committee, "", query, reader=self._name)
 
 
 class Readers:
@@ -66,11 +85,13 @@ class Readers:
             name = committee.name
             keen = self._reader(name, {"committee": name, "proofs": True, "wait_ms": WAIT_MS})
             idle = self._reader(name, {"prefix": NAME_PREFIX})
-            self._lasting += [keen, idle]
+            streaming = self._reader(name, {"committee": name})
+            self._lasting += [keen, idle, streaming]
+            self._client.spawn(self._keep_streaming_outcomes(streaming))
             self._client.spawn(self._keep_reading(keen, 0.2))
             self._client.spawn(self._keep_reading(idle, AWAY_MEAN_S))
             self._client.spawn(self._keep_joining(name))
-            self._client.spawn(self._keep_streaming(committee))
+            self._client.spawn(self._keep_streaming_inboxes(committee))
 
     async def catch_up(self) -> None:
         """Brings every reader to the present, and one more for each committee from the start."""
@@ -84,8 +105,13 @@ class Readers:
 
     async def _keep_reading(self, reader: _FeedReader, away_s: float) -> None:
         while True:
-            await reader.catch_up()
+            await reader.catch_up(lagging_pages=self._rng.choice([0, 0, 2]))
             await asyncio.sleep(self._rng.expovariate(1 / away_s))
+
+    async def _keep_streaming_outcomes(self, reader: _FeedReader) -> None:
+        while True:
+            await reader.stream(self._rng.uniform(0, STREAM_MEAN_S))
+            await asyncio.sleep(self._rng.uniform(0, 0.5))
 
     async def _keep_joining(self, committee: str) -> None:
         while True:
@@ -94,7 +120,7 @@ class Readers:
                 await reader.catch_up()
                 await asyncio.sleep(self._rng.uniform(0, 3))
 
-    async def _keep_streaming(self, committee: Committee) -> None:
+    async def _keep_streaming_inboxes(self, committee: Committee) -> None:
         while True:
             keys = {"keys": committee.some_keys()}
             request = Request("notices", committee.name, "", keys, reader=next(self._names))

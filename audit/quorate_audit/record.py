@@ -15,7 +15,7 @@ WRITES = ("found", "open", "propose", "vote")
 NAME_PREFIX = "audit-"
 """Tells the recorded committees from the fleet's and the bench's, and sorts before both."""
 LOCKED_PREFIX = "locked-"
-"""Of the committees with time locks, which only L judges."""
+"""Of committees that exist for one long wait, which only L judges."""
 TENANT_PREFIX = "tenant-"
 """Of the committees that named credentials found, which only I and the rules of access judge."""
 _WALL_AT_ZERO = time.time() - time.monotonic()
@@ -157,6 +157,15 @@ class Execution:
 
 
 @dataclass(slots=True)
+class Verdict:
+    """A decision that only `quorate signer` votes on: what its policy says, and how it ended."""
+
+    start: float
+    policy: str
+    outcome: str
+
+
+@dataclass(slots=True)
 class Export:
     """What `quorate audit export` wrote, and `quorate verify` accepted."""
 
@@ -205,6 +214,7 @@ Entry = (
     | Errand
     | Watch
     | Execution
+    | Verdict
     | Export
     | Credentials
     | Crowding
@@ -240,6 +250,7 @@ class Record:
     errands: list[Errand] = field(default_factory=list)
     waits: list[Wait] = field(default_factory=list)
     executions: list[Execution] = field(default_factory=list)
+    verdicts: list[Verdict] = field(default_factory=list)
     exports: list[Export] = field(default_factory=list)
     credentials: list[Credentials] = field(default_factory=list)
     crowdings: list[Crowding] = field(default_factory=list)
@@ -261,6 +272,7 @@ class Record:
             errands=[entry for entry in entries if isinstance(entry, Errand)],
             waits=[entry for entry in entries if isinstance(entry, Wait)],
             executions=[entry for entry in entries if isinstance(entry, Execution)],
+            verdicts=[entry for entry in entries if isinstance(entry, Verdict)],
             exports=[entry for entry in entries if isinstance(entry, Export)],
             credentials=[entry for entry in entries if isinstance(entry, Credentials)],
             crowdings=[entry for entry in entries if isinstance(entry, Crowding)],

@@ -159,7 +159,7 @@ async def restore_fleet_past_rotations(stage: Stage) -> None:
     async with stage.load.without_rotations(but=rotating):
         baits = [await Bait.lay(stage, committee) for committee in stage.load.committees[:2]]
         kept_until = now()
-        await stage.cluster.back_up()
+        await stage.cluster.back_up(stage.nodes)
         await _end_and_restore(stage, baits, kept_until, rotating)
 
 

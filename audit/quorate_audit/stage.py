@@ -51,6 +51,13 @@ class Stage:
     def any_committee(self) -> Committee:
         return self.rng.choice(self.load.committees)
 
+    def new_name(self, prefix: str, shard: int | None) -> str:
+        """For a committee on `shard`, or on any."""
+        while True:
+            name = prefix + self.rng.randbytes(4).hex()
+            if shard in (None, wire.shard_of(name, len(self.placement))):
+                return name
+
     def replicas(self, committee: Committee) -> set[int]:
         return self.placement[wire.shard_of(committee.name, len(self.placement))]
 

@@ -95,36 +95,38 @@ class Surfaces:
         else:
             await _unless_cut((self._http if call.surface == "http" else self._grpc)(call))
 
-    async def notices(self, call: Call) -> AsyncIterator[list[Json]]:
-        """Yields each batch of an inbox stream. A refusal of the stream is written into `call`."""
+    async def replies(self, call: Call) -> AsyncIterator[Json]:
+        """Yields an inbox's batches or the feed's pages. A refusal is written into `call`."""
         with suppress(aiohttp.ClientError, TimeoutError, grpc.aio.AioRpcError):
-            async for batch in (self._events if call.surface == "http" else self._inbox)(call):
-                if batch:
-                    yield batch
+            async for reply in (self._events if call.surface == "http" else self._inbox)(call):
+                yield reply
 
-    async def _events(self, call: Call) -> AsyncIterator[list[Json]]:
-        url, keys = f"{self._urls[call.node]}/v1/inbox", {"keys": ",".join(call.request["keys"])}
+    async def _events(self, call: Call) -> AsyncIterator[Json]:
+        is_feed = call.kind == "outcomes"
+        url = f"{self._urls[call.node]}/v1/{'outcomes' if is_feed else 'inbox'}"
+        query = call.request["stream"] if is_feed else {"keys": ",".join(call.request["keys"])}
         async with self._session(call).get(
-            url, params=keys, headers=self._headers(call), timeout=aiohttp.ClientTimeout()
+            url, params=query, headers=self._headers(call), timeout=aiohttp.ClientTimeout()
         ) as response:
             if response.status != 200:
                 if response.status != WRONG_NETWORK:
                     call.status, call.reply = response.status, await response.json()
                 return
-            async for line in response.content:
-                if line.startswith(b"event: failure"):
+            async for event in _server_sent(response.content):
+                if event.get("event") == "failure":
                     return
-                if line.startswith(b"data:") and line.endswith(b"\n"):
-                    yield [json.loads(line.removeprefix(b"data:"))]
+                data = json.loads(event["data"])
+                yield data | {"event_id": event["id"]} if is_feed else {"notices": [data]}
 
-    async def _inbox(self, call: Call) -> AsyncIterator[list[Json]]:
+    async def _inbox(self, call: Call) -> AsyncIterator[Json]:
         method: Any = self._channel(call).unary_stream("/quorate.v1.Quorate/Inbox")
         stream = method(
             self._messages.inbox_query(call), metadata=tuple(self._headers(call).items())
         )
         try:
             async for batch in stream:
-                yield self._messages.notices(batch)
+                if notices := self._messages.notices(batch):
+                    yield {"notices": notices}
         finally:
             stream.cancel()
 
@@ -239,6 +241,17 @@ def _open_channel(address: str, access: Access) -> grpc.aio.Channel:
         trust = grpc.ssl_channel_credentials(access.authority.encode())
         return grpc.aio.secure_channel(address, trust, _CHANNEL_OPTIONS)
     return grpc.aio.insecure_channel(address, _CHANNEL_OPTIONS)
+
+
+async def _server_sent(body: aiohttp.StreamReader) -> AsyncIterator[dict[str, str]]:
+    """The fields of each whole event that has data."""
+    unread = b""
+    async for chunk in body.iter_any():
+        *events, unread = (unread + chunk).split(b"\n\n")
+        for event in events:
+            lines = (line.partition(":") for line in event.decode().split("\n"))
+            if "data" in (fields := {name: value.strip() for name, _, value in lines}):
+                yield fields
 
 
 async def _unless_cut(exchange: Awaitable[None]) -> None:

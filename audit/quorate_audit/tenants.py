@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Iterable
 from dataclasses import replace
-from itertools import count, product
+from itertools import product
 
 from . import configs, junk, wire
 from .client import Request
@@ -24,9 +24,7 @@ class _Tenant:
     """A committee of four equal members that speaks through one credential."""
 
     def __init__(self, stage: Stage, credential: str, shard: int | None = None) -> None:
-        names = (TENANT_PREFIX + stage.rng.randbytes(4).hex() for _ in count())
-        shards = len(stage.placement)
-        self.name = next(name for name in names if shard in (None, wire.shard_of(name, shards)))
+        self.name = stage.new_name(TENANT_PREFIX, shard)
         self._stage = stage
         self._credential = credential
         self._keys = Keyring(stage.rng)
@@ -124,7 +122,7 @@ async def _try_scopes(stage: Stage, committees: list[Committee]) -> None:
         writes = [committee.sign_open(), committee.sign_proposal(committee.live)]
         requests = [
             *writes,
-            committee.sign_approval(decision),
+            committee.sign_vote(decision, stage.rng.choice(decision.voters), "approve"),
             _Tenant(stage, credential).genesis(),
             *_reads(
                 stage,

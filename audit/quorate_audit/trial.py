@@ -88,7 +88,10 @@ async def run(
         )
         cleanup.push_async_callback(client.close)
         names = _spread_names(committees, trust.shards)
-        members = [Committee(trust.network, name, client, rng(name)) for name in names]
+        members = [
+            Committee(trust.network, name, client, rng(name), guarded=(seed + index) % 2 == 0)
+            for index, name in enumerate(names)
+        ]
         load = Load(members, trust.shards, client, rng("load"))
         with suppress(Stuck):
             await _play(Stage(cluster, network, client, load, recorder, rng("faults")), plan)

@@ -19,6 +19,7 @@ _OUTCOMES = {
     "interrupted": 7,
 }
 _CONFIG_NUMBERS = ("threshold", "rotation_threshold", "max_life_ms", "frozen")
+_CONFIG_FIELDS = ("members", *_CONFIG_NUMBERS, "safeguards")
 
 
 def _tag(name: str) -> bytes:
@@ -93,6 +94,13 @@ def genesis_hash(epoch: Json) -> str:
     return epoch_hash(epoch) if epoch["number"] == 1 else str(epoch["genesis"])
 
 
+def without_nulls(value: Json) -> Json:
+    """A missing field means null, so one epoch has several spellings."""
+    if not isinstance(value, dict):
+        return value
+    return {name: without_nulls(each) for name, each in value.items() if each is not None}
+
+
 def epoch_of_read(live: Json) -> Json:
     """Rebuilds the signed form of an epoch from the flat form that a read returns."""
     return {
@@ -101,7 +109,7 @@ def epoch_of_read(live: Json) -> Json:
         "genesis": ZERO_HASH if live["epoch"] == 1 else live["genesis"],
         "number": live["epoch"],
         "parent": live["parent"],
-        "config": {field: live[field] for field in ("members", *_CONFIG_NUMBERS)},
+        "config": {field: live[field] for field in _CONFIG_FIELDS if field in live},
     }
 
 
@@ -121,6 +129,10 @@ def weights(epoch: Json) -> dict[str, int]:
     return {member["key"]: member["weight"] for member in epoch["config"]["members"]}
 
 
+def voters(epoch: Json) -> list[str]:
+    return [key for key, each in weights(epoch).items() if each > 0]
+
+
 def weight(epoch: Json, keys: set[str]) -> int:
     return sum(each for key, each in weights(epoch).items() if key in keys)
 
@@ -129,9 +141,13 @@ def added(parent: Json, proposed: Json) -> set[str]:
     return set(holders(proposed)) - set(holders(parent))
 
 
-def guardians(epoch: Json) -> list[str]:
+def named_guardians(epoch: Json) -> list[Json]:
     recovery = (epoch["config"].get("safeguards") or {}).get("recovery")
-    return [each["key"] for each in recovery["guardians"]] if recovery else []
+    return list(recovery["guardians"]) if recovery else []
+
+
+def guardians(epoch: Json) -> list[str]:
+    return [each["key"] for each in named_guardians(epoch)]
 
 
 def holders(epoch: Json) -> list[str]:

@@ -22,6 +22,7 @@ SAMPLES = [
             programs.export_after_crashes,
         ],
     ),
+    (Shape("safeguards", nodes=5), 2, [faults.kill_minority, faults.shifting_cuts] * 2),
     (Shape("backups", nodes=5), 3, [programs.kill_the_executor, backups.restore_a_backup]),
     (
         Shape("tenants", nodes=5, tenants=True, tls=True),
@@ -32,7 +33,7 @@ SAMPLES = [
 BULKY = re.compile(
     rb'\["Call", {"kind": "(pending|inbox|\w*events|epochs|notices)".*"credential": ""'
 )
-"""Reads of the load that only the first sample's lies need."""
+"""Reads of the load that only the first two samples' lies need."""
 
 tenants.TIGHT_LIMITS.update(open_per_member=100, decisions_per_shard=1000)
 for shape, committees, plan in SAMPLES:
@@ -41,7 +42,7 @@ for shape, committees, plan in SAMPLES:
             binary, out = Path(sys.argv[1]).resolve(), Path(scratch)
             asyncio.run(trial.run(binary, shape, plan, 1, out, committees=committees))
             lines = gzip.decompress((out / trial.RECORD_FILE).read_bytes()).splitlines(True)
-            if shape.name != "crashes":
+            if shape.name not in ("crashes", "safeguards"):
                 lines = [line for line in lines if not BULKY.match(line)]
             sample = Path(__file__).with_name("samples") / f"{shape.name}.jsonl.xz"
             sample.write_bytes(lzma.compress(b"".join(lines)))

@@ -3,7 +3,7 @@
 from pathlib import Path
 
 import pytest
-from lies import LIES, Lie, backups, core, streams, tenants  # noqa: F401
+from lies import LIES, Lie, backups, core, safeguards, streams, tenants  # noqa: F401
 
 from quorate_audit import checks, report
 from quorate_audit.checks.history import History

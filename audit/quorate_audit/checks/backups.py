@@ -24,7 +24,7 @@ def _check_gaps(history: History, findings: Findings, backup: Backup) -> None:
             findings.expect(Rule.BACKUP_GAP, shown, call)
     for pages in by_reader(history, "outcomes"):
         after = [page for page in pages if page.sent > backup.restored]
-        if pages[0].received < backup.restored and any(is_at_present(p.reply) for p in after):
+        if pages[0].received < backup.restored and any(is_at_present(p) for p in after):
             told = any(page.reply.get("gap") == "loss" for page in after)
             findings.expect(Rule.BACKUP_GAP, told, after[0])
 

@@ -42,8 +42,11 @@ class ItemClaim:
     judge_number: int | None = None
     judge_hash: str | None = None
     tally: Json = None
-    votes: dict[str, str] | None = None
-    """Every counted approval and rejection, by key, if the reply lists them."""
+    votes: set[tuple[str, str]] | None = None
+    """The key and choice of every counted approval, rejection and veto, if the reply lists them."""
+
+    def voters(self, choice: str) -> set[str]:
+        return {key for key, cast in self.votes or () if cast == choice}
 
     @property
     def current(self) -> bool:
@@ -141,8 +144,8 @@ def _of_decision(call: Call, view: Json) -> Iterator[Claim]:
 
 def _of_certificate(call: Call, certificate: Json) -> Iterator[Claim]:
     judge = _whole_epoch(call, certificate["epoch"])
-    votes = {each["key"]: "approve" for each in certificate["approvals"]}
-    votes |= {each["key"]: "reject" for each in certificate["rejections"]}
+    votes = {(each["key"], "approve") for each in certificate["approvals"]}
+    votes |= {(each["key"], "reject") for each in certificate["rejections"]}
     yield judge
     yield ItemClaim(call, call.item, certificate["outcome"], judge.number, judge.hash, None, votes)
 
@@ -175,5 +178,5 @@ def _of_notice(call: Call, notice: Json) -> Iterator[Claim]:
             yield from _of_proposal(call, view)
 
 
-def _votes(view: Json) -> dict[str, str]:
-    return {cast["key"]: cast["choice"] for cast in view["votes"] if cast["choice"] != "withdraw"}
+def _votes(view: Json) -> set[tuple[str, str]]:
+    return {(cast["key"], cast["choice"]) for cast in view["votes"] if cast["choice"] != "withdraw"}

@@ -42,11 +42,10 @@ def _adds_up(history: History, item: Item, judge: Json, claim: ItemClaim) -> boo
     ):
         return False
     if claim.votes is not None:
-        if not all(wire.weight(judge, {key}) for key in claim.votes):
+        if not all(wire.weight(judge, {key}) for key, _ in claim.votes):
             return False
         approvals, rejections = (
-            wire.weight(judge, {key for key, cast in claim.votes.items() if cast == choice})
-            for choice in ("approve", "reject")
+            wire.weight(judge, claim.voters(choice)) for choice in ("approve", "reject")
         )
     elif tally is not None:
         approvals, rejections = tally["approvals"], tally["rejections"]

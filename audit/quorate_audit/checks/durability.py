@@ -40,7 +40,7 @@ def counted_votes(item: Item) -> Sightings:
         for vote in item.votes
         if vote.done and vote.request["choice"] != "withdraw"
     ]
-    sightings += [(c.call, cast) for c in item.claims for cast in (c.votes or {}).items()]
+    sightings += [(c.call, cast) for c in item.claims for cast in c.votes or ()]
     votes: Sightings = {}
     for call, cast in sorted(sightings, key=lambda sighting: sighting[0].received):
         votes.setdefault(cast, []).append(call)
@@ -77,8 +77,8 @@ def _check_votes_kept(
         if by and (by.received < call.sent or by is call):
             due[cast] = by
     if claim.votes is not None:
-        for (key, choice), by in due.items():
-            findings.expect(Rule.VOTE_KEPT, claim.votes.get(key) == choice, call, by)
+        for cast, by in due.items():
+            findings.expect(Rule.VOTE_KEPT, cast in claim.votes, call, by)
     elif claim.tally and (judge := history.epoch(item.committee, claim.judge_number)):
         for choice, total in (("approve", "approvals"), ("reject", "rejections")):
             if keys := {key for key, cast in due if cast == choice}:

@@ -14,7 +14,7 @@ def check(history: History, findings: Findings) -> None:
         if claim.live:
             _check_fresh(history, findings, claim)
         if claim.content:
-            whole = claim.content == history.signed.get(claim.hash or "")
+            whole = wire.without_nulls(claim.content) == history.signed.get(claim.hash or "")
             findings.expect(Rule.WHOLE_EPOCH, whole, claim.call)
         if claim.hash:
             _check_on_chain(history, findings, claim)
@@ -70,17 +70,19 @@ def _check_on_chain(history: History, findings: Findings, claim: EpochClaim) -> 
 
 def _is_justified(history: History, item: Item, claim: ItemClaim) -> bool:
     proposed, call = item.body["next"], claim.call
-    parent = history.signed[proposed["parent"]]
-    approvers, rejecters = (
+    parent, waits = history.parent(item), history.has_to_wait(item)
+    approvers, rejecters, vetoers = (
         item.voted(choice, call)
         if claim.votes is None or claim.outcome != "open"
-        else {key for key, cast in claim.votes.items() if cast == choice}
-        for choice in ("approve", "reject")
+        else claim.voters(choice)
+        for choice in ("approve", "reject", "veto")
     )
-    passes = proofs.approves_rotation(parent, proposed, approvers)
-    fails = proofs.rotation_is_out_of_reach(parent, proposed, rejecters)
+    passes = proofs.approves_rotation(parent, proposed, approvers, item.body["proposer"])
+    fails = proofs.rotation_is_out_of_reach(parent, item.body, rejecters)
+    vetoed = waits and proofs.vetoes_suffice(parent, vetoers)
     return {
-        "open": claim.votes is None or not (passes or fails),
+        "open": claim.votes is None or not ((passes and not waits) or fails or vetoed),
+        "vetoed": vetoed,
         "executed": passes,
         "rejected": fails,
         "withdrawn": item.may_have_voted(item.body["proposer"], "withdraw", call),
@@ -88,11 +90,25 @@ def _is_justified(history: History, item: Item, claim: ItemClaim) -> bool:
     }.get(claim.outcome, claim.outcome in ("stale", "interrupted"))
 
 
+def _is_cut_short(history: History, item: Item, claim: ItemClaim) -> bool:
+    """A restore ends what was open in the backup, even a proposal that is proved to have won."""
+    ended = item.ended.call.received if item.ended else float("inf")
+    return claim.outcome == "interrupted" and any(
+        item.first_sent < backup.end
+        and backup.start < ended
+        and backup.restored < claim.call.received
+        for backup in history.record.backups
+    )
+
+
 def _check_proposal(history: History, findings: Findings, item: Item, link: Call | None) -> None:
     proposed = item.body["next"]
     on_chain = history.epoch(item.committee, proposed["number"])
     won = history.chains[item.committee][proposed["number"]].call if on_chain == proposed else None
+    cut_short = {claim.call for claim in item.claims if _is_cut_short(history, item, claim)}
     for claim in item.claims:
+        if claim.call in cut_short:
+            continue
         if claim.outcome == "executed":
             findings.expect(Rule.PROPOSAL_FATE, on_chain == proposed, claim.call)
         elif claim.is_ending and not (won and history.may_be_undone(claim.call, won)):
@@ -109,6 +125,6 @@ def _check_proposal(history: History, findings: Findings, item: Item, link: Call
             refused = call.refusal in _REFUSALS_OF_THE_LATE
             findings.expect(Rule.STALE_REFUSED, refused, call, proof)
         reached, activation = history.shown_before(item.committee, call.sent)
-        if on_chain == proposed and reached >= proposed["number"]:
+        if on_chain == proposed and reached >= proposed["number"] and call not in cut_short:
             executed = call.done and call.reply["outcome"] == "executed"
             findings.expect(Rule.WINNER_RETRIED, executed, call, activation)

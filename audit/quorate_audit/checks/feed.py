@@ -57,7 +57,8 @@ def _check_once(findings: Findings, pages: list[Call]) -> None:
             given.add(ending["id"])
             place = ending["number"]
         end = place_of(page.reply["bookmark"])
-        findings.expect(Rule.FEED_ONCE, place <= end <= page.reply["newest"], page)
+        newest = inf if page.request.get("may_lag") else page.reply["newest"]
+        findings.expect(Rule.FEED_ONCE, place <= end <= newest, page)
         place = end
 
 
@@ -71,14 +72,14 @@ def _check_none_missed(history: History, findings: Findings, pages: list[Call]) 
         if item.is_decision and item.ended and item.first_sent > since
     ]
     ended.sort(key=lambda pair: pair[0].call.received)
-    presents = [page for page in pages if is_at_present(page.reply)]
+    presents = [page for page in pages if is_at_present(page)]
     given: set[str] = set()
     gaps: list[Call] = []
     judged = 0
     for page in pages:
         given |= {ending["id"] for ending in page.reply["endings"]}
         gaps += [page] if page.reply.get("gap") else []
-        if is_at_present(page.reply):
+        if is_at_present(page):
             judged = 0 if page is presents[-1] else judged
             while judged < len(ended) and precedes(ended[judged][0], page):
                 claim, item = ended[judged]
@@ -127,7 +128,7 @@ def _check_gaps(history: History, findings: Findings, pages: list[Call]) -> None
                 true = any(since < each.end and each.start < page.received for each in causes[gap])
             findings.expect(Rule.FEED_GAP, true, page, present)
             told = page.received
-        if is_at_present(page.reply):
+        if is_at_present(page):
             for restart in restarts:
                 if pages[0].received < restart.start and since <= restart.end < page.sent:
                     findings.expect(Rule.FEED_GAP, told > restart.start, page, present)

@@ -61,7 +61,8 @@ def _is_excepted(history: History, item: Item, first: ItemClaim, second: ItemCla
     if first.outcome == "executed":
         return any(item.committee in restore.forked for restore in restores)
     return bool(restores) and (
-        first.outcome == "withdrawn" or (not item.is_decision and first.outcome != "expired")
+        first.outcome == "withdrawn"
+        or (not item.is_decision and first.outcome not in ("expired", "vetoed"))
     )
 
 
@@ -70,12 +71,15 @@ def _may_end_interrupted(history: History, item: Item, claim: ItemClaim) -> bool
     if history.may_be_lost(item, call):
         return True
     born = item.acknowledged.call.sent if item.acknowledged else item.first_sent
-    restarted = any(
-        min(born, item.first_sent) < upset.end and upset.start < call.received
+    upsets = {
+        upset.kind
         for upset in history.upsets(item.committee, "restart", "clocks")
-    )
+        if min(born, item.first_sent) < upset.end and upset.start < call.received
+    }
+    if "restart" in upsets and history.has_to_wait(item):
+        return True
     soon_s = ABOUT_TO_EXPIRE_S_PER_SHARD * history.record.trust.shards
-    return restarted and (
+    return bool(upsets) and (
         item.may_have_voted(wire.author(item.body), "withdraw", call)
         or history.is_due(item, "deadline_ms", call, soon_s)
     )

@@ -116,6 +116,12 @@ class History:
         claim = self.chains[committee].get(number or 0)
         return self.signed.get(claim.hash or "") if claim else None
 
+    def parent(self, proposal: Item) -> Json:
+        return self.signed[proposal.body["next"]["parent"]]
+
+    def has_to_wait(self, item: Item) -> bool:
+        return not item.is_decision and proofs.delay_ms(self.parent(item), item.body) > 0
+
     def upsets(self, committee: str, *kinds: str) -> list[Upset]:
         shard = wire.shard_of(committee, self.record.trust.shards)
         return [each for each in self.record.upsets if each.kind in kinds and shard in each.shards]

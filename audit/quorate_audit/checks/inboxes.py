@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 
-from .. import wire
+from .. import proofs, wire
 from ..record import Call
 from ..wire import Json
 from .durability import listed_ids, open_throughout
@@ -28,10 +28,21 @@ def has_a_vote(history: History, item: Item, key: str) -> bool:
     if item.is_decision:
         judge = item.acknowledged and history.epoch(item.committee, item.acknowledged.judge_number)
         return bool(judge and wire.weight(judge, {key}))
-    proposed = item.body["next"]
-    parent = history.signed[proposed["parent"]]
-    votes = wire.weight(parent, {key}) or wire.weight(proposed, {key})
-    return bool(votes) or key in wire.added(parent, proposed)
+    return key in proofs.proposal_voters(history.parent(item), item.body)
+
+
+def _is_to_veto(history: History, item: Item, key: str, view: Json) -> bool:
+    """A rotation is in a voter's inbox once it waits, and a recovery from the start."""
+    if not history.has_to_wait(item) or key not in wire.voters(history.parent(item)):
+        return False
+    is_recovery = item.body["proposer"] in wire.guardians(history.parent(item))
+    return is_recovery or bool(view["lock"].get("approved_ms"))
+
+
+def _awaits_approval(history: History, item: Item, key: str, page: Call) -> bool:
+    parent, body, approvers = history.parent(item), item.body, item.voted("approve", page)
+    approved = proofs.approves_rotation(parent, body["next"], approvers, body["proposer"])
+    return has_a_vote(history, item, key) and not approved
 
 
 def _check_list(history: History, findings: Findings, page: Call) -> None:
@@ -39,12 +50,25 @@ def _check_list(history: History, findings: Findings, page: Call) -> None:
     for view in page.reply["decisions"] + page.reply["proposals"]:
         item = history.items.get(view["id"])
         outcome = view.get("outcome") or view["tally"]["outcome"]
-        has_voted = any(cast["key"] == key for cast in view["votes"])
-        holds = item and outcome == "open" and not has_voted and has_a_vote(history, item, key)
-        findings.expect(Rule.INBOX, holds, page)
+        cast = {each["choice"] for each in view["votes"] if each["key"] == key}
+        can_vote = item and (
+            (not cast - {"veto"} and has_a_vote(history, item, key))
+            or ("veto" not in cast and _is_to_veto(history, item, key, view))
+        )
+        findings.expect(Rule.INBOX, outcome == "open" and can_vote, page)
     for item in open_throughout(history, page):
         may_have_voted = key in item.voted("approve", page) | item.voted("reject", page)
-        if has_a_vote(history, item, key) and not may_have_voted:
+        if history.has_to_wait(item):
+            is_due = key not in item.voted("veto", page) and any(
+                call.received < page.sent and _is_to_veto(history, item, key, call.reply)
+                for call in item.submissions + item.votes
+                if call.done
+            )
+            # Once it waits, approvals and rejections no longer count.
+            is_due |= not may_have_voted and _awaits_approval(history, item, key, page)
+        else:
+            is_due = has_a_vote(history, item, key) and not may_have_voted
+        if is_due:
             findings.expect(Rule.INBOX, item.id in listed, page, item.claims[0].call)
 
 

@@ -10,26 +10,37 @@ from .rules import Findings, Rule
 
 
 def check(record: Record, findings: Findings) -> None:
+    epochs: dict[str, Json] = {}
+    proposals: dict[str, Json] = {}
     calls: defaultdict[str, list[Call]] = defaultdict(list)
+    """By item: its own calls, and the chains in which it is a link."""
     for call in record.calls:
-        if call.committee.startswith(LOCKED_PREFIX):
-            calls[call.committee].append(call)
-    for each in calls.values():
-        _check_committee(record, findings, each)
+        calls[call.item].append(call)
+        if call.kind == "found":
+            genesis = wire.epoch_of_link(call.request)
+            epochs[wire.epoch_hash(genesis)] = genesis
+        elif call.kind == "propose" and call.item not in proposals:
+            body = proposals[call.item] = call.request["body"]
+            epochs[wire.epoch_hash(body["next"])] = body["next"]
+        elif call.done and call.kind == "chain":
+            for link in filter(lambda link: "rotation" in link, call.reply["links"]):
+                calls[wire.proposal_id(link["rotation"]["proposal"]["body"])].append(call)
+    for item, proposal in proposals.items():
+        parent = epochs.get(proposal["next"]["parent"])
+        if parent and proofs.delay_ms(parent, proposal):
+            _check_proposal(record, findings, parent, proposal, calls[item])
 
 
-def _check_committee(record: Record, findings: Findings, calls: list[Call]) -> None:
-    """It has one proposal."""
-    proposal = next((call.request["body"] for call in calls if call.kind == "propose"), None)
-    if proposal is None:
-        return
-    parent = wire.epoch_of_link(next(call.request for call in calls if call.kind == "found"))
+def _check_proposal(
+    record: Record, findings: Findings, parent: Json, proposal: Json, calls: list[Call]
+) -> None:
     votes = sorted((call for call in calls if call.kind == "vote"), key=lambda call: call.sent)
     sent = [vote for vote in votes if not vote.refusal]
     ripe = _approved_from(parent, proposal, sent) + proofs.delay_ms(parent, proposal) / 1000
-    vetoed = _vetoes_suffice(parent, [vote for vote in votes if vote.done])
     shown = list(_outcomes(calls))
+    vetoed = _vetoes_suffice(parent, [vote for vote in votes if vote.done])
     vetoed = vetoed or any(outcome == "vetoed" for _, outcome in shown)
+    waited = next((call for call, _ in shown if _shows_it_waiting(call)), None)
     for call, outcome in shown:
         if outcome == "executed":
             findings.expect(Rule.LOCK_DELAY, ripe <= call.received, call)
@@ -37,16 +48,16 @@ def _check_committee(record: Record, findings: Findings, calls: list[Call]) -> N
             "open": True,
             "executed": not vetoed,
             "vetoed": _vetoes_suffice(parent, [v for v in sent if v.sent < call.received]),
-            "withdrawn": False,  # Its author tries only once it is approved.
+            "stale": not call.committee.startswith(LOCKED_PREFIX),  # Those have no rivals.
             "interrupted": any(
                 calls[0].sent < upset.end and upset.start < call.received for upset in record.upsets
             ),
         }
-        findings.expect(Rule.LOCK_END, justified.get(outcome), call)
-    for call in calls:
-        if call.done and call.kind == "chain" and call.reply["live"] > 1:
+        # Once it waits, it is not withdrawn or rejected, and does not expire.
+        findings.expect(Rule.LOCK_END, justified.get(outcome, not waited), call, waited)
+        if call.kind == "chain" and call.request["from"] == 1:
             links, trust = call.reply["links"], record.trust
-            valid = proofs.link_is_valid(links[1], parent, trust)
+            valid = proofs.link_is_valid(links[parent["number"]], parent, trust)
             findings.expect(
                 Rule.LOCK_PROOF, valid and proofs.times_are_valid(call.reply, trust), call
             )
@@ -58,8 +69,12 @@ def _outcomes(calls: list[Call]) -> Iterator[tuple[Call, str]]:
             yield call, call.reply["outcome"]
         elif call.refusal == "proposal_ended":
             yield call, call.reply["details"]["outcome"]
-        elif call.done and call.kind == "chain" and call.reply["live"] > 1:
+        elif call.done and call.kind == "chain":
             yield call, "executed"
+
+
+def _shows_it_waiting(call: Call) -> bool:
+    return call.done and bool((call.reply.get("lock") or {}).get("approved_ms"))
 
 
 def _approved_from(parent: Json, proposal: Json, votes: list[Call]) -> float:
@@ -75,4 +90,4 @@ def _approved_from(parent: Json, proposal: Json, votes: list[Call]) -> float:
 
 def _vetoes_suffice(parent: Json, votes: list[Call]) -> bool:
     keys = {vote.request["voter"] for vote in votes if vote.request["choice"] == "veto"}
-    return bool(wire.weight(parent, keys) >= parent["config"]["safeguards"]["veto_threshold"])
+    return proofs.vetoes_suffice(parent, keys)

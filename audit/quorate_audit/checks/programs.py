@@ -1,4 +1,4 @@
-"""The shipped executor and audit export agree with what the check itself saw."""
+"""The shipped executor, signer and audit export agree with what the check itself saw."""
 
 from collections import defaultdict
 from math import inf
@@ -10,6 +10,7 @@ from .rules import Findings, Rule
 
 INCOMPLETE = 6
 """The exit code at a gap."""
+_OUTCOMES = {"approve": "approved", "reject": "rejected", "abstain": "open"}
 
 
 def check(history: History, findings: Findings) -> None:
@@ -23,6 +24,8 @@ def check(history: History, findings: Findings) -> None:
             _check_stopped(history, findings, lives, losses[-1])
         else:
             _check_complete(history, findings, lives)
+    for verdict in history.record.verdicts:
+        findings.expect(Rule.SIGNER, verdict.outcome == _OUTCOMES[verdict.policy], verdict)
     for export in history.record.exports:
         _check_export(history, findings, export)
 

@@ -4,7 +4,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from enum import Enum
 
-from ..record import Call, Errand, Execution, Fault, Wait, Watch
+from ..record import Call, Errand, Execution, Fault, Verdict, Wait, Watch
 
 
 class Rule(Enum):
@@ -14,7 +14,7 @@ class Rule(Enum):
     WHOLE_EPOCH = "P2", "Every epoch shown equals one that was signed, field for field"
     ONE_CHAIN = "P3", "Every number and hash shown is on one chain without gaps"
     PROPOSAL_FATE = "P3", "A proposal is executed only if it is that chain's link"
-    PROPOSAL_END = "P3", "It is executed, rejected, withdrawn or expired only as votes and time say"
+    PROPOSAL_END = "P3", "It ends only as its votes, vetoes and time say"
     STALE_REFUSED = "P3", "A proposal against a replaced epoch is never accepted"
     WINNER_RETRIED = "P3", "A retried winner says executed"
     ONE_JUDGE = "P4", "A decision keeps the epoch that it captured"
@@ -27,7 +27,7 @@ class Rule(Enum):
     REMOVED_REFUSED = "P5", "A signer removed by then cannot vote on it"
     OPENER = "P5", "Only an opener of that epoch opens it, and not while it is frozen"
     ITEM_KEPT = "D", "An acknowledged open, proposal or outcome is in every later answer"
-    VOTE_KEPT = "D", "So is an acknowledged vote"
+    VOTE_KEPT = "D", "So is an acknowledged vote or veto"
     LISTED = "D", "Pending lists and histories leave nothing out"
     RETENTION = "D", "Nothing is past the retention before that much real time has gone by"
     REFUSAL = "R", "What was only refused, or never sent, has no effect"
@@ -59,6 +59,7 @@ class Rule(Enum):
     EXECUTOR_GAP = "O", "It stops at lost outcomes, and only there"
     STREAM = "Streams", "An inbox stream shows only what concerns its keys, in the log's order"
     STREAM_MISSED = "Streams", "It misses no epoch of theirs, and nothing that they can vote on"
+    SIGNER = "Streams", "The signer votes on every decision as its policy says, across kills"
     BACKUP_KEPT = "Backup", "What had ended before it began is unchanged after a restore"
     BACKUP_INTERRUPTED = "Backup", "What was open in it or came later reads interrupted, for good"
     BACKUP_PROVED = "Backup", "A later epoch that was given or proved is live from the first answer"
@@ -89,7 +90,7 @@ class Rule(Enum):
         return self.value[1]
 
 
-Evidence = Call | Wait | Errand | Watch | Execution
+Evidence = Call | Wait | Errand | Watch | Execution | Verdict
 
 
 class Findings:

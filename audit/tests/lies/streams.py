@@ -1,4 +1,4 @@
-"""Lies by the feed, inbox streams, the executor and audit exports."""
+"""Lies by the feed, inbox streams, the executor, the signer and audit exports."""
 
 from copy import deepcopy
 
@@ -6,7 +6,7 @@ from quorate_audit import wire
 from quorate_audit.checks.feed import by_reader
 from quorate_audit.checks.history import History
 from quorate_audit.checks.rules import Rule
-from quorate_audit.record import Call, Execution, Retention
+from quorate_audit.record import Call, Execution, Retention, Verdict
 from quorate_audit.wire import Json
 
 from . import breaks, done, ended
@@ -169,6 +169,16 @@ def executor_goes_past_a_loss(history: History) -> None:
 @breaks(Rule.EXECUTOR_GAP, "backups")
 def executor_stops_at_a_power_cut(history: History) -> None:
     busiest_life(history).exit_code = 6
+
+
+@breaks(Rule.SIGNER)
+def signer_misses_a_decision(history: History) -> None:
+    history.record.verdicts.append(Verdict(0, "approve", "open"))
+
+
+@breaks(Rule.SIGNER)
+def signer_overrules_its_policy(history: History) -> None:
+    history.record.verdicts.append(Verdict(0, "abstain", "approved"))
 
 
 @breaks(Rule.EXPORT)
