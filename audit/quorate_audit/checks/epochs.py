@@ -90,25 +90,11 @@ def _is_justified(history: History, item: Item, claim: ItemClaim) -> bool:
     }.get(claim.outcome, claim.outcome in ("stale", "interrupted"))
 
 
-def _is_cut_short(history: History, item: Item, claim: ItemClaim) -> bool:
-    """A restore ends what was open in the backup, even a proposal that is proved to have won."""
-    ended = item.ended.call.received if item.ended else float("inf")
-    return claim.outcome == "interrupted" and any(
-        item.first_sent < backup.end
-        and backup.start < ended
-        and backup.restored < claim.call.received
-        for backup in history.record.backups
-    )
-
-
 def _check_proposal(history: History, findings: Findings, item: Item, link: Call | None) -> None:
     proposed = item.body["next"]
     on_chain = history.epoch(item.committee, proposed["number"])
     won = history.chains[item.committee][proposed["number"]].call if on_chain == proposed else None
-    cut_short = {claim.call for claim in item.claims if _is_cut_short(history, item, claim)}
     for claim in item.claims:
-        if claim.call in cut_short:
-            continue
         if claim.outcome == "executed":
             findings.expect(Rule.PROPOSAL_FATE, on_chain == proposed, claim.call)
         elif claim.is_ending and not (won and history.may_be_undone(claim.call, won)):
@@ -125,6 +111,6 @@ def _check_proposal(history: History, findings: Findings, item: Item, link: Call
             refused = call.refusal in _REFUSALS_OF_THE_LATE
             findings.expect(Rule.STALE_REFUSED, refused, call, proof)
         reached, activation = history.shown_before(item.committee, call.sent)
-        if on_chain == proposed and reached >= proposed["number"] and call not in cut_short:
+        if on_chain == proposed and reached >= proposed["number"]:
             executed = call.done and call.reply["outcome"] == "executed"
             findings.expect(Rule.WINNER_RETRIED, executed, call, activation)
