@@ -1,8 +1,6 @@
 //! What the command line tells those who sign, watch and audit is true, and is all of it.
 
-mod desk;
-
-use desk::{Desk, ONE_NODE, Running, treasury};
+use crate::desk::{Desk, ONE_NODE, Running, treasury};
 use serde_json::{Value, json};
 
 /// The JSON result of a command that exits with `code`.

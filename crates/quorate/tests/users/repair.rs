@@ -1,8 +1,6 @@
 //! Flipped bits in the files of five node processes.
 
-mod desk;
-
-use desk::{Desk, treasury};
+use crate::desk::{Desk, treasury};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;

@@ -1,14 +1,12 @@
 //! The first things that a user runs: the demo, and the commands of the guide.
 
-mod desk;
-
-use desk::Desk;
+use crate::desk::Desk;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 
 #[test]
 fn the_guide_is_true() {
-    Desk::new().follow(include_str!("../../../docs/guide.md"), "");
+    Desk::new().follow(include_str!("../../../../docs/guide.md"), "");
 }
 
 /// `story` has a line that ends in `pids 1, 2, ...`.

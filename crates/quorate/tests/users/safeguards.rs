@@ -1,8 +1,6 @@
 //! Time locks, guardians and retiring keys, from the command line against real nodes.
 
-mod desk;
-
-use desk::{Desk, ONE_NODE, treasury};
+use crate::desk::{Desk, ONE_NODE, treasury};
 use serde_json::{Value, json};
 
 const FOUNDERS: &str = "-k alice.key -k bob.key -k carol.key";

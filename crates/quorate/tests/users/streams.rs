@@ -1,8 +1,6 @@
 //! Inbox streams, the feed of outcomes, and the commands that follow them.
 
-mod desk;
-
-use desk::{Desk, ONE_NODE, Running, treasury};
+use crate::desk::{Desk, ONE_NODE, Running, treasury};
 use serde_json::Value;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;

@@ -1,8 +1,6 @@
 //! The command line's guards, exit codes and long-running commands, against real nodes.
 
-mod desk;
-
-use desk::{Desk, ONE_NODE, Running, treasury};
+use crate::desk::{Desk, ONE_NODE, Running, treasury};
 use serde_json::{Value, json};
 
 fn edit_json(desk: &Desk, file: &str, pointer: &str, value: Value) {

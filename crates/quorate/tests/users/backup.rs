@@ -1,9 +1,7 @@
 //! Follows `docs/backup.md`: a backup under load, the loss of every node, and a restore elsewhere.
 
-mod desk;
-
 use anyhow::Result;
-use desk::{BINARY, Desk, ONE_NODE, treasury};
+use crate::desk::{BINARY, Desk, ONE_NODE, treasury};
 use quorate_client::{Client, ClusterFile, Options};
 use quorate_cluster::{LocalCluster, reserve_ports};
 use quorate_crypto::SecretKey;
@@ -19,7 +17,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 
-const PAGE: &str = include_str!("../../../docs/backup.md");
+const PAGE: &str = include_str!("../../../../docs/backup.md");
 const RESTORED: &str = "--cluster restored/cluster.toml";
 /// The command on a machine that has seen no chain.
 const UNPINNED: &str = "QUORATE_HOME=elsewhere QUORATE_CLUSTER=restored/cluster.toml quorate";

@@ -1,9 +1,7 @@
 //! Trust in nodes follows from the fleet committee's orders, with no file handed out again, and no
 //! node is believed about what it cannot know.
 
-mod desk;
-
-use desk::{Desk, Running, treasury};
+use crate::desk::{Desk, Running, treasury};
 use serde_json::{Value, json};
 use std::io::{self, Write};
 use std::net::TcpStream;
