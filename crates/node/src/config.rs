@@ -98,6 +98,8 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self> {
         let mut config: Self = read_toml(path)?;
         for named in config.paths() {
+            // An empty `data_dir` would be this file's directory, and the node would start with no data.
+            anyhow::ensure!(!named.as_os_str().is_empty(), "{}: a path is empty", path.display());
             *named = path.with_file_name("").join(&named);
         }
         Ok(config)
@@ -174,6 +176,12 @@ mod tests {
         assert_eq!(config.retention, Some(Duration::from_secs(7200)));
         assert_eq!(config.dial[&7], "proxy:1");
         assert_eq!(toml::from_str(&toml::to_string(&config).unwrap()), Ok(config));
+    }
+
+    #[test]
+    fn an_empty_path_is_refused() {
+        let error = load(&LEAST.replace("'data'", "''")).1.unwrap_err().to_string();
+        assert!(error.ends_with("node.toml: a path is empty"), "{error}");
     }
 
     #[test]

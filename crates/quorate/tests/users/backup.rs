@@ -1,7 +1,7 @@
 //! Follows `docs/backup.md`: a backup under load, the loss of every node, and a restore elsewhere.
 
-use anyhow::Result;
 use crate::desk::{BINARY, Desk, ONE_NODE, treasury};
+use anyhow::Result;
 use quorate_client::{Client, ClusterFile, Options};
 use quorate_cluster::{LocalCluster, reserve_ports};
 use quorate_crypto::SecretKey;
