@@ -211,8 +211,9 @@ impl Beat {
         self.sees_far = far > 0 && 2 * far >= journeys.len();
         let is_far = std::mem::take(&mut self.was_told_far) || self.sees_far;
         self.period = if is_far && !self.is_strained { self.far_period } else { self.near_period };
-        self.period =
-            (self.period << self.restraint.doublings).min(self.period.max(CROWDED_PERIOD));
+        // What crowds a strained node is its own threads, and longer batches would only bunch their work.
+        let doublings = if self.is_strained { 0 } else { self.restraint.doublings };
+        self.period = (self.period << doublings).min(self.period.max(CROWDED_PERIOD));
         while 2 * self.period < self.sync_time && (1..=LONGEST_PERIOD / 2).contains(&self.period) {
             self.period *= 2;
         }

@@ -13,6 +13,7 @@ use crate::rewind::{GREET_EVERY_MS, Rewinds};
 use crate::router::{Router, Shards};
 use crate::shard::{self, Group, Shard};
 use crate::spacing::Spacing;
+use crate::spread::{self, Spread};
 use crate::stop::unless_damaged;
 use crate::{Done, Frame, Job, Lane, Metrics, Now, Output, Settings, Stop, Ticket};
 use quorate_crypto::BulkVerifier;
@@ -28,8 +29,6 @@ use std::sync::Arc;
 
 /// Timeouts, moves and status are seen to this often, on the same beat as consensus's heartbeats.
 const HOUSEKEEPING_MS: u64 = 100;
-/// What one step applies, over all shards.
-const APPLY_BYTES_PER_STEP: usize = 1 << 20;
 
 /// One node. See the [crate documentation](crate).
 pub struct Core {
@@ -43,6 +42,7 @@ pub struct Core {
     beat: Beat,
     spacing: Spacing,
     balance: Balance,
+    spread: Option<Arc<dyn Spread>>,
     relay_pace: RelayPace,
     has_input: bool,
     map_changed: bool,
@@ -111,6 +111,7 @@ impl Core {
         let mut replica = Self {
             router: Router::new(rng.random()),
             rewinds: Rewinds::new(start),
+            spread: None,
             beat: Beat::new(tuning, now),
             spacing: Spacing::default(),
             relay_pace: RelayPace::new(tuning.pace_ms),
@@ -259,9 +260,10 @@ impl Core {
         self.host.load = load;
     }
 
-    /// Reports whether that thread is short of time even with all the help that it can get.
-    pub fn set_strained(&mut self, is_strained: bool) {
-        self.beat.is_strained = is_strained;
+    /// While that thread is short of time even without the sockets, it lends these threads.
+    pub fn set_strained(&mut self, spread: Option<Arc<dyn Spread>>) {
+        self.beat.is_strained = spread.is_some();
+        self.spread = spread;
     }
 
     /// Starts to give up every leadership, before a planned stop. [`Metrics::leading`] tells when it has.
@@ -457,17 +459,12 @@ impl Core {
             self.tick()?;
         }
         self.router.advance(&mut self.host, &mut self.shards);
-        let mut budget = APPLY_BYTES_PER_STEP;
+        let mut due = Vec::from_iter(self.shards.values_mut().filter(|it| it.is_due(&self.host)));
         // Shards take turns to go first, so that none can use up the step's allowances every time.
         self.steps += 1;
-        let first = self.steps % self.shards.len().max(1);
-        for turn in [first..self.shards.len(), 0..first] {
-            for shard in self.shards.values_mut().take(turn.end).skip(turn.start) {
-                if shard.is_due(&self.host) {
-                    shard.advance(&mut self.host, &mut budget)?;
-                }
-            }
-        }
+        let first = self.steps % due.len().max(1);
+        due.rotate_left(first);
+        spread::advance(&mut self.host, due, self.spread.as_deref())?;
         self.has_input = !self.host.returned.is_empty();
         std::mem::take(&mut self.host.returned)
             .into_iter()

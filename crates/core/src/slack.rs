@@ -1,6 +1,6 @@
 //! How fast a node may catch others up and copy history, so that its main job does not notice.
 
-use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 
 const MIB: u64 = 1 << 20;
 /// The most that a node sends to followers that are behind, on top of what it logs meanwhile.
@@ -22,22 +22,22 @@ const SENDING_SAVED_MS: u64 = 20;
 struct Allowance {
     bytes_per_s: u64,
     saved_ms: u64,
-    left: Cell<i64>,
+    left: AtomicI64,
 }
 
 impl Allowance {
     fn new(bytes_per_s: u64, saved_ms: u64) -> Self {
-        Self { bytes_per_s, saved_ms, left: Cell::new(0) }
+        Self { bytes_per_s, saved_ms, left: AtomicI64::new(0) }
     }
 
     fn add(&self, bytes: u64) {
         let most = (self.bytes_per_s * self.saved_ms / 1000) as i64;
-        let (left, bytes) = (self.left.get(), bytes as i64);
-        self.left.set((left + bytes).min(most.max(bytes)).max(left));
+        let (left, bytes) = (self.left.load(Relaxed), bytes as i64);
+        self.left.store((left + bytes).min(most.max(bytes)).max(left), Relaxed);
     }
 
     fn spend(&self, bytes: usize) {
-        self.left.set(self.left.get() - bytes as i64);
+        self.left.fetch_sub(bytes as i64, Relaxed);
     }
 }
 
@@ -57,7 +57,7 @@ pub(crate) struct Slack {
 /// What has happened since the last tick.
 #[derive(Default)]
 struct Tick {
-    has_copied: Cell<bool>,
+    has_copied: AtomicBool,
     write_ms: u64,
     squares: u64,
 }
@@ -83,12 +83,12 @@ impl Slack {
     }
 
     pub fn may_send(&self) -> bool {
-        self.sending.left.get() >= 0
+        self.sending.left.load(Relaxed) >= 0
     }
 
     pub fn count_sent(&self, bytes: usize) {
         self.sending.spend(bytes);
-        self.tick.has_copied.set(true);
+        self.tick.has_copied.store(true, Relaxed);
     }
 
     /// A follower must be sent this too before it has caught up.
@@ -97,13 +97,13 @@ impl Slack {
     }
 
     pub fn may_copy(&self) -> bool {
-        self.disk.left.get() >= 0
+        self.disk.left.load(Relaxed) >= 0
     }
 
     /// Notes bytes that were read or written for a copy.
     pub fn count_copied(&mut self, bytes: usize) {
         self.disk.spend(bytes);
-        self.tick.has_copied.set(true);
+        self.tick.has_copied.store(true, Relaxed);
     }
 
     /// Whether a long read may start. If so, its end must be reported.
@@ -133,7 +133,7 @@ impl Slack {
     /// Call this ten times a second.
     pub fn tick(&mut self) {
         let Tick { has_copied, write_ms, squares } = std::mem::take(&mut self.tick);
-        let has_copied = has_copied.get();
+        let has_copied = has_copied.into_inner();
         // More requests wait for a long write than for a short one, so each is weighed by its length.
         let write_us = 1000 * squares / write_ms.max(1);
         let rate = &mut self.disk.bytes_per_s;

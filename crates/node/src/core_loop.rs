@@ -10,7 +10,7 @@ use crate::memory;
 use crate::readiness::{Moment, Sample};
 use crate::transport::Transport;
 use anyhow::Result;
-use quorate_core::{Core, Metrics, Now, Output, Settings, Stop, Wait};
+use quorate_core::{Core, Metrics, Now, Output, Settings, Spread, Stop, Wait};
 use quorate_server::Crew;
 use quorate_store::Disk;
 use rand::{RngCore, TryRngCore, rngs::OsRng};
@@ -31,7 +31,7 @@ const GIVE_BACK_EVERY_MS: u64 = 2000;
 const BUSY: f32 = 0.85;
 /// If it still uses the first of these, it is *strained*, until it falls below the second. Each hop of
 /// a commit queues behind a step, so waits grow long before the core is full.
-const STRAINED: [f32; 2] = [0.6, 0.4];
+const STRAINED: [f32; 2] = [0.75, 0.55];
 
 pub struct EventLoop {
     pub node: Arc<Node>,
@@ -45,6 +45,7 @@ pub struct EventLoop {
     pub clock: Clock,
     pub meter: LoadMeter,
     pub threads: NonZeroUsize,
+    pub shard_threads: Arc<dyn Spread>,
     /// The last seal for which clients have had a turn.
     pub read_for_us: u64,
 }
@@ -79,7 +80,6 @@ fn time_of_day() -> Duration {
 impl EventLoop {
     /// Returns after [`Input::Exit`], or with the reason why the node cannot go on.
     pub async fn run(mut self) -> Result<()> {
-        memory::keep_freed_pages();
         loop {
             let lanes = Lanes::start(&self.node.inbox, self.crew.waits(), self.threads)?;
             let ended = self.serve(&lanes).await;
@@ -188,15 +188,23 @@ impl EventLoop {
             if core.period_us().is_none() && next_report_ms.is_multiple_of(GIVE_BACK_EVERY_MS) {
                 memory::give_back();
             }
-            self.crew.review(BUSY);
-            // Each hop of a commit would change threads, so peers leave last.
-            if self.crew.is_away() || self.peer_crew.is_away() {
-                self.peer_crew.review(STRAINED[usize::from(self.peer_crew.is_away())]);
-            }
-            core.set_strained(self.peer_crew.is_away());
+            self.review_help(core);
             (report.clients_away, report.peers_away) =
                 (self.crew.is_away(), self.peer_crew.is_away());
         }
+    }
+
+    /// Each hop of a commit would change threads, so peers and shards leave the loop last.
+    fn review_help(&self, core: &mut Core) {
+        self.crew.review(BUSY);
+        let strained = STRAINED[usize::from(self.is_strained())];
+        self.peer_crew.review(if self.crew.is_away() { strained } else { f32::INFINITY });
+        core.set_strained(self.is_strained().then(|| self.shard_threads.clone()));
+        memory::keep_freed_pages(self.is_strained());
+    }
+
+    fn is_strained(&self) -> bool {
+        self.peer_crew.is_away()
     }
 
     fn hand_out(&self, output: Output, replica: &Core, lanes: &Lanes) {
@@ -214,7 +222,11 @@ impl EventLoop {
                 self.crew.note_commit(Duration::from_micros(micros));
             }
         }
-        if !responses.is_empty() {
+        if !responses.is_empty() && self.is_strained() {
+            // Many threads want the mailboxes' lock, and the loop must not wait for it.
+            let responder = self.node.responder.clone();
+            self.crew.start(async move { responder.respond(responses) }).detach();
+        } else {
             self.node.responder.respond(responses);
         }
     }

@@ -27,6 +27,7 @@ mod metrics;
 pub mod private;
 mod readiness;
 mod reload;
+mod shard_threads;
 mod report;
 mod transport;
 mod verifier_load;

@@ -38,11 +38,11 @@ impl Budget {
     }
 }
 
-/// Has the allocator give pages back once a minute, not every four seconds. A busy node soon needs
+/// Has the allocator keep freed pages for fifteen times its usual delay. A strained node soon needs
 /// them again, and on a virtual machine faulting in a checkpoint's buffers can stall it for 20 ms.
-pub fn keep_freed_pages() {
-    const DELAY_MS: std::ffi::c_long = 15_000;
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, DELAY_MS);
+pub fn keep_freed_pages(is_wanted: bool) {
+    let delay_ms = if is_wanted { 15_000 } else { 1000 };
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, delay_ms);
 }
 
 /// Gives them back now. It is for a quiet node.

@@ -297,7 +297,7 @@ impl Session {
     pub fn poll_responses(&self, cx: &Context<'_>) -> Poll<Result<Vec<(u32, Response)>, Ended>> {
         let all = &mut *self.responder.lock();
         let mailbox = all.by_session.get_mut(&self.id).expect("a session keeps its mailbox");
-        let (mut taken, mut bytes) = (Vec::new(), 0);
+        let (mut taken, mut bytes) = (Vec::with_capacity(mailbox.responses.len().min(1024)), 0);
         while bytes < TAKEN_BYTES
             && let Some(Letter { tag, footprint, response }) = mailbox.pop(&mut all.unread)
         {

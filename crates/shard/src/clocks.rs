@@ -4,6 +4,7 @@ use crate::Context;
 use crate::replicated::Replicated;
 use crate::state::{Clocks, MAX_TIME_AHEAD_MS};
 use quorate_protocol::{Millis, NodeId};
+use smallvec::SmallVec;
 
 /// A clock that has not been heard for this long says nothing about the present.
 const RECENT_MS: u64 = 1000;
@@ -42,7 +43,7 @@ impl Replicated {
             return Clocks::at(reached_ms);
         }
         let voters = membership.voters.union(&membership.outgoing);
-        let mut running = Vec::from_iter(voters.filter_map(|node| running_clock_of(cx, *node)));
+        let mut running: SmallVec<[_; 8]> = voters.filter_map(|it| running_clock_of(cx, *it)).collect();
         running.sort_unstable();
         Clocks { reached_ms, likely_ms: running.get(running.len() / 2).copied().unwrap_or(0) }
     }

@@ -32,10 +32,13 @@ impl Stride {
 
     /// Whether a follower that lags from one index to the other should go on waiting.
     pub fn waits(&mut self, now: u64, lag: Option<Range<Index>>) -> bool {
-        let stride_of = |index: Index| (index + self.offset) / STRIDE_ENTRIES;
-        let is_within = lag.is_some_and(|lag| stride_of(lag.start) == stride_of(lag.end));
-        self.is_waiting = is_within && now < self.ends_at;
+        self.is_waiting = lag.is_some_and(|lag| self.would_wait(now, lag));
         self.is_waiting
+    }
+
+    pub fn would_wait(&self, now: u64, lag: Range<Index>) -> bool {
+        let stride_of = |index: Index| (index + self.offset) / STRIDE_ENTRIES;
+        stride_of(lag.start) == stride_of(lag.end) && now < self.ends_at
     }
 
     pub fn waits_until(&self) -> Option<u64> {

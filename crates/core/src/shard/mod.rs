@@ -8,7 +8,7 @@ mod replay;
 mod salvage;
 
 use crate::Stop;
-use crate::disk::{Job, Lane};
+use crate::disk::{Job, Lane, LogDisk};
 use crate::frame::Message;
 use crate::host::Host;
 use crate::router::Shards;
@@ -25,7 +25,7 @@ use quorate_protocol::ledger::Placement;
 use quorate_protocol::reply::ReplicaReport;
 pub(crate) use quorate_shard::Group;
 use quorate_shard::state::{Command, commands_in};
-use quorate_shard::{Effect, Read, Replica, Witnessing};
+use quorate_shard::{Context, Effect, Fault, Read, Replica, Witnessing};
 use quorate_store::RecoveredGroup;
 use quorate_witness::{Event, Token};
 use rand::Rng;
@@ -85,6 +85,10 @@ pub(crate) struct Shard {
     /// When it must next advance. Zero once anything has touched it.
     deadline: u64,
     stopwatch: Stopwatch,
+    /// The mean size of the entries that it last wrote.
+    entry_bytes: usize,
+    /// What the last advance failed with.
+    fault: Option<Fault>,
 }
 
 impl Deref for Shard {
@@ -122,6 +126,8 @@ impl Shard {
             backlog: VecDeque::new(),
             deadline: 0,
             stopwatch: Stopwatch::default(),
+            entry_bytes: 0,
+            fault: None,
         })
     }
 
@@ -132,16 +138,30 @@ impl Shard {
             || host.may_seal && self.leads()
     }
 
-    /// See [`Replica::advance`].
-    pub fn advance(&mut self, host: &mut Host, budget: &mut usize) -> Result<(), Stop> {
+    /// Tells the replica what has been synced.
+    pub fn begin_advance(&mut self, host: &Host) {
         let store = &host.disk.store;
         while let Some((_, sequence)) = self.writing.pop_front_if(|it| it.0 <= store.durable()) {
             self.replica.handle_durable(sequence);
         }
+        self.stopwatch.before_step(host.now.monotonic_us(), &self.replica);
+    }
+
+    /// Roughly the bytes of entries that an advance would seal or apply.
+    pub fn due_bytes(&self, cx: &Context<'_>) -> usize {
+        self.entry_bytes * self.replica.due_entries(cx)
+    }
+
+    /// See [`Replica::advance`]. It may run on any thread.
+    pub fn advance(&mut self, cx: &Context<'_>, disk: &LogDisk, budget: &mut usize) {
+        let stored = Stored { disk, group: self.group(), ahead: &self.ahead };
+        self.fault = self.replica.advance(cx, &stored, budget).err();
+    }
+
+    /// Does what the advance asked for.
+    pub fn finish_advance(&mut self, host: &mut Host) -> Result<(), Stop> {
+        self.fault.take().map_or(Ok(()), Err)?;
         let (now, group) = (host.now.monotonic_us(), self.group());
-        self.stopwatch.before_step(now, &self.replica);
-        let stored = Stored { disk: &host.disk, group, ahead: &self.ahead };
-        self.replica.advance(&host.context(), &stored, budget)?;
         self.stopwatch.after_step(now, &self.replica, &mut host.outbox.output.waits);
         self.perform(host)?;
         let reads_at = self.ahead.read_more(host, &mut self.replica, self.instance);
@@ -212,6 +232,7 @@ impl Shard {
         self.deadline = 0;
         let (group, shard, leads) = (self.group(), self.group().shard, self.leads());
         let output = self.replica.output();
+        host.outbox.output.responses.reserve(output.replies.len());
         output.replies.drain(..).for_each(|(caller, answer)| host.reply(caller, answer));
         host.returned.append(&mut output.returned);
         host.outcomes.absorb(&mut output.outcomes);
@@ -225,7 +246,10 @@ impl Shard {
                 }
                 Effect::Ping(to) => host.outbox.send(to, Message::Ping),
                 Effect::Persist(write) => {
-                    let sequence = write.sequence;
+                    let (sequence, bytes) =
+                        (write.sequence, write.entries.iter().map(Entry::size).sum::<usize>());
+                    self.entry_bytes =
+                        bytes.checked_div(write.entries.len()).unwrap_or(self.entry_bytes);
                     stage(host, group, write, leads, &mut self.ahead)?;
                     self.writing.push_back((host.disk.store.staged(), sequence));
                 }
