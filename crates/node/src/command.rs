@@ -197,6 +197,7 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
         clock: Clock::start(),
         meter: crate::load::LoadMeter::of_this_thread(),
         read_for_us: 0,
+        busy_time: Default::default(),
         shard_threads: Arc::new(crate::shard_threads::ShardThreads::new(threads)),
         threads,
     })

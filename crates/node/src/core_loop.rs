@@ -26,6 +26,8 @@ use tracing::{info, warn};
 const REPORT_EVERY_MS: u64 = 100;
 
 const GIVE_BACK_EVERY_MS: u64 = 2000;
+/// A node whose steps took less than this in that time is idle.
+const IDLE_TIME: Duration = Duration::from_millis(20);
 
 /// The share of a core above which clients leave the loop.
 const BUSY: f32 = 0.85;
@@ -48,6 +50,8 @@ pub struct EventLoop {
     pub shard_threads: Arc<dyn Spread>,
     /// The last seal for which clients have had a turn.
     pub read_for_us: u64,
+    /// What its steps have taken since it last thought of giving memory back.
+    pub busy_time: Duration,
 }
 
 pub struct Clock(Instant);
@@ -172,6 +176,7 @@ impl EventLoop {
     fn report(&mut self, core: &mut Core, now: Now, took: Duration, next_report_ms: &mut u64) {
         self.crew.waits().record("step", took);
         let mut report = self.node.report();
+        self.busy_time += took;
         report.steps += 1;
         report.busy_seconds += took.as_secs_f64();
         report.period = Duration::from_micros(core.period_us().unwrap_or(0));
@@ -185,7 +190,9 @@ impl EventLoop {
             }
             report.replica = Some(Sample::new(metrics, Moment::now(), last));
             *next_report_ms = (now.monotonic_ms + 1).next_multiple_of(REPORT_EVERY_MS);
-            if core.period_us().is_none() && next_report_ms.is_multiple_of(GIVE_BACK_EVERY_MS) {
+            if next_report_ms.is_multiple_of(GIVE_BACK_EVERY_MS)
+                && std::mem::take(&mut self.busy_time) < IDLE_TIME
+            {
                 memory::give_back();
             }
             self.review_help(core);

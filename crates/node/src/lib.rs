@@ -27,8 +27,8 @@ mod metrics;
 pub mod private;
 mod readiness;
 mod reload;
-mod shard_threads;
 mod report;
+mod shard_threads;
 mod transport;
 mod verifier_load;
 

@@ -45,7 +45,7 @@ pub fn keep_freed_pages(is_wanted: bool) {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, delay_ms);
 }
 
-/// Gives them back now. It is for a quiet node.
+/// Gives them back now. That can take 30 ms, so it is for an idle node.
 pub fn give_back() {
     mimalloc::collect(true);
 }

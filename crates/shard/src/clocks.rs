@@ -43,7 +43,8 @@ impl Replicated {
             return Clocks::at(reached_ms);
         }
         let voters = membership.voters.union(&membership.outgoing);
-        let mut running: SmallVec<[_; 8]> = voters.filter_map(|it| running_clock_of(cx, *it)).collect();
+        let mut running: SmallVec<[_; 8]> =
+            voters.filter_map(|it| running_clock_of(cx, *it)).collect();
         running.sort_unstable();
         Clocks { reached_ms, likely_ms: running.get(running.len() / 2).copied().unwrap_or(0) }
     }
