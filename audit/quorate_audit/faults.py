@@ -164,6 +164,14 @@ async def power_cut_with_one_good_copy(stage: Stage) -> None:
     await stage.cluster.start(stage.nodes)
 
 
+async def power_cut_with_wiped_minority(stage: Stage) -> None:
+    """Kill every node while none lags, and wipe a minority that has a leader."""
+    wiped = await stage.leader_and(len(stage.nodes) // 2 - 1)
+    await stage.cluster.kill(stage.nodes)
+    await stage.cluster.wipe(wiped)
+    await stage.cluster.start(stage.nodes)
+
+
 async def wipe_two_past_an_excused_node(stage: Stage) -> None:
     """Leave one node dead until it is excused, then wipe two more, and go on without it."""
     await _excuse_one(stage, gone := stage.others([])[:1])

@@ -18,6 +18,7 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         faults.forgetful_majority,
         faults.power_cut_with_lost_disks,
         faults.power_cut_with_one_good_copy,
+        faults.power_cut_with_wiped_minority,
         faults.grow,
         faults.shrink,
         faults.power_cut_with_write_off,
@@ -75,6 +76,11 @@ PLANS: dict[Shape, list[faults.Fault]] = {
     ],
     Shape("strays", nodes=5, clocks=True): [
         *[strays.restore_stray_votes, strays.restore_stray_executions] * 2,
+        strays.restore_stray_opens,
+    ],
+    Shape("threes", nodes=3, replicas=3): [
+        faults.power_cut_with_wiped_minority,
+        strays.restore_stray_votes,
         strays.restore_stray_opens,
     ],
     Shape("wipe", nodes=5): [rollbacks.wipe_fleet],

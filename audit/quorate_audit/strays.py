@@ -95,7 +95,7 @@ async def _straying(
     cluster, cell, kept_until = stage.cluster, sorted(stage.replicas(committee)), now()
     leader = committee.leader
     rest = [node for node in stage.others([leader]) if node in cell]
-    minority = [leader, *rest[: stage.rng.randint(0, 1)]]
+    minority = [leader, *rest[: stage.rng.randrange(len(cell) // 2)]]
     await stage.isolate(minority)
     cluster.signal(stage.others(minority), SIGSTOP)  # So that the copies hold no later term.
     for request in strays:
