@@ -43,7 +43,12 @@ enum Work {
 }
 
 /// The result of a [`Job`], for [`Core::handle_done`](crate::Core::handle_done).
-pub struct Done(pub(crate) Outcome, pub(crate) Lane);
+pub struct Done {
+    pub(crate) outcome: Outcome,
+    pub(crate) lane: Lane,
+    /// How long the job ran, if its caller has timed it. The wait for the loop is no part of that.
+    pub took_us: u64,
+}
 
 pub(crate) enum Outcome {
     Log(Lane, quorate_store::Done),
@@ -98,7 +103,7 @@ impl Job {
             Work::Loan(to, reply, loan) => Outcome::Loan(to, reply, loan.run()),
             Work::Encoding(encoding) => Outcome::Encoded(encoding.run()),
         };
-        Done(outcome, self.lane)
+        Done { outcome, lane: self.lane, took_us: 0 }
     }
 }
 

@@ -225,11 +225,11 @@ impl Core {
         }
     }
 
-    pub fn handle_done(&mut self, now: Now, Done(outcome, lane): Done) {
+    pub fn handle_done(&mut self, now: Now, Done { outcome, lane, took_us }: Done) {
         self.jobs_out -= 1;
         if lane == Lane::Log {
             self.beat.finish_sync(now.monotonic_us());
-            self.spacing.finish_sync(now.monotonic_us());
+            self.spacing.finish_sync(now.monotonic_us(), took_us);
             self.host.fitness.finish_sync(now.monotonic_ms);
         }
         self.handle(now, |Self { host, shards, repairs, .. }| {

@@ -73,7 +73,9 @@ impl Lanes {
 
 fn perform(job: Job, name: &'static str, inbox: &Inbox, waits: &Waits) {
     let began = Instant::now();
-    inbox.push(Input::Done(job.run()));
+    let mut done = job.run();
+    done.took_us = began.elapsed().as_micros() as u64;
+    inbox.push(Input::Done(done));
     waits.record(name, began.elapsed());
 }
 

@@ -24,8 +24,9 @@ const CREEP: f32 = 0.001;
 /// and has doubled besides after this many, most of it in the last few.
 const DOUBLING_PERIODS: f32 = 100.0;
 const SHORT_BACKLOG: Duration = Duration::from_millis(15);
-/// Loops that are this far behind for a whole period have no room.
-const LONG_BACKLOG: Duration = Duration::from_millis(35);
+/// Loops that are this far behind for a whole period have no room. A burst is allowed the first,
+/// and a lasting overload the second, since every vote and rotation waits there too.
+const LONG_BACKLOG: [Duration; 2] = [Duration::from_millis(35), Duration::from_millis(20)];
 /// A step back takes this long to show. A crowded machine's backlog stays, and costs no more than the
 /// rate has gained by then.
 const SETTLING_PERIODS: f32 = 30.0;
@@ -83,7 +84,7 @@ impl Pace {
             self.period_start = Some(now);
             self.review(periods);
         }
-        if behind < LONG_BACKLOG {
+        if behind < LONG_BACKLOG[usize::from(self.is_strained())] {
             self.clear_at = Some(now);
         }
         self.is_swamped = now - *self.clear_at.get_or_insert(now) > PERIOD;

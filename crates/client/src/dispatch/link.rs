@@ -120,8 +120,10 @@ impl Link {
     }
 
     pub fn take_if(&mut self, leaves: impl Fn(&Job) -> bool) -> Vec<Job> {
-        let left: Vec<_> =
+        let mut left: Vec<_> =
             self.jobs.iter_mut().filter_map(|(_, slot)| slot.take_if(|job| leaves(job))).collect();
+        // Tags are in no order, and the job that has waited longest should not wait for the rest too.
+        left.sort_by_key(|job| job.deadline);
         self.prompt_jobs -= left.iter().filter(|job| job.is_prompt()).count();
         self.first_deadline = self.staying().map(|job| job.deadline).min();
         left
