@@ -44,10 +44,11 @@ pub(super) struct Entry {
 
 enum Content {
     V1(BatchV1),
-    /// The lists are sorted, and give the place of each open and each vote's signature.
+    /// With the place of each open, in order, and of each vote's signature. An entry is mostly out of
+    /// the CPU's cache by the time that its votes are asked for, so those are not found by bisection.
     V2 {
         places: Vec<(Id, Range<usize>)>,
-        votes: Vec<(u64, u32)>,
+        votes: HashMap<u64, u32>,
         signatures: Bytes,
         opens: Bytes,
     },
@@ -64,13 +65,13 @@ impl Entry {
             Logged::V2(batch, evidence) => {
                 let mut places = Vec::from_iter(batch.places_of_opens());
                 places.sort_by_key(|(id, _)| *id);
-                let effects = batch.votes.into_iter();
-                let mut votes =
-                    Vec::from_iter(effects.map(|it| vote_key(it.decision, it.mark)).zip(0..));
-                votes.sort_unstable();
+                let count = batch.votes.len();
+                let keys = batch.votes.into_iter().map(|it| vote_key(it.decision, it.mark));
+                // Of a vote that stands twice, the first counted.
+                let votes = HashMap::from_iter(keys.zip(0..count as u32).rev());
                 let mut opens = data.slice_ref(evidence);
                 let signatures =
-                    opens.split_to(opens.len().min(votes.len() * size_of::<Signature>()));
+                    opens.split_to(opens.len().min(count * size_of::<Signature>()));
                 Content::V2 { places, votes, signatures, opens }
             }
         };
@@ -114,9 +115,7 @@ impl Entry {
                 _ => None,
             }),
             Content::V2 { votes, signatures, .. } => {
-                let key = vote_key(decision, mark);
-                let first = votes.get(votes.partition_point(|(each, _)| *each < key));
-                let (_, nth) = first.filter(|(each, _)| *each == key)?;
+                let nth = votes.get(&vote_key(decision, mark))?;
                 signatures.as_chunks().0.get(*nth as usize).copied().map(Signature)
             }
         }
