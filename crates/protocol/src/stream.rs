@@ -203,7 +203,7 @@ pub enum Notice {
     /// The live epoch of a committee in which one of the keys sits, or has just lost its seat.
     Epoch(Arc<Epoch>),
     /// An open decision on which one of the keys can vote.
-    Decision(Box<Invitation>),
+    Decision(Arc<Invitation>),
     /// A pending proposal that concerns one of the keys.
     Proposal(Box<ProposalView>),
     /// Every shard has told what was waiting when the stream began.

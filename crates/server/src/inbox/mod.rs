@@ -29,10 +29,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// Notices wait this long for others to share their write, which costs far more than they do.
 const LINGER: Duration = Duration::from_millis(2);
-/// A node asks each shard for news once a *round*, which lasts this long for each of its streams.
-/// All ask at the same instants, so that their requests share packets, and their notices writes.
+/// A node with no more streams than this asks a shard again as soon as it has answered. The request
+/// then waits at the leader, and is answered by the next entry.
+const FEW_STREAMS: usize = 50;
+/// With more it asks once a *round*, which lasts this long for each further stream, and asks all
+/// shards at the same instants. So its requests share packets, and their notices share writes.
 const ROUND_PER_STREAM: Duration = Duration::from_micros(100);
-const SHORTEST_ROUND: Duration = Duration::from_millis(2);
+const FIRST_ROUND: Duration = Duration::from_millis(2);
 const LONGEST_ROUND: Duration = Duration::from_millis(16);
 /// Waking more at once would call every thread, and take the cores from the votes.
 const WAKES_AT_ONCE: usize = 2;
@@ -66,16 +69,16 @@ struct State {
 }
 
 impl State {
-    fn end_of_round(&mut self) -> Instant {
-        let (now, streams) = (Instant::now(), self.mailboxes.len() as u32);
-        let round = (ROUND_PER_STREAM * streams).clamp(SHORTEST_ROUND, LONGEST_ROUND);
+    fn end_of_round(&mut self) -> Option<Instant> {
+        let further = self.mailboxes.len().checked_sub(FEW_STREAMS + 1)? as u32 + 1;
+        let (now, round) = (Instant::now(), LONGEST_ROUND.min(ROUND_PER_STREAM * further));
         // The first round after a pause is short, since nothing shows yet that more is coming.
         let ends = match self.round_ends {
             Some(ends) if ends > now => ends,
             Some(ended) if ended + round > now => ended + round,
-            _ => now + SHORTEST_ROUND,
+            _ => now + FIRST_ROUND.min(round),
         };
-        *self.round_ends.insert(ends)
+        Some(*self.round_ends.insert(ends))
     }
 }
 

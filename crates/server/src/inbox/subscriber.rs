@@ -111,8 +111,8 @@ impl Inboxes {
             self.has_mail.notify_one();
             if has_failed {
                 sleep(RETRY_PAUSE).await;
-            } else if may_rest {
-                let next_round = self.lock().end_of_round();
+            } else if let Some(next_round) = may_rest.then(|| self.lock().end_of_round()).flatten()
+            {
                 sleep_until(next_round).await;
             }
         }

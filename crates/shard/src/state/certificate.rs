@@ -70,8 +70,7 @@ impl Entry {
                 // Of a vote that stands twice, the first counted.
                 let votes = HashMap::from_iter(keys.zip(0..count as u32).rev());
                 let mut opens = data.slice_ref(evidence);
-                let signatures =
-                    opens.split_to(opens.len().min(count * size_of::<Signature>()));
+                let signatures = opens.split_to(opens.len().min(count * size_of::<Signature>()));
                 Content::V2 { places, votes, signatures, opens }
             }
         };

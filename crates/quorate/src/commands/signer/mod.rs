@@ -201,7 +201,7 @@ impl Daemon<'_> {
                 match notice {
                     Notice::Decision(invitation) if self.covers(invitation.open.body.committee) => {
                         let (committee, id) = (invitation.open.body.committee, invitation.id);
-                        let invitation = self.args.policy.long_lived.then(|| invitation.into());
+                        let invitation = self.args.policy.long_lived.then_some(invitation);
                         found.send(Found { committee, id, invitation }).await?;
                     }
                     Notice::Epoch(epoch) => {

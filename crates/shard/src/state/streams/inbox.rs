@@ -38,6 +38,8 @@ struct Line {
 
 enum What {
     Told(Notice),
+    /// A decision that another node's page has had, with its place in the ledger.
+    Invited(Arc<Invitation>, u64),
     /// Its request is in the log.
     Decision(Box<Decision>, Arc<Epoch>),
 }
@@ -78,6 +80,7 @@ impl ShardState {
         let lines = news.iter().map(|(_, line)| line).chain(standing.iter().map(|(_, line)| line));
         let reveals = lines.map(|line| match &line.what {
             What::Told(_) => self.saved.ledger.last_change(),
+            What::Invited(_, ledger_position) => *ledger_position,
             What::Decision(decision, _) => decision.ledger_position,
         });
         let (reveals, recent) = (reveals.max().unwrap_or(0), &self.streams.recent);
@@ -85,7 +88,10 @@ impl ShardState {
         let has_more = cursor != self.cursor();
         let page = Page { news, cursor, has_more, standing, places: (from, next) };
         let from_memory = |decision: &Decision, captured: &Epoch| {
-            recent.get(decision.opened_at).and_then(|it| it.open_of(decision, captured)).ok_or(())
+            let open = recent.get(decision.opened_at).and_then(|it| it.open_of(decision, captured));
+            let invitation = invite(decision, captured, open.ok_or(())?);
+            recent.keep_invitation(decision.serial, &invitation);
+            Ok(invitation)
         };
         Ok(match page.finish(from_memory) {
             Ok(reply) => Answering::Done(self.gated_by(Ok(reply), reveals)),
@@ -94,8 +100,12 @@ impl ShardState {
     }
 
     fn invitation(&self, decision: &Decision, to: Vec<PublicKey>) -> Line {
-        let captured = self.committee(decision.slot).pinned(decision.epoch).epoch.clone();
-        Line { what: What::Decision(Box::new(decision.clone()), captured), to }
+        let captured = || self.committee(decision.slot).pinned(decision.epoch).epoch.clone();
+        let what = match self.streams.recent.invitation(decision.serial, &decision.id) {
+            Some(invitation) => What::Invited(invitation, decision.ledger_position),
+            None => What::Decision(Box::new(decision.clone()), captured()),
+        };
+        Line { what, to }
     }
 
     fn news(&self, asked: &Subscription) -> Result<(Vec<(Cursor, Line)>, Cursor), Refusal> {
@@ -219,10 +229,15 @@ impl Standing<'_> {
     }
 }
 
+pub(super) fn invite(decision: &Decision, captured: &Epoch, open: Signed<Open>) -> Arc<Invitation> {
+    let Decision { id, epoch, opened_ms, .. } = *decision;
+    Arc::new(Invitation { id, open, epoch, epoch_hash: captured.hash(), opened_ms })
+}
+
 impl Page {
     pub fn finish<E>(
         &self,
-        mut open_of: impl FnMut(&Decision, &Epoch) -> Result<Signed<Open>, E>,
+        mut invite: impl FnMut(&Decision, &Epoch) -> Result<Arc<Invitation>, E>,
     ) -> Result<Reply, E> {
         let (from, next) = self.places;
         let mut reply = Notices {
@@ -239,20 +254,12 @@ impl Page {
             }
             let notice = match what {
                 What::Told(notice) => notice.clone(),
-                What::Decision(decision, captured) => {
-                    let open = open_of(decision, captured)?;
-                    bytes += open.body.payload.0.len();
-                    let Decision { id, epoch, opened_ms, .. } = **decision;
-                    let epoch_hash = captured.hash();
-                    Notice::Decision(Box::new(Invitation {
-                        id,
-                        open,
-                        epoch,
-                        epoch_hash,
-                        opened_ms,
-                    }))
-                }
+                What::Invited(invitation, _) => Notice::Decision(invitation.clone()),
+                What::Decision(decision, captured) => Notice::Decision(invite(decision, captured)?),
             };
+            if let Notice::Decision(invitation) = &notice {
+                bytes += invitation.open.body.payload.0.len();
+            }
             Ok(Some(Addressed { notice, to: to.clone() }))
         };
         for (before, line) in &self.news {

@@ -98,9 +98,9 @@ impl Unfinished {
         let mut cache = self.cache.lock().expect("no holder of this lock panics");
         match &self.page {
             Page::Feed(page) => page.finish(cache, archive),
-            Page::Inbox(page) => {
-                page.finish(|it, epoch| cache.evidence.open_of(it, epoch, archive))
-            }
+            Page::Inbox(page) => page.finish(|it, captured| {
+                Ok(inbox::invite(it, captured, cache.evidence.open_of(it, captured, archive)?))
+            }),
         }
     }
 }

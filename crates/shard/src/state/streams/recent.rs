@@ -3,9 +3,10 @@
 //! The log is written past the page cache, so reading its end back waits for the disk, and competes
 //! with the next write.
 
-use crate::state::LogIndex;
 use crate::state::certificate::Entry;
+use crate::state::{LogIndex, Serial};
 use bytes::Bytes;
+use quorate_protocol::{Id, stream::Invitation};
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -15,6 +16,9 @@ const MAX_BYTES: usize = 4 << 20;
 const KEPT_SWEEPS: u64 = 4;
 /// Longer than a stream's request waits.
 const WANTED_SWEEPS: u64 = 32;
+/// Some tens of milliseconds of a busy shard's opens, within which all nodes ask for them.
+const INVITATIONS: usize = 512;
+const MAX_SHARED_PAYLOAD: usize = 1024;
 
 /// Clones share their entries.
 #[derive(Default, Clone)]
@@ -25,6 +29,8 @@ struct Shared {
     /// In order, each with the sweep that drops it.
     entries: VecDeque<(LogIndex, Arc<Entry>, u64)>,
     bytes: usize,
+    /// By serial, modulo [`INVITATIONS`]. Every node asks for the same, so each is made once.
+    invitations: Vec<Option<Arc<Invitation>>>,
     sweeps: u64,
     wanted_until: u64,
 }
@@ -54,8 +60,26 @@ impl Recent {
         Some(entries[at].1.clone())
     }
 
+    pub fn keep_invitation(&self, serial: Serial, invitation: &Arc<Invitation>) {
+        if invitation.open.body.payload.0.len() <= MAX_SHARED_PAYLOAD {
+            let invitations = &mut self.lock().invitations;
+            invitations.resize(INVITATIONS, None);
+            invitations[serial.0 as usize % INVITATIONS] = Some(invitation.clone());
+        }
+    }
+
+    pub fn invitation(&self, serial: Serial, id: &Id) -> Option<Arc<Invitation>> {
+        let invitations = &self.lock().invitations;
+        invitations
+            .get(serial.0 as usize % INVITATIONS)?
+            .as_ref()
+            .filter(|it| it.id == *id)
+            .cloned()
+    }
+
     pub fn sweep(&self) {
         let mut shared = self.lock();
+        shared.invitations = Vec::new();
         shared.sweeps += 1;
         shared.trim();
     }
