@@ -2,7 +2,7 @@
 
 use crate::Pending;
 use crate::state::ShardState;
-use foldhash::{HashMap, HashMapExt};
+use foldhash::{HashMap, HashMapExt, HashSet};
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Change, Outcome};
 use quorate_protocol::stream::{Bookmark, FeedQuery, Subscription};
@@ -164,6 +164,8 @@ impl Waiters {
         ) else {
             return self.drain().map(|pending| (pending, before)).collect();
         };
+        // All decisions of an epoch concern the same keys, and a large one has a thousand.
+        let mut epochs = HashSet::default();
         for (cursor, event) in events {
             let committee = event.epoch.committee();
             let (item, kind) = match event.change {
@@ -175,7 +177,11 @@ impl Waiters {
                 }
                 _ => (None, [Some(Interest::Governance), None]),
             };
-            let keys = event.keys().take(if self.on_keys > 0 { usize::MAX } else { 0 });
+            let is_decision =
+                matches!(event.change, Change::Item { subject: Subject::Decision, .. });
+            let wakes_keys =
+                self.on_keys > 0 && (!is_decision || epochs.insert(event.epoch.hash()));
+            let keys = event.keys().take(if wakes_keys { usize::MAX } else { 0 });
             let interests = keys.map(|key| Interest::Key(*key)).chain(item.map(Interest::Item));
             for interest in
                 interests.chain(kind.into_iter().flatten()).chain([Interest::Committee(committee)])
