@@ -2,7 +2,7 @@
 
 use crate::Client;
 use crate::client::ask;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, join_all};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use quorate_protocol::stream::{Bookmark, FeedQuery, Outcomes, Selection};
 use quorate_protocol::{Failure, Reply, Request, ShardId};
@@ -11,6 +11,9 @@ use std::collections::BTreeMap;
 const WAIT_MS: u32 = 20_000;
 /// A reader with so many outcomes to go is served by a follower.
 const FAR_BEHIND: u64 = 16_384;
+/// A page costs a node 10 ms, mostly to sign its receipts, so one at a time cannot keep up with a
+/// very busy shard. A reader who is a little behind asks for up to so many more at once.
+const PAGES_AHEAD: usize = 3;
 
 /// A bookmark for each shard that has given one. Save it only once the pages before it are dealt with.
 pub type Bookmarks = BTreeMap<ShardId, Bookmark>;
@@ -43,7 +46,14 @@ pub struct Feed {
     shards: Vec<ShardId>,
     /// The most that each shard has told of since its last gap. A later page may lag.
     newest: BTreeMap<ShardId, u64>,
-    asked: FuturesUnordered<BoxFuture<'static, (FeedQuery, Result<Outcomes, Failure>)>>,
+    asked: FuturesUnordered<BoxFuture<'static, Answered>>,
+}
+
+struct Answered {
+    query: FeedQuery,
+    page: Result<Outcomes, Failure>,
+    /// Those that were asked for beside it, each with the number after which it starts.
+    ahead: Vec<(u64, Result<Outcomes, Failure>)>,
 }
 
 impl Client {
@@ -67,10 +77,8 @@ impl Client {
         };
         for &shard in &feed.shards {
             let (selection, after) = (selection.clone(), after.get(&shard).copied());
-            feed.ask(
-                FeedQuery { shard, selection, after, from_now, wait_ms: 0, may_lag: false },
-                false,
-            );
+            let query = FeedQuery { shard, selection, after, from_now, wait_ms: 0, may_lag: false };
+            feed.ask(self, query, Vec::new());
         }
         Ok(feed)
     }
@@ -82,30 +90,127 @@ impl Feed {
         &self.shards
     }
 
-    fn ask(&self, query: FeedQuery, is_far_behind: bool) {
-        let client = if is_far_behind { &self.client.via_follower(0) } else { &self.client };
-        let response = client.start(Request::Outcomes(query.clone().into()));
-        let page = async move {
-            crate::client::of_kind!(response.await.answer?, Reply::Outcomes(page) => *page)
+    /// Also asks for the pages that follow each of the numbers `ahead`.
+    fn ask(&self, client: &Client, query: FeedQuery, ahead: Vec<u64>) {
+        let start = |query: FeedQuery| {
+            let response = client.start(Request::Outcomes(query.into()));
+            async {
+                crate::client::of_kind!(response.await.answer?, Reply::Outcomes(page) => *page)
+            }
         };
-        self.asked.push(page.map(|page| (query, page)).boxed());
+        let page = start(query.clone());
+        let ahead = join_all(ahead.into_iter().map(|number| {
+            let after = query.after.map(|it| Bookmark { number, ..it });
+            start(FeedQuery { after, wait_ms: 0, ..query.clone() }).map(move |page| (number, page))
+        }));
+        self.asked.push(async { Answered { query, page: page.await, ahead: ahead.await } }.boxed());
     }
 
     /// The next page of any shard. Look at its `gap`. After a failure the feed goes on where it was,
     /// and dropping the future loses nothing.
     pub async fn next(&mut self) -> Result<Outcomes, Failure> {
-        let Some((mut query, mut page)) = self.asked.next().await else {
+        let Some(Answered { mut query, page, ahead }) = self.asked.next().await else {
             return std::future::pending().await;
         };
-        let mut is_far_behind = false;
-        if let Ok(page) = &mut page {
-            let known = self.newest.get(&query.shard).filter(|_| page.gap.is_none());
-            page.newest = page.newest.max(known.copied().unwrap_or(0));
-            self.newest.insert(query.shard, page.newest);
-            is_far_behind = page.newest.saturating_sub(page.bookmark.number) >= FAR_BEHIND;
-            (query.after, query.wait_ms, query.may_lag) = (Some(page.bookmark), WAIT_MS, true);
+        let mut page = page.inspect_err(|_| self.ask(&self.client, query.clone(), Vec::new()))?;
+        let span = query.after.map_or(0, |it| page.bookmark.number.saturating_sub(it.number));
+        for (after, later) in ahead {
+            later.into_iter().for_each(|later| join(&mut page, after, later));
         }
-        self.ask(query, is_far_behind);
-        page
+        let known = self.newest.get(&query.shard).filter(|_| page.gap.is_none());
+        page.newest = page.newest.max(known.copied().unwrap_or(0));
+        self.newest.insert(query.shard, page.newest);
+        (query.after, query.wait_ms, query.may_lag) = (Some(page.bookmark), WAIT_MS, true);
+        if page.newest.saturating_sub(page.bookmark.number) >= FAR_BEHIND {
+            self.ask(&self.client.via_follower(0), query, Vec::new());
+        } else {
+            self.ask(&self.client, query, starts_ahead(&page, span));
+        }
+        Ok(page)
+    }
+}
+
+/// Where the pages after the next will start, if each passes about `span` outcomes. They overlap a
+/// little, since one that starts too late is of no use.
+fn starts_ahead(page: &Outcomes, span: u64) -> Vec<u64> {
+    let stride = span - span / 8;
+    let is_steady = stride > 0 && page.gap.is_none() && page.bookmark.inherited.is_none();
+    let starts = (1..).map(|nth| page.bookmark.number + nth * stride);
+    starts.take_while(|start| is_steady && *start < page.newest).take(PAGES_AHEAD).collect()
+}
+
+/// Adds `later`, which starts `after` that number, if it goes on from `page` in the same history.
+/// Otherwise the next request asks for it again, and is told of any gap.
+fn join(page: &mut Outcomes, after: u64, later: Outcomes) {
+    let (end, history) =
+        (page.bookmark.number, |it: &Outcomes| (it.bookmark.generation, it.bookmark.term));
+    let has_gap = page.gap.is_some() || later.gap.is_some();
+    if !has_gap && history(page) == history(&later) && (after..later.bookmark.number).contains(&end)
+    {
+        page.endings.extend(later.endings.into_iter().filter(|it| it.number > end));
+        (page.bookmark, page.newest) = (later.bookmark, page.newest.max(later.newest));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use quorate_crypto::Hash;
+    use quorate_protocol::reply::{GapCause, Outcome, Tally};
+    use quorate_protocol::{Id, stream::Ending};
+
+    /// Outcomes `after + 1` to `last`, of 1,000.
+    fn page(after: u64, last: u64) -> Outcomes {
+        let ending = |number: u64| Ending {
+            number,
+            committee: "treasury".parse().unwrap(),
+            id: Id::from_parts(Hash::of(&number.to_le_bytes()), 0),
+            tally: Tally {
+                outcome: Outcome::Approved,
+                epoch: 1,
+                approvals: 1,
+                rejections: 0,
+                threshold: 1,
+            },
+            opened_ms: 0,
+            proof: None,
+        };
+        let bookmark = Bookmark { number: last, ..Bookmark::default() };
+        Outcomes {
+            shard: 0,
+            gap: None,
+            endings: (after + 1..=last).map(ending).collect(),
+            bookmark,
+            newest: 1000,
+        }
+    }
+
+    #[test]
+    fn a_page_that_was_read_ahead_is_added_only_if_nothing_lies_between() {
+        let joined = |after, later| {
+            let mut first = page(0, 10);
+            join(&mut first, after, later);
+            first
+        };
+        assert_eq!([joined(8, page(8, 18)), joined(10, page(10, 18))], [page(0, 18), page(0, 18)]);
+        let (mut of_next_term, mut of_next_generation) = (page(8, 18), page(8, 18));
+        (of_next_term.bookmark.term, of_next_generation.bookmark.generation) = (1, 1);
+        let with_gap = Outcomes { gap: Some(GapCause::Retention), ..page(12, 18) };
+        for (after, later) in [
+            (11, page(11, 18)),
+            (4, page(4, 9)),
+            (8, of_next_term),
+            (8, of_next_generation),
+            (8, with_gap),
+        ] {
+            assert_eq!(joined(after, later), page(0, 10));
+        }
+    }
+
+    #[test]
+    fn only_outcomes_that_are_known_to_exist_are_read_ahead() {
+        assert_eq!(starts_ahead(&page(0, 80), 80), [150, 220, 290]);
+        assert_eq!(starts_ahead(&page(780, 860), 80), [930]);
+        assert_eq!([starts_ahead(&page(920, 1000), 80), starts_ahead(&page(0, 0), 0)], [[0; 0]; 2]);
     }
 }

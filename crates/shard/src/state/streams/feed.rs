@@ -10,7 +10,7 @@ use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes};
 use quorate_protocol::{Answer, Epoch, Failure, Name, Prefixes, Refusal, Reply};
 use std::sync::{Arc, MutexGuard};
 
-/// A few milliseconds of a reader's time, so that one who catches up does not hold up the inboxes.
+/// A few milliseconds of a reader's time, so that one who catches up does not hold up the others.
 const PAGE_ENDINGS: usize = 256;
 /// One who is far behind wants few round trips instead.
 const ARCHIVED_PAGE_ENDINGS: usize = 1024;
