@@ -61,7 +61,7 @@ pub(crate) struct Beat {
     /// Since the last review.
     was_told_far: bool,
     restraint: Restraint,
-    /// It has no time for the shorter period.
+    /// Its loop is short of time, and has called in all its threads.
     pub is_strained: bool,
     review_at: u64,
 }
@@ -210,7 +210,7 @@ impl Beat {
         let far = journeys.values().filter(|least| **least >= FAR).count();
         self.sees_far = far > 0 && 2 * far >= journeys.len();
         let is_far = std::mem::take(&mut self.was_told_far) || self.sees_far;
-        self.period = if is_far && !self.is_strained { self.far_period } else { self.near_period };
+        self.period = if is_far { self.far_period } else { self.near_period };
         // What crowds a strained node is its own threads, and longer batches would only bunch their work.
         let doublings = if self.is_strained { 0 } else { self.restraint.doublings };
         self.period = (self.period << doublings).min(self.period.max(CROWDED_PERIOD));

@@ -10,7 +10,7 @@ use crate::memory;
 use crate::readiness::{Moment, Sample};
 use crate::transport::Transport;
 use anyhow::Result;
-use quorate_core::{Core, Metrics, Now, Output, Settings, Spread, Stop, Wait};
+use quorate_core::{Core, Load, Metrics, Now, Output, Settings, Spread, Stop, Wait};
 use quorate_server::Crew;
 use quorate_store::Disk;
 use rand::{RngCore, TryRngCore, rngs::OsRng};
@@ -31,9 +31,8 @@ const IDLE_TIME: Duration = Duration::from_millis(20);
 
 /// The share of a core above which clients leave the loop.
 const BUSY: f32 = 0.85;
-/// If it still uses the first of these, it is *strained*, until it falls below the second. Each hop of
-/// a commit queues behind a step, so waits grow long before the core is full.
-const STRAINED: [f32; 2] = [0.75, 0.55];
+/// If it still uses or waits for the first of these, it is *strained*, until it falls below the second.
+const STRAINED: [f32; 2] = [0.87, 0.75];
 
 pub struct EventLoop {
     pub node: Arc<Node>,
@@ -195,16 +194,16 @@ impl EventLoop {
             {
                 memory::give_back();
             }
-            self.review_help(core);
+            self.review_help(core, report.load);
             (report.clients_away, report.peers_away) =
                 (self.crew.is_away(), self.peer_crew.is_away());
         }
     }
 
     /// Each hop of a commit would change threads, so peers and shards leave the loop last.
-    fn review_help(&self, core: &mut Core) {
+    fn review_help(&self, core: &mut Core, load: Load) {
         self.crew.review(BUSY);
-        let strained = STRAINED[usize::from(self.is_strained())];
+        let strained = STRAINED[usize::from(self.is_strained())] - f32::from(load.waiting) / 100.0;
         self.peer_crew.review(if self.crew.is_away() { strained } else { f32::INFINITY });
         core.set_strained(self.is_strained().then(|| self.shard_threads.clone()));
         memory::keep_freed_pages(self.is_strained());
