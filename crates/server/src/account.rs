@@ -2,6 +2,7 @@
 
 use crate::credential::{Grant, Quota};
 use crate::limits::{Load, ServerLimits, UNIT_BYTES};
+use crate::throttle::Work;
 use quorate_protocol::{Answer, Failure, Name, Refusal, Request, Unknown};
 use std::fmt;
 use std::num::NonZeroU32;
@@ -16,8 +17,6 @@ use tokio::time::Instant;
 const WASTE_BYTES_PER_S: f64 = (8 << 20) as f64;
 const FREE_WASTE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
-/// How far a credential's costly work may run ahead of its rate.
-const FREE_WORK: Duration = Duration::from_millis(10);
 
 /// The things that are counted. Those before `Connections` are bytes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -63,8 +62,8 @@ struct Rates {
     governance: Rate,
     foundings: Rate,
     waste: Rate,
-    /// See [`throttle`](crate::throttle).
-    work: Rate,
+    /// By [`Work`].
+    work: [Rate; 2],
 }
 
 /// A token bucket, kept as the moment at which it will be full again.
@@ -149,18 +148,18 @@ impl Account {
     }
 
     /// Charges for costly work, unless it is ahead of its rate.
-    pub fn try_work(&self, cost: Duration) -> bool {
-        let work = &mut self.rates().work;
-        let is_due = !work.owes_over(FREE_WORK);
+    pub fn try_work(&self, work: Work, price: Duration) -> bool {
+        let rate = &mut self.rates().work[work as usize];
+        let is_due = !rate.owes_over(work.burst());
         if is_due {
-            work.owe(cost, LONGEST_PAUSE);
+            rate.owe(price, LONGEST_PAUSE);
         }
         is_due
     }
 
-    pub fn charge_work(&self, cost: Duration) {
-        if !cost.is_zero() && self.has_neighbours() {
-            self.rates().work.owe(cost, LONGEST_PAUSE);
+    pub fn charge_work(&self, price: Duration) {
+        if !price.is_zero() && self.has_neighbours() {
+            self.rates().work[Work::Other as usize].owe(price, LONGEST_PAUSE);
         }
     }
 

@@ -223,6 +223,7 @@ impl Intake {
                 let taken = match class {
                     Class::NewWork if queue.pace.is_strained() && is_late(&request) => false,
                     Class::NewWork => queue.pace.admit(fits),
+                    Class::Governance => fits && throttle.has_room(grant, &request),
                     _ => fits,
                 };
                 if taken {

@@ -10,7 +10,7 @@ use crate::Ticket;
 use crate::account::{Pool, Tab};
 use crate::credential::Grant;
 use crate::limits::{Load, ServerLimits, footprint};
-use crate::throttle::cost_of_reply;
+use crate::throttle::price_of_reply;
 use crate::ticket::{SESSION_IDS, TicketFields};
 use foldhash::HashMap;
 use quorate_protocol::Response;
@@ -174,7 +174,7 @@ impl Responder {
             *all.owed.of(stub) -= stub.weight;
             mailbox.tab.judge(stub.weight, &response.answer);
             if stub.waits {
-                mailbox.tab.grant.account.charge_work(cost_of_reply(footprint(&response.answer)));
+                mailbox.tab.grant.account.charge_work(price_of_reply(footprint(&response.answer)));
             }
             if mailbox.state == State::Open {
                 mailbox.put(stub.tag, response, &mut all.unread);

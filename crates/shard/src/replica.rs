@@ -226,7 +226,8 @@ impl Replica {
         budget: &mut usize,
     ) -> Result<(), Fault> {
         let (applied, applicable) = (self.applied(), self.raft().applicable_index());
-        let may_wait = !self.leads() && applied < applicable;
+        let may_wait =
+            !self.leads() && applied < applicable && !self.replicated.state.expects_slow_entries();
         if self.stride.waits(cx.clock(), may_wait.then_some(applied..applicable)) {
             return Ok(());
         }

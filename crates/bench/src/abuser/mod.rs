@@ -27,13 +27,14 @@ const MEMORY_MIB: u32 = 2048;
 /// Beside local nodes. Otherwise it takes half the machine.
 const THREADS: usize = 2;
 
-pub const ABUSES: [&str; 16] = [
+pub const ABUSES: [&str; 17] = [
     "withdrawn_opens",
     "lasting_opens",
     "large_payloads",
     "large_proposals",
     "small_foundings",
     "large_foundings",
+    "small_rotations",
     "large_rotations",
     "unread_replies",
     "lists",

@@ -2,8 +2,9 @@
 
 use super::{ABUSES, Abuser, sockets, word_for};
 use anyhow::Result;
+use futures_util::future::join_all;
 use quorate_client::{Client, Submission};
-use quorate_crypto::SecretKey;
+use quorate_crypto::{Algorithm, SecretKey};
 use quorate_protocol::reply::CommitteeView;
 use quorate_protocol::stream::{FeedQuery, MAX_INBOX_KEYS, Notice, Selection};
 use quorate_protocol::*;
@@ -17,11 +18,11 @@ const DAY_MS: Millis = 86_400_000;
 static KEYS: LazyLock<Vec<SecretKey>> =
     LazyLock::new(|| (0..MAX_MEMBERS).map(|_| SecretKey::from_seed(rand::random())).collect());
 
-fn config(members: usize, threshold: usize) -> Config {
+fn config(members: &[SecretKey], threshold: usize) -> Config {
     let member = |(seat, key): (_, &SecretKey)| {
         Member::voter(format!("m{seat}").parse().expect("a valid name"), key.public_key())
     };
-    Config::new(KEYS[..members].iter().enumerate().map(member).collect(), threshold as Weight)
+    Config::new(members.iter().enumerate().map(member).collect(), threshold as Weight)
 }
 
 /// As long as the network allows.
@@ -36,9 +37,9 @@ fn open(committee: &CommitteeView, payload: &Payload) -> Signed<Open> {
     Open { committee, genesis, opener, terms, payload }.sign(&KEYS[0])
 }
 
-fn propose(committee: &CommitteeView, next: &Arc<Epoch>) -> Signed<Proposal> {
-    let (next, proposer, terms) = (next.clone(), KEYS[0].public_key(), lasting_terms(committee));
-    Proposal { next, proposer, terms }.sign(&KEYS[0])
+fn propose(committee: &CommitteeView, next: &Arc<Epoch>, by: &SecretKey) -> Signed<Proposal> {
+    let (next, proposer, terms) = (next.clone(), by.public_key(), lasting_terms(committee));
+    Proposal { next, proposer, terms }.sign(by)
 }
 
 fn successor(committee: &CommitteeView, config: Config) -> Arc<Epoch> {
@@ -57,6 +58,7 @@ pub(super) fn start(abuser: &Arc<Abuser>) -> Result<()> {
         let copies = match name {
             "withdrawn_opens" | "lasting_opens" | "large_proposals" => 4,
             "inboxes" => 8,
+            "small_rotations" => 2,
             _ => 1,
         };
         for copy in 0..copies {
@@ -68,6 +70,7 @@ pub(super) fn start(abuser: &Arc<Abuser>) -> Result<()> {
                 "large_proposals" => tokio::spawn(abuse.pile_up_proposals(copy)),
                 "small_foundings" => tokio::spawn(abuse.found_many(1, 200)),
                 "large_foundings" => tokio::spawn(abuse.found_many(MAX_MEMBERS, 1)),
+                "small_rotations" => tokio::spawn(abuse.rotate_many(copy)),
                 "large_rotations" => tokio::spawn(abuse.rotate_a_crowd()),
                 "lists" => tokio::spawn(abuse.list()),
                 "waits" => tokio::spawn(abuse.wait()),
@@ -101,14 +104,17 @@ impl Abuse {
         }
     }
 
-    fn genesis(&self, committee: Name, members: usize) -> Link {
-        let epoch =
-            Epoch::first(self.abuser.file.network, committee, config(members, members * 2 / 3 + 1));
-        Link::found(epoch.expect("a valid epoch"), &KEYS[..members])
+    fn genesis(&self, committee: Name, members: &[SecretKey]) -> Link {
+        let config = config(members, members.len() * 2 / 3 + 1);
+        let epoch = Epoch::first(self.abuser.file.network, committee, config);
+        Link::found(epoch.expect("a valid epoch"), members)
     }
 
     async fn found(&self, rest: impl std::fmt::Display, members: usize) -> CommitteeView {
-        let genesis = self.genesis(self.abuser.name(rest), members);
+        self.insist(self.genesis(self.abuser.name(rest), &KEYS[..members])).await
+    }
+
+    async fn insist(&self, genesis: Link) -> CommitteeView {
         loop {
             if let Ok(view) = self.client.found(genesis.clone()).await {
                 return view;
@@ -144,10 +150,12 @@ impl Abuse {
     async fn pile_up_proposals(self, copy: u32) {
         for round in 0.. {
             let committee = self.found(format!("pile{copy}-{round}"), 1).await;
-            let next = successor(&committee, config(MAX_MEMBERS, 1));
+            let next = successor(&committee, config(&KEYS, 1));
             for _ in 0..8 {
-                self.flood((0..32).map(|_| Request::Propose(propose(&committee, &next).into())))
-                    .await;
+                self.flood(
+                    (0..32).map(|_| Request::Propose(propose(&committee, &next, &KEYS[0]).into())),
+                )
+                .await;
             }
         }
     }
@@ -155,23 +163,46 @@ impl Abuse {
     async fn found_many(self, members: usize, at_once: usize) {
         for round in 0.. {
             let genesis = |at| {
-                self.genesis(self.abuser.name(format_args!("of{members}-{round}-{at}")), members)
+                self.genesis(
+                    self.abuser.name(format_args!("of{members}-{round}-{at}")),
+                    &KEYS[..members],
+                )
             };
             self.flood((0..at_once).map(|at| Request::Found(genesis(at).into()))).await;
         }
     }
 
+    /// Every replica checks every signature, and those of P-256 one by one.
+    async fn rotate_many(self, copy: u32) {
+        let algorithm = [Algorithm::P256, Algorithm::Ed25519][copy as usize];
+        let keys = [(); 8].map(|()| SecretKey::generate(algorithm));
+        let rotate = async |number| {
+            let genesis = self.genesis(self.abuser.name(format!("turn{copy}-{number}")), &keys);
+            self.keep_rotating(self.insist(genesis).await, &keys, |_| {}).await;
+        };
+        join_all((0..100).map(rotate)).await;
+    }
+
     /// Each vote's reply is the whole proposal.
     async fn rotate_a_crowd(self) {
-        let mut committee = self.found("crowd", MAX_MEMBERS).await;
+        let repeat = |vote| sockets::ask_for_a_huge_reply(&self.abuser, &vote);
+        self.keep_rotating(self.found("crowd", MAX_MEMBERS).await, &KEYS, repeat).await;
+    }
+
+    async fn keep_rotating(
+        &self,
+        mut committee: CommitteeView,
+        keys: &[SecretKey],
+        with_first_vote: impl Fn(Vote),
+    ) {
         loop {
-            let proposal =
-                propose(&committee, &successor(&committee, committee.epoch.config().clone()));
+            let next = successor(&committee, committee.epoch.config().clone());
+            let proposal = propose(&committee, &next, &keys[0]);
             let (id, epoch) = (proposal.body.id(), committee.epoch.clone());
             let approve = |key| Vote::sign(Subject::Proposal, &epoch, id, Choice::Approve, key);
             self.flood([Request::Propose(proposal.into())]).await;
-            sockets::ask_for_a_huge_reply(&self.abuser, &approve(&KEYS[0]));
-            self.flood(KEYS.iter().map(approve).map(Request::Vote)).await;
+            with_first_vote(approve(&keys[0]));
+            self.flood(keys.iter().map(approve).map(Request::Vote)).await;
             committee = self.client.committee(epoch.committee()).await.unwrap_or(committee);
         }
     }

@@ -250,6 +250,29 @@ async fn costly_requests_are_held_back_only_among_tenants_and_delay_nothing_else
 }
 
 #[tokio::test]
+async fn a_flood_of_rotations_is_held_back_and_another_signer_overtakes_it() {
+    const FLOOD: u32 = 4000;
+    let node = two_tenants(ServerLimits::default()).await;
+    let mut greedy = stream(&node, "greedy").await;
+    let vote = |by| {
+        let vote = Vote::sign(Subject::Proposal, &genesis(), Id::ZERO, Choice::Approve, &key(by));
+        encoded(&Request::Vote(vote))
+    };
+    let ticking = stop_time();
+    greedy.send(0, repeat_n(vote(1), FLOOD as usize).chain([vote(2)]));
+    let at_once = greedy.codes(FLOOD as usize - 256).await;
+    let done = at_once.values().filter(|code| **code == "done").count();
+    assert!((1000..1200).contains(&done), "the largest rotation passes, and little more: {done}");
+    assert!(at_once.values().all(|code| ["done", "busy"].contains(code)));
+    ticking.abort();
+    tokio::time::resume();
+    assert!(greedy.codes(257).await.values().all(|code| *code == "done"));
+    let is_other =
+        |it: &Request| matches!(it, Request::Vote(it) if it.voter == key(2).public_key());
+    assert_eq!(node.mock.seen().iter().position(is_other), Some(done + 1));
+}
+
+#[tokio::test]
 async fn a_credential_that_wastes_the_node_is_read_slowly_and_another_is_not() {
     let node = two_tenants(ServerLimits::default()).await;
     let (mut greedy, mut modest) = (stream(&node, "greedy").await, stream(&node, "modest").await);

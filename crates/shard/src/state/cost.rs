@@ -3,6 +3,7 @@
 use super::streams::MOST_SCANNED;
 use super::usage::SEAT_BYTES;
 use super::{ShardState, Slot};
+use quorate_crypto::{Algorithm, PublicKey};
 use quorate_protocol::fleet::Order;
 use quorate_protocol::{MAX_PAGE_SEATS, Request, Seat, Subject, Topic};
 
@@ -11,11 +12,19 @@ use quorate_protocol::{MAX_PAGE_SEATS, Request, Seat, Subject, Topic};
 const SCANNED: usize = 16;
 /// Every replica checks each signature of a rotation.
 const SIGNATURE: usize = 4096;
+const P256_SIGNATURE: usize = 8 * SIGNATURE;
 const NODE: usize = 200;
 
 /// Who is charged for a request: a committee, and a seat if a member signed it. Requests that name no
 /// committee of this shard are charged by their kind, so inventing names or keys gains nothing.
 pub type Payer = (Option<Slot>, Option<Seat>);
+
+fn signature_of(key: &PublicKey) -> usize {
+    match key.algorithm() {
+        Algorithm::Ed25519 => SIGNATURE,
+        Algorithm::P256 => P256_SIGNATURE,
+    }
+}
 
 impl ShardState {
     /// It takes a few lookups, whatever the request.
@@ -31,10 +40,10 @@ impl ShardState {
         let (cost, author) = match request {
             Request::Open(open) => (open.body.payload.0.len(), Some(&open.body.opener)),
             Request::Vote(vote) if vote.subject == Subject::Decision => (0, None),
-            Request::Vote(vote) => (SIGNATURE + SCANNED * seats, Some(&vote.voter)),
+            Request::Vote(vote) => (signature_of(&vote.voter) + SCANNED * seats, Some(&vote.voter)),
             Request::Propose(it) => {
                 let size = bytes(seats + 2 * it.body.next.members().len());
-                (SIGNATURE + size + rivals, Some(&it.body.proposer))
+                (signature_of(&it.body.proposer) + size + rivals, Some(&it.body.proposer))
             }
             Request::Found(link) => (bytes(2 * link.epoch().members().len()), None),
             Request::Prove(chain) => {

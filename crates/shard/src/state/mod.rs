@@ -136,6 +136,8 @@ pub struct ShardState {
     events: EventRing,
     streams: streams::Streams,
     totals: Totals,
+    /// See [`Self::expects_slow_entries`].
+    slow_until_ms: Millis,
     // Only a leader uses these.
     seating: Seating,
     room: Room,
@@ -219,6 +221,7 @@ impl ShardState {
             charter_limits: charter.limits,
             fleet_genesis: Arc::new(charter.fleet_genesis()),
             verifier,
+            slow_until_ms: 0,
             slots: HashMap::default(),
             proposal_serials: HashMap::default(),
             held: BTreeSet::new(),
@@ -373,10 +376,15 @@ impl ShardState {
                 }
             }
         }
-        commands.into_iter().for_each(|command| self.apply_command(command, times));
+        self.apply_commands(commands, times);
         let recovery = &mut self.saved.recovery;
         recovery.settled_ms = recovery.settled_ms.max(settled_ms).min(self.saved.time_ms);
         checkpoint.map(|committed| self.checkpoint(committed))
+    }
+
+    fn apply_commands(&mut self, mut commands: Vec<Command>, times: Times) {
+        self.drop_forged_votes(&mut commands);
+        commands.into_iter().for_each(|command| self.apply_command(command, times));
     }
 
     fn apply_command(&mut self, command: Command, times: Times) {

@@ -3,8 +3,8 @@
 use super::ballots::Ballots;
 use super::share::Holder;
 use super::time_lock::Timer;
-use super::{Clocks, Novelty, Serial, ShardState, Slot};
-use quorate_crypto::PublicKey;
+use super::{Clocks, Command, Novelty, Serial, ShardState, Slot};
+use quorate_crypto::{Claim, PublicKey};
 use quorate_protocol::ledger::Record;
 use quorate_protocol::reply::{Change, LockView, Outcome, ProposalView};
 use quorate_protocol::{
@@ -12,6 +12,9 @@ use quorate_protocol::{
     Subject, Succession, Vote, Wait,
 };
 use std::sync::Arc;
+
+const MANY_MEMBERS: usize = 64;
+const SLOW_FOR_MS: Millis = 60_000;
 
 #[derive(Clone)]
 pub(super) struct ProposalState {
@@ -217,6 +220,36 @@ impl ShardState {
             .map_or(Ok(()), |_| Err(Refusal::BadSignature))
     }
 
+    /// The same for all the votes of an entry, which together cost a tenth as much.
+    pub(super) fn drop_forged_votes(&self, commands: &mut Vec<Command>) {
+        let votes = Vec::from_iter(commands.iter().filter_map(|command| match command {
+            Command::VoteOnProposal(vote) => Some((vote, vote.message())),
+            _ => None,
+        }));
+        let claims = Vec::from_iter(votes.iter().map(|(vote, message)| Claim {
+            key: &vote.voter,
+            message,
+            signature: &vote.signature,
+        }));
+        let mut verdicts = self.verifier.verify(&claims).into_iter();
+        commands.retain(|it| {
+            !matches!(it, Command::VoteOnProposal(_)) || verdicts.next() == Some(true)
+        });
+    }
+
+    /// Whether a proposal with very many voters was lately made or voted on. A follower then applies
+    /// each entry as it comes, since a stride could hold a whole rotation's signatures.
+    pub fn expects_slow_entries(&self) -> bool {
+        self.saved.time_ms < self.slow_until_ms
+    }
+
+    fn note_size(&mut self, serial: Serial) {
+        let proposal = &self.saved.proposals[&serial];
+        if proposal.parent.members().len().max(proposal.next().members().len()) > MANY_MEMBERS {
+            self.slow_until_ms = self.saved.time_ms.saturating_add(SLOW_FOR_MS);
+        }
+    }
+
     pub(super) fn apply_proposal(&mut self, proposal: Signed<Proposal>, clocks: Clocks) {
         let Ok(slot) = self.check_proposal(&proposal.body, self.no_earlier(clocks)) else { return };
         if self.check_signature(proposal.endorsement(), &proposal.body.message()).is_err() {
@@ -230,17 +263,18 @@ impl ShardState {
         self.proposal_serials.insert(rotation.id, serial);
         self.deadlines.insert(rotation.deadline_ms(), serial);
         self.saved.proposals.insert(serial, rotation);
+        self.note_size(serial);
         self.announce_proposal(serial);
     }
 
+    /// It must have passed [`Self::drop_forged_votes`].
     pub(super) fn apply_proposal_vote(&mut self, vote: &Vote) {
         let Some(&serial) = self.proposal_serials.get(&vote.id) else { return };
         let Some(rotation) = self.saved.proposals.get(&serial) else { return };
-        if rotation.check_vote(vote) != Ok(Novelty::New)
-            || self.check_signature(vote.endorsement(), &vote.message()).is_err()
-        {
+        if rotation.check_vote(vote) != Ok(Novelty::New) {
             return;
         }
+        self.note_size(serial);
         let ProposalState { parent, proposal, ballots, delay_ms, timer, .. } =
             self.proposal_mut(serial);
         let succession = Succession::of(parent, &proposal.body);

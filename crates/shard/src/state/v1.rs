@@ -44,7 +44,7 @@ impl ShardState {
                         self.apply_open(index, &effect);
                     }
                 }
-                CommandV1::Other(command) => self.apply_command(command, times),
+                CommandV1::Other(command) => self.apply_commands(vec![command], times),
             }
         }
         batch.checkpoint.then(|| self.checkpoint_v1())
