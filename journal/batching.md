@@ -18,8 +18,8 @@ come, and everything else leaves at once.
   and never twice for a leader that stayed silent.
 - **A node beats only while batches are crowded,** which means that a request or entry came before the last was finished. A client
   that asks one thing after another never waits, and an idle node has no timer.
-- **The period is what the network leaves.** It is 4 ms where peers are near. Where they are far, on a machine of six cores or more, it is 1 ms, or 2 at
-  light load. It doubles, up to 8, while a sync takes over two periods.
+- **The period is what the network leaves.** It is 4 ms where peers are near. Where they are far, on a machine of six cores or more, it is 2 ms.
+  It doubles, up to 8, while a sync takes over two periods.
 - **The witness's messages keep the old token bucket,** on their way in, because the relay merges what it finds waiting. To the
   witness that is only a slower network, so no argument about it changes.
 - **A step advances only the shards that something touched.** There are now many more steps, and each concerns a few shards.
@@ -36,12 +36,23 @@ Five 8-core machines with IFMA, 1 to 2 ms apart. Clients' connections are off th
 | Shared, 2 ms, connections read once a beat | 6.6 | 15.1 | 7.6 | 164 |
 | Shared, 2 ms | 6.3 | 13.3 | 7.0 | 161 |
 | Free-running, 2 ms | 6.3 | 9.9 | 7.1 | 162 |
-| **Shared, 1 ms** | 5.2; 5.4 | 8.8; 11.6 | 6.0; 6.2 | 184; 186 |
+| Shared, 1 ms | 5.2; 5.4 | 8.8; 11.6 | 6.0; 6.2 | 184; 186 |
 | Shared, 4 ms | 7.4 | 11.8 | 8.3 | 97 |
 | Shared, 1 ms, a hundredth of the rate (10 s) | 4.0 | 5.6 | 4.4 | 6,500 |
 
-So the last 2 ms of the median nearly double the CPU. We pay that by default only where the machine has cores to spare, and `pace = "4ms"` takes
-it back. The last row is two thirds of a core on each node for 500 decisions a second, which is why a light load now gets 2 ms; that was not run again.
+So the last 2 ms of the median nearly doubled the CPU, and the last row is two thirds of a core on each node for 500 decisions a second. I first chose 1 ms all the same,
+with clients leaving the loop at 40% of a core. Later sets of five machines, with the faster verifier, showed that most of that cost was the leaving:
+
+| Beat | Clients leave the loop at | p50 | CPU |
+|---|---|---:|---:|
+| 1 ms | 40% | | 145 to 162 |
+| 1 ms | 85% | | 90 to 142 |
+| 1.5 ms | 85% | | 94 to 120 |
+| **2 ms** | **85%** | 5.7; opens 6.2, reads 6.5 | 80 |
+| 4 ms | 85% | 7.9 | 69 |
+
+The same binary cost from 86 to 133 µs on different hosts, so these rows overlap. A request makes two round trips, from the client and to the followers. Where
+one takes over 2 ms, as on most of these machines, no beat reaches a median of 6. `pace = "4ms"` takes the CPU back.
 A read that enters at another node than its leader costs one more round trip, which no beat removes.
 
 Five nodes on one 32-core machine without IFMA:

@@ -13,14 +13,14 @@ Now one thread runs the core, all sockets and the signature checks. Work leaves 
 | When | What leaves |
 |---|---|
 | Over 1.5 ms of signatures wait | Their checks, all of them |
-| The loop uses 85% of a core, or 40% where peers are far and cores are spare | Clients' connections |
-| It still uses 85% | Peers' connections: TLS, encoding and decoding |
+| The loop uses 85% of a core | Clients' connections |
+| It still uses or waits for 87% | Peers' connections, the handing out of answers, and [shards](ceiling.md) |
 
 Connections are tasks of a small executor (`server/src/crew.rs`, on `async-task`) whose queue is drained either by the loop or by tokio's blocking
 pool. So an open stream changes threads and back without noticing. The same queue lets the loop *hold* connections and read each once a beat, just
 early enough for its requests to be checked by the seal.
 
-Not built: several loops with their own shards, and tokio's multi-threaded runtime with idle workers blocked. The latter has no safe place to block a worker.
+Not built: tokio's multi-threaded runtime with idle workers blocked. It has no safe place to block a worker.
 
 ## What was measured
 
@@ -37,11 +37,10 @@ The second row is cheapest because it is starved: a slice of 128 signatures take
 grew to 10 ms. So the loop now leaves a backlog wholly to helpers. Reading off-loop connections once a beat ("Read clients just in time for each seal, and let peers leave a
 busy loop too") saved nothing here or on five machines, and cost 0.3 ms, so only those on the loop are held.
 
-**The gain without IFMA is about 1.15 times, against a goal of 1.5.** Signatures are over half of what is left.
+That was a gain of about 1.15 times without IFMA. Signatures were over half of what was left, so the next work was on the [verifier](verifier.md).
 
 On five 8-core machines with IFMA, three times the peak held 150,000 a second, with a median of 15 to 20 ms and a p99 of 110 to 480. Four times did not hold: 175,000, with
-loops 80% busy and over two fifths of that in the shards. With clients off the loop, wake-ups are again a fifth of the CPU. **One loop for the shards is the ceiling,** and
-several loops are the next step.
+loops 80% busy and over two fifths of that in the shards. With clients off the loop, wake-ups are again a fifth of the CPU. [What limits five large machines](ceiling.md) goes on from there.
 
 Two changes to the build were measured on that machine too, three runs of each in turn, at `f8b023f`:
 
@@ -50,7 +49,7 @@ Two changes to the build were measured on that machine too, three runs of each i
 | `f81403a` | 3,053 | 3,512 | 3,444 | |
 | The default build | 3,644 | 4,219 | 4,123 | 1.20 times in each run |
 | With fat LTO and one codegen unit | 3,798 | 4,546 | 4,266 | 4 to 8% more. Not taken: it and the default build took nine minutes together, against one for `f81403a` |
-| With huge pages for the whole heap | 4,129 | 4,330 | 4,474 | 3 to 13% more, for 60 MiB. Not taken: it doubles an idle node. Turning them on only under load is untried |
+| With huge pages for the whole heap | 4,129 | 4,330 | 4,474 | 3 to 13% more, for 60 MiB. Not taken: it doubles an idle node. On five machines it gave 4%, and raised the worst second's p99 from 13.5 to 24 |
 
 ## Smaller things
 

@@ -32,7 +32,7 @@ request of an entry is answered before all have arrived.
 | A ring indexed by serial, as in the model | Two decisions in a hundred wait for their deadline, and each pins its part of the ring. With a deadline of 30 s that is 1.5 million records for 100,000 open ones |
 | Pages that are copied on write, so that a checkpoint copies nothing | Votes fall all over the arena, so every page would be copied within a beat or two anyway, and each vote would pay for a count of references |
 | The log names a place in the arena | Places are reused, so a vote in flight would need the whole serial as well |
-| **A dense vector, with a ring of 4-byte places and a map for stragglers** | Chosen. A removal moves the last record, which is the one most likely to be in the cache |
+| **A dense vector, with a ring of 4-byte places and a map for stragglers** | Chosen. The vector later became pages with a list of free places, since [its doubling paused the loop](ceiling.md) |
 
 These were weighed on paper, and only the last was built.
 
@@ -53,7 +53,7 @@ eight, a false match can simply fail closed: the open waits, and is refused as t
 
 The review proposed checkpoints with no decisions at all, and a restart that replays from the oldest open one. A week-long decision
 would then need a side file, a refill would need that file too, and a recovery edits open decisions in ways that no effect records. So
-checkpoints still hold the open decisions, and the pause is removed another way: the loop copies the arena with one `memcpy`, shares
+checkpoints still hold the open decisions, and the pause is removed another way: the loop copies the arena, shares
 the ended blocks and the sets of ids, and another thread sorts and encodes.
 
 While that thread works, what left memory is not yet in the store. Lookups wait for it, which was simpler than teaching each to search

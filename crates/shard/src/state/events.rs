@@ -13,9 +13,11 @@ use quorate_protocol::{
 };
 use std::{collections::VecDeque, sync::Arc};
 
-/// The most events that a replica keeps. At each checkpoint, those from before the previous one go,
+/// The most events that a leader keeps. At each checkpoint, those from before the previous one go,
 /// down to the least.
 const MOST_KEPT: usize = 1 << 15;
+/// A follower's serve only the watchers who were behind when it took over.
+const MOST_KEPT_BY_FOLLOWER: usize = 1 << 13;
 const LEAST_KEPT: usize = 1 << 12;
 /// Fewer are kept once the epochs that they hold pass this.
 const KEPT_EPOCH_BYTES: u64 = 8 << 20;
@@ -71,8 +73,9 @@ impl EventRing {
         let kept = LEAST_KEPT.max(recent as usize);
         let old = self.records.drain(..self.records.len().saturating_sub(kept));
         self.epoch_bytes -= old.map(|record| record.epoch_bytes()).sum::<u64>();
+        let kept = LEAST_KEPT.max(self.records.len());
         // A ring that shrank at every checkpoint would fault its pages in again each time.
-        if self.records.capacity() > 4 * kept {
+        if self.records.capacity() >= 4 * kept {
             self.records.shrink_to(2 * kept);
         }
         let dropped = events - self.records.len() as u64;
@@ -128,9 +131,10 @@ impl ShardState {
     }
 
     fn record_event(&mut self, record: EventRecord) {
+        let most = if self.decisions.is_indexed() { MOST_KEPT } else { MOST_KEPT_BY_FOLLOWER };
         let ring = &mut self.events;
         ring.epoch_bytes += record.epoch_bytes();
-        while ring.records.len() == MOST_KEPT || ring.epoch_bytes > KEPT_EPOCH_BYTES {
+        while ring.records.len() >= most || ring.epoch_bytes > KEPT_EPOCH_BYTES {
             ring.epoch_bytes -= ring.records.pop_front().expect("one alone fits").epoch_bytes();
         }
         self.events.records.push_back(record);

@@ -34,9 +34,9 @@ impl<T> Slab<T> {
         self.extent - self.free.len()
     }
 
-    /// Whether most of it is free.
+    /// Whether over half of it is free.
     pub fn is_sparse(&self) -> bool {
-        self.free.len() > PAGE + 2 * self.len()
+        self.free.len() > PAGE + self.len()
     }
 
     /// In no order.
