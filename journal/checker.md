@@ -36,7 +36,7 @@ An allowance is added in a minute when a seed fails, and hides a bug for good. S
 | The same excused `too_far_ahead` | A clock's reading can be as old as the frame that carried it | Any answer may rest on a reading ten seconds old |
 | Wrong clocks excused an open item that was interrupted | Nothing failed | Gone |
 | A loss on any shard excused every node with a flipped bit from repairing it | Nothing failed, once nodes could give up on an entry that nobody has | Gone. To give up is itself a failure, unless most of a shard was lost |
-| Once a restored fleet brought back an overwritten open, nothing about that decision was judged | | It is judged afresh, by the epoch that it now has |
+| Once a restored fleet brought back an overwritten open, nothing about that decision was judged | | Gone, with every other allowance for a cut-off leader's log, since [that is dropped](tails.md) |
 
 The first could be closed by accepting a deadline only if a quorum's clocks allow it. But one slow clock beside one dead node would then
 stop every committee with a short longest life, rotations included. [Time](time-and-retention.md) has that choice.

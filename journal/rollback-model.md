@@ -72,9 +72,8 @@ hold the exact lists for the small sizes. "Restore" means the shard and its witn
 | Epoch 2, epoch 1 | A tail opens, back up, the next term rotates and opens, restore | A tail |
 | Approved, expired | A tail expires under a lease, back up, the next term approves, restore | Both |
 
-In the first five the restored disks are those of a power cut at the backup, after which an open item must go on. In the rest they
-are those of a power cut in which three replicas had acknowledged the tail and two of them lost their disks, and D keeps that tail.
-Answering only after a second sync, which records the commit, would close those four. It would add a round to every answer.
+In the first five the restored disks are those of a power cut at the backup, after which an open item must go on. The other four are
+closed, since consensus now [drops such a tail](tails.md). Without tails, a failover adds nothing to the list.
 
 ## Keeping it small
 

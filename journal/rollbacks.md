@@ -39,6 +39,7 @@ that needs it, in `sim/tests/scripts/rollbacks.rs`, and [the model](rollback-mod
 
 The last five all concern the *overwritten tail*. The review avoided it by witnessing every term before serving. Doing that lazily
 keeps failover free of the fleet: a term shows itself only when it is about to say something that such a tail could contradict.
+These rules need the witnesses. Consensus has since learned to [drop that tail](tails.md), which also covers a rollback of the whole fleet.
 
 ## Expiries at the peak
 
@@ -68,6 +69,21 @@ something, put the copy back. It starts generation 5 again, and the approval rea
 | **The clock's milliseconds, skipping used values** | Never within 65 s, then 1 in 65,535. More often if a restored machine repeats its clock |
 | More bits | Would change how an id is computed, and so break every client |
 
+A repeat cannot be ruled out. Start the same disks 65,536 times with the same clocks. Two of those lives share a number, and a request of the first is, byte for
+byte, a fresh request of the second. But an id also holds its submit-by time, and that takes away most of the harm:
+
+| Way | Verdict |
+|---|---|
+| Draw no number that surviving evidence names | Done for the log and the ledger. `node.peers.json` would need a sync on a majority before each generation, and goes back with a whole machine |
+| Mix in the election's random term | 1 in 65,535 even if the clocks repeat, but also for two starts seconds apart, where the clock gives none |
+| Count in slots of two seconds, and move the generation on as time passes | Closes it with right clocks. But a generation would change without a restart, which costs every client that keeps one |
+| Have the shipped clients put more bits into the nonce | An id does not show its nonce, so reads would not gain, nor would other clients |
+| **Note when the generation began, and speak only for ids and bookmarks after that** | Chosen |
+
+Before, a repeat made every id of the lost generation read `no_such_item` or `too_late`, and a feed's bookmark skip in silence. Now those read `interrupted` and `loss`.
+What is left is a request whose submit-by time is still ahead, so with the clients' default a fleet that was off for a minute is safe. The price is small: for a
+while after a recovery, a signer whose clock is far behind hears `interrupted` in place of `too_late`. The checker allows exactly that.
+
 The founding stays at 0, because programs and examples assume it. A fleet with every disk empty could therefore run an old request
 again, if somebody also sent the old founding again. The docs called that impossible to close, and the independent check's author
 pointed out that it is not: each node keeps a small file outside its data directory. That file now says whether the node has lost a
@@ -78,15 +94,6 @@ disk, and a founding with such a replica takes a generation from the clock.
 - A doubted proposal can still go stale or be rejected. Turning those into `interrupted` would shorten the list of what a rollback
   of the whole fleet can contradict, but P3 says that a rival is stale, and a power cut is far more common than that rollback.
 - A withdrawal now takes a round of the fleet, and waits while no majority can be reached.
-- After a rollback of the whole fleet, a cut-off leader's overwritten entries count. That breaks F and R, and it is a choice. With one round of syncs
-  the disks are those of an acknowledged entry, a power cut and two rolled-back disks, which D must keep. These ways out were weighed on paper:
-
-  | Way | Why not |
-  |---|---|
-  | Drop a tail that only a minority holds | It breaks D in that twin |
-  | Begin a generation at every failover | It charges F's price where no majority restarted |
-  | Hold back `too_late` while a copy is unanswered | That refusal is what settles such a copy, so it would never settle |
-  | Answer only once a majority has synced the commit, and drop what lies past the highest commit at a recovery | It would close the case, and add a round to every write |
 
 ## Wrong guesses
 
@@ -95,5 +102,6 @@ disk, and a founding with such a replica takes a generation from the clock.
   the other two, and paid the price for nothing. Electors now say whether they have been sure since they started.
 - That a rollback of the whole fleet could contradict only a withdrawal. The model found the overwritten tail there too, where no
   ledger survives to show it. `docs/promises.md` has the full list.
+- That closing that case would add a round to every write. It adds one [only while a replica is missing](tails.md).
 - That a mark must be the very next record after the ending that waits for it, and must name an index. The model shows that the
   term alone would do. Both stay, since they make the argument one sentence: a log whose ledger has the mark has everything before it.

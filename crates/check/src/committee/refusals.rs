@@ -55,6 +55,12 @@ impl Committee {
             {
                 Ok(())
             }
+            // It was too late before its generation began, so it may be of a lost one with that number.
+            (_, Refusal::Interrupted)
+                if terms.generation != 0 && moment.may_have_new_generation(terms.submit_by) =>
+            {
+                Ok(())
+            }
             (_, Refusal::Interrupted) => {
                 self.generations.show(Claim::IsNot(terms.generation), moment.sent, moment)
             }

@@ -76,6 +76,17 @@ fn only_a_late_id_of_a_generation_that_met_a_loss_is_interrupted_within_it() {
 }
 
 #[test]
+fn an_id_of_the_present_generation_is_interrupted_only_if_it_was_late_before_that_began() {
+    let open = |seconds| {
+        let mut story = pending().wait(seconds).upset(Restart).wait(999).clone();
+        story.ask("", Ask::Committee, at_generation(9));
+        story.open("", 11, Terms { generation: 9, ..terms(1) }, GONE).clone()
+    };
+    open(999).passes();
+    open(0).breaks_as(Durability, "ran throughout");
+}
+
+#[test]
 fn no_loss_brings_back_a_deciding_vote_that_was_told_of_the_expiry() {
     let restored = |voter, kind| {
         let ended = Refused(Refusal::DecisionEnded(tally(&one(), Expired, 1)));

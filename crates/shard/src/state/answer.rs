@@ -232,9 +232,7 @@ impl ShardState {
 
     /// Whether an item that is not in memory has surely never existed.
     fn is_known_unarchived(&self, id: &Id) -> bool {
-        id.generation() == self.saved.generation
-            && self.spent.covers(id)
-            && !self.spent.contains(id)
+        self.recall().is_present(id) && self.spent.covers(id) && !self.spent.contains(id)
     }
 
     fn answer_proposal_item(

@@ -226,7 +226,7 @@ impl Lookup {
             Request::Propose(it) => Some(it.body.next.number()).filter(|it| *it <= self.live),
             _ => None,
         };
-        let searched = if id.generation() == self.recall.generation { 0 } else { WINNERS_SEARCHED };
+        let searched = if self.recall.is_present(id) { 0 } else { WINNERS_SEARCHED };
         for number in named.into_iter().chain((2..=self.live).rev().take(searched)) {
             let Some(link) = archive.links(self.committee, number, number)?.pop() else { continue };
             if let Some(winner) = self.winner(&link, id, links)? {

@@ -1,7 +1,8 @@
 //! How a shard goes on after it may have lost data: under a new generation.
 //!
 //! An election by every replica leaves the best log that is *left*. It may lack a committed suffix,
-//! and it may end in entries that a later, lost term had overwritten. The witnesses tell only so much:
+//! and it may end in entries that an earlier recovery, from other disks, went on without. The witnesses
+//! tell only so much:
 //!
 //! - If they hold a record that the log lacks, data was lost. The shard is *salvaged* from them.
 //! - Otherwise it may have been a mere power cut, so nothing acknowledged may change. The state

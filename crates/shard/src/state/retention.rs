@@ -11,10 +11,12 @@
 //! A late request that never ran must not read as past the retention. So history waits until that
 //! time is a retention old too. A short retention would drown in that wait, and keeps the ids instead.
 
+use super::recovery::Recovery;
 use super::{Lookup, ShardState};
 use quorate_protocol::reply::{Gap, GapCause};
 use quorate_protocol::{Generation, Id, MAX_SUBMIT_WINDOW_MS, Millis, Refusal};
 use std::collections::VecDeque;
+use std::ops::Range;
 
 /// History is dropped in about this many parts of the retention.
 pub const PARTS_OF_RETENTION: u64 = 16;
@@ -160,7 +162,9 @@ impl ShardState {
 
     pub(super) fn recall(&self) -> Recall {
         let Retention { forgotten, inherited, .. } = self.saved.retention;
-        Recall { forgotten, inherited, generation: self.saved.generation }
+        let Recovery { gaps, continuity, .. } = &self.saved.recovery;
+        let earlier = gaps.first().map_or(0..0, |gap| gap.from_ms..continuity.began_ms + 1);
+        Recall { forgotten, inherited, generation: self.saved.generation, earlier }
     }
 }
 
@@ -175,10 +179,18 @@ pub struct Archived {
 pub(super) struct Recall {
     forgotten: Horizon,
     inherited: Horizon,
-    pub generation: Generation,
+    generation: Generation,
+    /// From the first moment that may have been lost until the present generation began.
+    earlier: Range<Millis>,
 }
 
 impl Recall {
+    /// Whether `id` can have run only in the present generation. One that was too late before that began
+    /// may be of a lost generation that had the same number.
+    pub fn is_present(&self, id: &Id) -> bool {
+        id.generation() == self.generation && !self.earlier.contains(&id.submit_by_ms())
+    }
+
     /// Items up to here may have been dropped. `is_whole` says whether this node's log was never trimmed.
     fn horizon(&self, is_whole: bool) -> Horizon {
         let mut horizon = self.forgotten;
@@ -193,7 +205,7 @@ impl Recall {
         if (1..=self.horizon(is_whole).submit_by_ms).contains(&id.submit_by_ms()) {
             return Some(Refusal::PastRetention);
         }
-        let may_be_lost = self.generation != 0 && id.generation() != self.generation;
+        let may_be_lost = self.generation != 0 && !self.is_present(id);
         may_be_lost.then_some(Refusal::Interrupted)
     }
 

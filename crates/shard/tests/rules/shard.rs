@@ -37,12 +37,12 @@ pub struct Shard {
     pub now: Millis,
     /// The committee that the helpers below act on.
     pub name: Name,
-    disk: Disk,
+    pub disk: Disk,
     nonces: u128,
 }
 
 #[derive(Default)]
-struct Disk {
+pub struct Disk {
     log: Vec<Bytes>,
     archive: BTreeMap<(Slot, u64, Hash), Vec<u8>>,
     links: BTreeMap<(Name, EpochNumber), Arc<Link>>,

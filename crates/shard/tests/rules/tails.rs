@@ -1,11 +1,12 @@
 //! What is in flight, or not yet witnessed, must leave nothing behind that could later be wrong.
 
-use crate::shard::{Shard, config, outcome_of};
-use quorate_protocol::Choice::Approve;
+use crate::shard::{LIFE_MS, Shard, config, key, outcome_of};
+use quorate_protocol::Choice::{Approve, Withdraw};
 use quorate_protocol::ledger::{Ballot, EntryId};
-use quorate_protocol::reply::Outcome;
+use quorate_protocol::reply::{GapCause, Outcome};
+use quorate_protocol::stream::{FeedQuery, Selection};
 use quorate_protocol::*;
-use quorate_shard::state::{Adoption, Clocks, Command, Draft};
+use quorate_shard::state::{Adoption, Answering, Clocks, Command, Draft};
 use std::collections::HashMap;
 
 /// Logs a request in an entry that says nothing of the witnesses.
@@ -13,6 +14,19 @@ fn log_unwitnessed(shard: &mut Shard, request: &Request) {
     let mut draft = Draft::new(Clocks::at(shard.now), Vec::new());
     shard.state.prepare(&[request], &mut draft, |_| unreachable!("it needs no receipt"));
     shard.log(draft);
+}
+
+/// An election by every replica, whose sweep has `found` so many records.
+fn recover(shard: &mut Shard, found: u64) {
+    shard.state.apply_election(EntryId { term: 2, index: 0 }, true);
+    shard.command(Command::Adopt(Box::new(Adoption {
+        ballot: Ballot::default(),
+        placement: shard.state.ledger().placement().clone(),
+        found,
+        had_intact_quorum: false,
+        had_wiped_replica: false,
+        salvage: None,
+    })));
 }
 
 #[test]
@@ -53,17 +67,73 @@ fn a_recovery_drops_a_decision_whose_epoch_nobody_has_heard_of() {
     log_unwitnessed(&mut shard, &Request::Open(Box::new(open.clone())));
     assert_eq!(shard.state.open_items(), 2);
 
-    shard.state.apply_election(EntryId { term: 2, index: 0 }, true);
-    shard.command(Command::Adopt(Box::new(Adoption {
-        ballot: Ballot::default(),
-        placement: shard.state.ledger().placement().clone(),
-        found,
-        had_intact_quorum: false,
-        had_wiped_replica: false,
-        salvage: None,
-    })));
+    recover(&mut shard, found);
     assert_eq!(shard.submit_open(&open), Err(Refusal::Interrupted));
     assert_eq!(shard.outcome(&heard), Outcome::Open);
+}
+
+#[test]
+fn a_recovery_interrupts_a_withdrawal_that_nobody_has_heard_of() {
+    let mut shard = Shard::new("abc", 2);
+    let item = shard.open('a').unwrap();
+    let found = shard.state.ledger().head().length;
+    log_unwitnessed(&mut shard, &item.vote('a', Withdraw));
+    recover(&mut shard, found);
+    assert_eq!(shard.outcome(&item), Outcome::Interrupted);
+}
+
+#[test]
+fn a_new_term_shows_itself_to_the_witnesses_before_it_says_too_late() {
+    let mut shard = Shard::new("abc", 2);
+    let open = Request::Open(Box::new(shard.opening('a')));
+    shard.wait(2 * LIFE_MS);
+    let entry = shard.draft([].into_iter()).encode();
+    shard.state.apply(EntryId { term: 2, index: 100 }, &entry, None).unwrap();
+    let reveals = match shard.state.answer(&open, &Prefixes::ALL, Clocks::at(shard.now)) {
+        Answering::Lookup(lookup) => lookup.run(&open, &shard.disk).reveals,
+        _ => panic!("only the archive can tell that it never ran"),
+    };
+    assert!(reveals > shard.state.ledger().head().length);
+}
+
+/// The same disks are started twice, 65,536 ms apart.
+#[test]
+fn a_generation_that_is_drawn_again_denies_nothing_that_was_too_late_by_then() {
+    let [mut lost, mut again] = [0, 1 << 16].map(|later_ms| {
+        let mut shard = Shard::new("abc", 2);
+        let mut draft = shard.draft([].into_iter());
+        draft.settle(shard.now);
+        shard.log(draft);
+        shard.now += later_ms;
+        shard.lose_power();
+        shard
+    });
+    let [bookmark, repeated] = [&lost, &again].map(|shard| shard.state.bookmark());
+    assert_eq!(bookmark.generation, repeated.generation);
+    let mut open = lost.opening('a').body;
+    open.terms.generation = bookmark.generation;
+    let open = open.sign(key('a'));
+    let item = lost.submit_open(&open).unwrap();
+
+    assert_eq!(again.submit_open(&open), Err(Refusal::Interrupted));
+    assert_eq!(again.vote(&item, 'a', Approve), Err(Refusal::Interrupted));
+    let mut ancient = open.body.clone();
+    ancient.terms.submit_by_ms = 1;
+    assert!(matches!(again.submit_open(&ancient.sign(key('a'))), Err(Refusal::TooLate { .. })));
+    let gap_after = |shard: &mut Shard, bookmark| {
+        let (selection, after) = (Selection::default(), Some(bookmark));
+        let query =
+            FeedQuery { shard: 0, selection, after, from_now: false, wait_ms: 0, may_lag: false };
+        let Ok(Reply::Outcomes(page)) = shard.run(Request::Outcomes(Box::new(query))) else {
+            panic!("no page")
+        };
+        page.gap
+    };
+    assert_eq!(gap_after(&mut again, repeated), None);
+    assert_eq!(gap_after(&mut again, bookmark), Some(GapCause::Loss));
+    again.lose_power();
+    assert_eq!(gap_after(&mut again, repeated), Some(GapCause::Restart));
+    assert_eq!(gap_after(&mut again, bookmark), Some(GapCause::Loss));
 }
 
 /// Or the witnesses' head would vouch for a log whose tail the later term had overwritten.

@@ -187,6 +187,19 @@ fn a_withdrawal_that_was_overwritten_does_not_come_back() {
 }
 
 #[test]
+fn a_later_backup_does_not_bring_back_an_approval_that_has_read_interrupted() {
+    let (mut script, shard) = shard_of_fifteen(1);
+    let item = script.open(shard[0], DAY_MS);
+    let earlier = script.back_up(&shard);
+    assert_eq!(script.send(shard[0], item.vote(Approve)), Ok(Outcome::Approved));
+    let later = script.back_up(&shard);
+    script.restore(&earlier);
+    assert_eq!(script.send(shard[0], item.vote(Withdraw)), Ok(Outcome::Interrupted));
+    script.restore(&later);
+    assert_eq!(script.outcome(shard[0], &item), Err(Refusal::Interrupted));
+}
+
+#[test]
 fn an_approval_that_was_overwritten_does_not_undo_a_leased_expiry() {
     let (mut script, shard) = shard_of_fifteen(1);
     take_a_lease(&mut script, shard[0]);

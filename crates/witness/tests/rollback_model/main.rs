@@ -3,7 +3,8 @@
 //! This checks the protocol for promise F, not the code. Consensus and witnessing have models of
 //! their own, so here a shard is one log and the fleet is one ledger. A backup may be taken at any
 //! moment, also of a cut-off leader whose last entries are then overwritten, and may be restored any
-//! number of times. A reader sees every answer as soon as it may leave the shard.
+//! number of times. Consensus drops such a tail, but the rules here do not rely on that while the
+//! witnesses last. A reader sees every answer as soon as it may leave the shard.
 //!
 //! Left out: moves, rebuilds, retention, vote counts, and a deposed leader that still answers.
 //!
@@ -248,9 +249,11 @@ fn a_rollback_of_the_whole_fleet_undoes_only_what_a_power_cut_must_leave_open() 
     );
 }
 
-/// Such a tail may also be one that was acknowledged, by replicas of which two have lost their disks.
+/// No ledger is left to tell of the later term. That is why consensus drops such a tail.
 #[test]
-fn a_rollback_of_the_whole_fleet_revives_an_overwritten_tail() {
+fn a_rollback_of_the_whole_fleet_must_not_revive_an_overwritten_tail() {
+    let without_tails = whole_fleet("d,1,1,1,0", false, false).every_breach();
+    assert_eq!(without_tails, changes(&[Withdrawn], &[Approved, Rejected]));
     let mut expected = changes(&[Withdrawn, Expired], &[Approved, Rejected]);
     expected.extend([Breach::TwoEpochs, Breach::RunsThoughTooLate]);
     expected.extend(changes(&[Rejected], &[Approved]));

@@ -22,6 +22,8 @@ const MAX_GENERATIONS: usize = 1024;
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(in crate::state) struct Continuity {
     term: u64,
+    /// The log's time when the present generation began. A lost generation may have had its number.
+    pub began_ms: Millis,
     /// The log as it was before the elections by every replica that no adoption has followed yet.
     found: Option<Extent>,
     /// Oldest first.
@@ -36,6 +38,7 @@ struct Extent {
     outcomes: OutcomeNumber,
     /// These were committed, and not in a tail that may have been overwritten.
     archived: OutcomeNumber,
+    began_ms: Millis,
     /// When the next generation began.
     until_ms: Millis,
     /// It is that of a backup, so the log is known to have gone further.
@@ -66,9 +69,10 @@ fn notice_of<'a>(mut ended: impl Iterator<Item = &'a (Generation, Extent)>) -> G
 
 impl ShardState {
     fn extent(&self) -> Extent {
-        let term = self.saved.recovery.continuity.term;
+        let Continuity { term, began_ms, .. } = self.saved.recovery.continuity;
         Extent {
             term,
+            began_ms,
             outcomes: self.ended.last(),
             archived: self.ended.archived(),
             until_ms: 0,
@@ -100,7 +104,8 @@ impl ShardState {
     /// The present generation is about to end.
     pub(in crate::state) fn note_end_of_generation(&mut self, until_ms: Millis) {
         let (extent, generation) = (self.extent(), self.saved.generation);
-        let Continuity { found, past, .. } = &mut self.saved.recovery.continuity;
+        let Continuity { began_ms, found, past, .. } = &mut self.saved.recovery.continuity;
+        *began_ms = self.saved.time_ms;
         past.push_back((generation, Extent { until_ms, ..found.unwrap_or(extent) }));
         past.drain(..past.len().saturating_sub(MAX_GENERATIONS));
     }
@@ -126,9 +131,12 @@ impl ShardState {
     /// The number after which the holder of `bookmark` goes on, and what it must be told.
     pub(super) fn resume(&self, bookmark: Bookmark) -> (OutcomeNumber, Option<GapCause>) {
         let past = &self.saved.recovery.continuity.past;
-        let known = past.iter().rposition(|(generation, _)| *generation == bookmark.generation);
+        let is_of = |generation, extent: &Extent| {
+            generation == bookmark.generation && extent.began_ms <= bookmark.time_ms
+        };
+        let known = past.iter().rposition(|(generation, extent)| is_of(*generation, extent));
         let (extent, notice) = match known {
-            _ if bookmark.generation == self.saved.generation => (self.extent(), None),
+            _ if is_of(self.saved.generation, &self.extent()) => (self.extent(), None),
             Some(at) => (past[at].1, Some(notice_of(past.range(at..)))),
             // Its whole generation was lost. The first recovery since then is where the two parted.
             None => {
