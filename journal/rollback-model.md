@@ -67,12 +67,13 @@ hold the exact lists for the small sizes. "Restore" means the shard and its witn
 | Stale, executed | The same, with the rivals swapped | |
 | Interrupted, open | Open, back up, withdraw, restart before that is witnessed, restore | |
 | Expired, approved | Open, back up, expire, restore with the clocks back, approve | Wrong clocks |
+| Approved, withdrawn or expired | Either of the first ways to an approval, with a second backup from after the first ending, which is then restored | Wrong clocks, for an expiry |
 | Expired, approved | A tail approves, back up, the next term expires, restore | A tail |
 | Too late, approved | A tail opens and approves, back up, the next term refuses, restore | A tail |
 | Epoch 2, epoch 1 | A tail opens, back up, the next term rotates and opens, restore | A tail |
 | Approved, expired | A tail expires under a lease, back up, the next term approves, restore | Both |
 
-In the first five the restored disks are those of a power cut at the backup, after which an open item must go on. The other four are
+In the first six the restored disks are those of a power cut at the backup, after which an open item must go on. The other four are
 closed, since consensus now [drops such a tail](tails.md). Without tails, a failover adds nothing to the list.
 
 ## Keeping it small

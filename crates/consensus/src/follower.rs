@@ -4,6 +4,10 @@ use crate::local::{Local, Peer};
 use crate::message::{Append, AppendReply, Body, Claimed, Content, Gap};
 use crate::{Base, Chunk, Entry, Index, Position, Round};
 
+/// After this long without a write, a follower records a commit though nobody waits for that. The
+/// last entry of an idle group then outlives the loss of any disks but one, as the others do.
+const IDLE_RECORD_MS: u64 = 1000;
+
 /// What a follower knows about the leader of its current term.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Follower {
@@ -126,6 +130,11 @@ impl Follower {
         self.receiving = None;
         self.matched = self.matched.max(last.index);
         Ok(())
+    }
+
+    pub fn wants_record(&self, local: &Local) -> bool {
+        let is_awaited = !local.sure || local.log.stable() < local.log.commit();
+        self.leader.is_some() && is_awaited || local.awake >= local.written_at + IDLE_RECORD_MS
     }
 
     /// Sends one reply for everything since the last, if there is anything to say.

@@ -23,6 +23,8 @@ pub(crate) struct Leader {
     first: Index,
     /// When it won, on the awake clock.
     since: u64,
+    /// When it last committed with nothing left to become stable, on the awake clock.
+    committed_at: u64,
     /// When its disk last finished a write or held every commit, on the awake clock.
     disk_kept_up: u64,
     /// When it was last seen not to be [in the way](Self::is_in_the_way), on the awake clock.
@@ -66,6 +68,7 @@ impl Leader {
             handover: None,
             first,
             since: local.awake,
+            committed_at: local.awake,
             disk_kept_up: local.awake,
             useful_at: local.awake,
         };
@@ -133,6 +136,9 @@ impl Leader {
         let held = self.reached_by_quorum(own, Progress::counted_index);
         // An earlier term's entry may be overwritten even when a majority holds it.
         if held >= self.first && held > local.log.commit() {
+            if local.log.stable() == local.log.commit() {
+                self.committed_at = local.awake;
+            }
             local.log.commit_through(held);
             self.followers.values_mut().for_each(|progress| progress.note_commit(held));
         }
@@ -141,18 +147,31 @@ impl Leader {
     }
 
     fn advance_stable(&self, local: &mut Local) {
-        let own = local.claimed(self.last_index(local));
-        let claimed = |node| self.followers.get(&node).map_or(own, |it| it.claimed);
-        let by_all = self.membership.voters.iter().map(|&node| claimed(node).accepted).min();
-        let from = self.first.max(local.log.membership_index());
-        let by_all = by_all.filter(|&index| index >= from && !self.membership.is_joint());
-        let recorded = self.membership.reached_by_quorum(|node| claimed(node).recorded);
-        local.log.stabilise_through(recorded.max(by_all.unwrap_or(0)));
+        let own = local.claimed(self.last_index(local)).recorded;
+        let recorded = self.reached_by_quorum(own, |it| it.claimed.recorded);
+        local.log.stabilise_through(recorded.max(self.accepted_by_all(local).unwrap_or(0)));
     }
 
-    /// Whether a commit should be recorded now, with no entry to ride on.
+    /// The last entry that one round has made stable, if there can be any.
+    fn accepted_by_all(&self, local: &Local) -> Option<Index> {
+        let own = local.claimed(self.last_index(local));
+        let accepted = |node| self.followers.get(node).map_or(own, |it| it.claimed).accepted;
+        let from = self.first.max(local.log.membership_index());
+        let by_all = self.membership.voters.iter().map(accepted).min();
+        by_all.filter(|&index| index >= from && !self.membership.is_joint())
+    }
+
+    /// How long until a commit should be recorded with no entry to ride on, if one should.
+    pub fn until_record(&self, local: &Local) -> Option<u64> {
+        let stable = local.log.stable();
+        let delay_ms = local.record_delay_ms.filter(|_| stable < local.log.commit())?;
+        let is_any_behind = self.accepted_by_all(local) < Some(stable);
+        let due = if is_any_behind { 0 } else { self.committed_at + delay_ms };
+        Some(due.saturating_sub(local.awake))
+    }
+
     pub fn wants_record(&self, local: &Local) -> bool {
-        local.log.stable() < local.log.commit() && !local.holds_records
+        self.until_record(local) == Some(0)
     }
 
     pub fn confirmed_round(&self, local: &Local) -> Round {

@@ -52,8 +52,10 @@ pub(crate) struct Local {
     pub config: Config,
     pub log: Log,
     pub claimant: Claimant,
-    /// Commits are recorded only along with entries for now.
-    pub holds_records: bool,
+    /// See [`Raft::delay_records`](crate::Raft::delay_records).
+    pub record_delay_ms: Option<u64>,
+    /// When it last began a write, on the awake clock.
+    pub written_at: u64,
     pub sure: bool,
     /// It has been sure since it started. A vote in a unanimous election does not end this.
     pub intact: bool,
@@ -85,7 +87,8 @@ impl Local {
         Self {
             config,
             claimant: Claimant::new(hard_state.claims, &log),
-            holds_records: false,
+            record_delay_ms: Some(0),
+            written_at: 0,
             log,
             sure: false,
             intact: false,
@@ -167,11 +170,12 @@ impl Local {
         self.term_write == TermWrite::Needed || self.log.has_unwritten()
     }
 
-    /// Every write carries the claims. With `for_claims`, they are worth a write of their own.
-    pub fn write(&mut self, for_claims: bool) {
-        if !(self.has_unwritten() || for_claims && self.claimant.is_behind(&self.log)) {
+    /// Every write carries the claims. With `for_record`, a commit is worth a write of its own.
+    pub fn write(&mut self, for_record: bool) {
+        if !(self.has_unwritten() || self.claimant.wants_write(&self.log, for_record)) {
             return;
         }
+        self.written_at = self.awake;
         self.last_sequence += 1;
         let (sequence, term) = (self.last_sequence, self.term);
         let claims = self.claimant.begin_write(sequence, &self.log, self.sure.then_some(term));

@@ -118,10 +118,11 @@ impl Raft {
         self.local.config.limits.spare_bytes = bytes;
     }
 
-    /// While set, a leader has a commit recorded only along with its next entry. It is for a host that
-    /// appends in batches, and clears it as it makes each. Otherwise the second round starts at once.
-    pub fn hold_records(&mut self, hold: bool) {
-        self.local.holds_records = hold;
+    /// Sets how long after a commit a leader waits for the last voters, before it starts a second round.
+    /// It does not wait while one is already behind. With `None`, a record only rides on the next
+    /// entry: that is for a host that appends in batches, between two of them.
+    pub fn delay_records(&mut self, delay_ms: Option<u64>) {
+        self.local.record_delay_ms = delay_ms;
     }
 
     /// Gives the time of day, right or wrong. With it, a unanimous election starts from a term that
@@ -260,7 +261,11 @@ impl Raft {
     pub fn next_deadline_unless_applying(&self) -> u64 {
         let has_work = self.local.has_unwritten()
             || matches!(&self.state, State::Leader(leader) if leader.wants_flush(&self.local));
-        let wait = if has_work { Some(0) } else { self.until_election() };
+        let wait = match &self.state {
+            _ if has_work => Some(0),
+            State::Leader(leader) => leader.until_record(&self.local).filter(|wait| *wait > 0),
+            _ => self.until_election(),
+        };
         wait.map_or(self.next_heartbeat, |wait| self.next_heartbeat.min(self.now + wait))
     }
 
@@ -290,7 +295,7 @@ impl Raft {
         }
         self.local.write(match &self.state {
             State::Leader(leader) => leader.wants_record(&self.local),
-            State::Follower(follower) => follower.leader.is_some(),
+            State::Follower(follower) => follower.wants_record(&self.local),
             State::Campaigning(_) => true,
             State::Polling(_) => false,
         });

@@ -125,9 +125,9 @@ impl Claimant {
         }
     }
 
-    /// Whether a write would say more than the last one did.
-    pub fn is_behind(&self, log: &Log) -> bool {
-        self.has_unwritten_acceptance || log.reach(self.claims.committed) < log.commit()
+    pub fn wants_write(&self, log: &Log, for_record: bool) -> bool {
+        self.has_unwritten_acceptance
+            || for_record && log.reach(self.claims.committed) < log.commit()
     }
 
     /// All that it knows, whether or not that is on disk.

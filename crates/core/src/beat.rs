@@ -99,6 +99,12 @@ impl Beat {
         self.next_seal.map(|_| self.period)
     }
 
+    /// How long a commit waits for the last followers before a second round starts. On a beat, that
+    /// round shares the frames and the sync of the batch.
+    pub fn record_delay_ms(&self) -> u64 {
+        if self.next_seal.is_some() { 0 } else { self.period * 3 / 2 / 1000 }
+    }
+
     pub fn next_seal(&self) -> Option<u64> {
         self.next_seal
     }

@@ -38,6 +38,7 @@ pub(crate) struct Host {
     pub returned: Vec<Pending>,
     /// Whether leaders may start new entries in this step.
     pub may_seal: bool,
+    pub record_delay_ms: Option<u64>,
     pub elections_won: u64,
     pub outcomes: quorate_shard::state::OutcomeCounts,
     /// Set before a planned stop.
@@ -77,6 +78,7 @@ impl Host {
             has_lost_data: self.has_lost_data,
             spare_log_bytes: self.disk.spare_bytes_per_leader,
             may_seal: self.may_seal,
+            record_delay_ms: self.record_delay_ms,
         }
     }
 

@@ -131,6 +131,7 @@ impl Core {
                 outbox: Default::default(),
                 returned: Vec::new(),
                 may_seal: true,
+                record_delay_ms: None,
                 elections_won: 0,
                 state_bytes: 0,
                 outcomes: Default::default(),
@@ -414,6 +415,7 @@ impl Core {
     pub fn step(&mut self, now: Now) -> Result<Output, Stop> {
         let micros = now.monotonic_us();
         self.host.may_seal = self.beat.strike(micros);
+        self.host.record_delay_ms = self.host.may_seal.then(|| self.beat.record_delay_ms());
         self.handle(now, |this| {
             this.has_input = false;
             unless_damaged(this.work())?;

@@ -89,6 +89,8 @@ pub struct Context<'a> {
     pub spare_log_bytes: usize,
     /// Whether a leader may start new entries and rounds. The host batches by holding this back.
     pub may_seal: bool,
+    /// See [`Raft::delay_records`](quorate_consensus::Raft::delay_records).
+    pub record_delay_ms: Option<u64>,
 }
 
 impl Context<'_> {

@@ -192,7 +192,7 @@ impl Replica {
         self.replicated.raft.set_time_of_day(cx.now.wall_ms);
         self.replicated.raft.tick(cx.clock());
         self.replicated.raft.set_spare_bytes(cx.spare_log_bytes);
-        self.replicated.raft.hold_records(!cx.may_seal);
+        self.replicated.raft.delay_records(cx.record_delay_ms);
         self.replicated.is_whole = history.is_whole();
         self.follow_role(cx);
         self.apply_committed(cx, history, budget)?;

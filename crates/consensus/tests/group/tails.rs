@@ -29,7 +29,7 @@ impl Group {
 
     /// Applies x on the leader with no record of its commit, and leaves every node cut off.
     fn apply_unrecorded(&mut self) {
-        self.raft(A).hold_records(true);
+        self.raft(A).delay_records(None);
         self.commit(A, "x");
         self.connect(&[]);
     }
@@ -60,10 +60,35 @@ fn an_entry_takes_one_round_with_every_voter_and_two_without_and_no_timer() {
 }
 
 #[test]
+fn only_the_first_entry_that_a_voter_misses_waits_for_it() {
+    let mut group = Group::led_by_a(5, 5);
+    group.route(|_| Fate::After(5));
+    group.raft(A).delay_records(Some(10));
+    group.pause(E);
+    assert!((30..40).contains(&group.time_to_apply()));
+    assert!((20..30).contains(&group.time_to_apply()));
+}
+
+#[test]
+fn voters_that_keep_up_write_once_for_an_entry_and_record_it_when_idle() {
+    let mut group = Group::led_by_a(5, 5);
+    group.route(|it| Fate::After(1 + u64::from(it.from)));
+    group.raft(A).delay_records(Some(10));
+    group.commit(A, "x");
+    let claims = |group: &mut Group| group.copy_disk(B).hard_state.claims;
+    let first = claims(&mut group);
+    group.run(3 * SHORT);
+    assert_eq!(claims(&mut group), first);
+    group.run(1000);
+    group.cut_power_and_wipe(&[A, C, D, E]);
+    group.converge();
+}
+
+#[test]
 fn a_record_that_is_held_rides_on_the_next_entry() {
     let mut group = Group::led_by_a(3, 3);
     group.pause(C);
-    group.raft(A).hold_records(true);
+    group.raft(A).delay_records(None);
     let index = group.propose(A, "x");
     group.run(SHORT);
     assert!(group.raft(A).commit_index() == index && group.applied(A) < index);
@@ -161,7 +186,7 @@ fn a_refilled_replica_counts_only_once_it_has_the_record() {
     let mut group = Group::led_by_a(3, 3);
     group.apply_unrecorded();
     group.restore(B, Disk::default());
-    group.raft(C).hold_records(true);
+    group.raft(C).delay_records(None);
     group.route(|it| match (it.is_append() || it.is_append_reply()) && it.from == A {
         true => Fate::Lost,
         false => it.favouring(C, &[A, B, C]),
@@ -226,7 +251,7 @@ fn a_narrowed_group_waits_for_a_record_though_every_voter_answers() {
     group.raft(A).excuse(E).unwrap();
     group.run(SHORT);
     // Records never land, and entries do.
-    group.raft(A).hold_records(true);
+    group.raft(A).delay_records(None);
     group.route(|it| if it.is_append() && it.entries().is_empty() { Fate::Lost } else { DELIVER });
     let index = group.propose(A, "x");
     group.run(SHORT);
@@ -237,7 +262,7 @@ fn a_narrowed_group_waits_for_a_record_though_every_voter_answers() {
 #[test]
 fn an_entry_that_all_accept_after_a_later_step_waits_for_a_record() {
     let mut group = Group::led_by_a(3, 4);
-    group.raft(A).hold_records(true);
+    group.raft(A).delay_records(None);
     let index = group.propose(A, "x");
     group.route(|it| if it.is_append_reply() { Fate::Held } else { DELIVER });
     group.run(10);
