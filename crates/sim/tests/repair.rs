@@ -196,6 +196,18 @@ fn the_scrubber_restores_every_old_file_of_every_node_under_load() {
     aged.assert_heals();
 }
 
+/// Each batch ends in a frame, whose first four bytes give its length less a header of twelve.
+fn frames_of_changes(segment: &[u8]) -> Vec<std::ops::Range<u64>> {
+    let starts =
+        Vec::from_iter((0..segment.len()).filter(|at| segment[*at..].starts_with(b"QRTB")));
+    let length = |at: usize| u32::from_le_bytes(*segment[at..].first_chunk().unwrap()) as usize;
+    let frame = |batch: &[usize]| {
+        let start = (batch[0] + 16..batch[1]).find(|at| at + 12 + length(*at) == batch[1]);
+        start.expect("it has a frame") as u64..batch[1] as u64
+    };
+    starts.windows(2).map(frame).collect()
+}
+
 #[test]
 fn flipped_bits_in_the_open_segments_of_every_node_survive_a_restart() {
     for seed in 0..8 {
@@ -206,8 +218,15 @@ fn flipped_bits_in_the_open_segments_of_every_node_survive_a_restart() {
         aged.script.cut_power(&ALL);
         for (node, dir) in ALL.into_iter().flat_map(|node| [(node, "log"), (node, "witness")]) {
             let (path, size) = aged.files(node, dir, ".log").pop().unwrap();
-            for _ in 0..2 {
-                aged.disk(node).flip_bit(&path, rng.random_range(0..size * 8)).unwrap();
+            // Two wrong bytes in one batch's changes are past correcting, and count as a lost disk.
+            let changes = frames_of_changes(&aged.contents(node, &path));
+            let share_a_frame = |bits: &[u64; 2]| {
+                changes.iter().any(|frame| bits.iter().all(|bit| frame.contains(&(bit / 8))))
+            };
+            let mut draws =
+                std::iter::repeat_with(|| [(); 2].map(|()| rng.random_range(0..size * 8)));
+            for bit in draws.find(|bits| !share_a_frame(bits)).unwrap() {
+                aged.disk(node).flip_bit(&path, bit).unwrap();
             }
         }
         aged.script.start(&ALL);
