@@ -17,6 +17,7 @@ from .surfaces import surfaces_for
 
 Fault = Callable[[Stage], Awaitable[None]]
 EXCUSED_AFTER_S = 10
+SLOW_LINK_S = 0.06
 BALLAST = Path(__file__).with_name("ballast.toml")
 
 
@@ -90,6 +91,14 @@ async def shifting_cuts(stage: Stage) -> None:
         await stage.network.cut(stage.rng.sample(links, len(links) // 4))
         await asyncio.sleep(stage.rng.uniform(0.3, 1.2))
     await stage.heal()
+
+
+async def slow_links(stage: Stage) -> None:
+    """Slow every link, which widens the time between one step of a change and the next."""
+    await stage.network.slow(SLOW_LINK_S)
+    await asyncio.sleep(10)
+    await stage.progress()
+    await stage.network.slow(0)
 
 
 async def kill_under_ballast(stage: Stage) -> None:

@@ -10,6 +10,7 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         faults.cut_off_minority,
         faults.wake_alone,
         faults.shifting_cuts,
+        faults.slow_links,
         faults.kill_majority,
         faults.kill_all,
         faults.kill_under_ballast,
@@ -26,6 +27,7 @@ PLANS: dict[Shape, list[faults.Fault]] = {
     Shape("witnesses", nodes=15): [
         faults.pause_minority,
         faults.wake_alone,
+        faults.slow_links,
         faults.kill_shard,
         faults.cut_off_shard,
         faults.kill_all_but_one_shard,

@@ -7,6 +7,7 @@ The process takes one JSON command on each line, answers each, and ends with its
 
 import asyncio
 import json
+import random
 import sys
 from contextlib import suppress
 from functools import partial
@@ -37,6 +38,10 @@ class Network:
         """Replaces the set of directions in which nothing flows."""
         await self._ask({"cut": directions})
 
+    async def slow(self, most_s: float) -> None:
+        """Holds each chunk on every link for a random time up to this."""
+        await self._ask({"slow": most_s})
+
     async def stop(self) -> None:
         with suppress(ProcessLookupError):
             self._process.kill()
@@ -51,6 +56,7 @@ class Network:
 class _Proxies:
     def __init__(self) -> None:
         self._flowing: dict[Direction, asyncio.Event] = {}
+        self._most_delay_s = 0.0
 
     async def serve(self) -> None:
         while line := await asyncio.to_thread(sys.stdin.readline):
@@ -58,6 +64,8 @@ class _Proxies:
             answer = None
             if "link" in command:
                 answer = await self._link(*command["link"])
+            elif "slow" in command:
+                self._most_delay_s = command["slow"]
             else:
                 self._cut({(source, target) for source, target in command["cut"]})
             print(json.dumps(answer), flush=True)
@@ -92,21 +100,22 @@ class _Proxies:
             to_source.close()
             return
         await asyncio.gather(
-            _pump(from_source, to_target, self._flowing[source, target]),
-            _pump(from_target, to_source, self._flowing[target, source]),
+            self._pump(from_source, to_target, self._flowing[source, target]),
+            self._pump(from_target, to_source, self._flowing[target, source]),
         )
 
-
-async def _pump(
-    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, flowing: asyncio.Event
-) -> None:
-    with suppress(OSError):
-        while chunk := await reader.read(CHUNK_BYTES):
-            await flowing.wait()
-            writer.write(chunk)
-            await writer.drain()
-    await flowing.wait()
-    writer.close()
+    async def _pump(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, flowing: asyncio.Event
+    ) -> None:
+        with suppress(OSError):
+            while chunk := await reader.read(CHUNK_BYTES):
+                if self._most_delay_s:
+                    await asyncio.sleep(random.uniform(0, self._most_delay_s))
+                await flowing.wait()
+                writer.write(chunk)
+                await writer.drain()
+        await flowing.wait()
+        writer.close()
 
 
 if __name__ == "__main__":

@@ -15,6 +15,7 @@ PATIENCE_S = 3.0
 AWAY_MEAN_S = 8.0
 """Often spans a whole fault, and sometimes outlasts the retention."""
 STREAM_MEAN_S = 6.0
+CHASED_LIFE_MS = 1000
 
 
 def is_at_present(page: Call) -> bool:
@@ -91,6 +92,7 @@ class Readers:
             self._client.spawn(self._keep_reading(keen, 0.2))
             self._client.spawn(self._keep_reading(idle, AWAY_MEAN_S))
             self._client.spawn(self._keep_joining(name))
+            self._client.spawn(self._keep_chasing_endings(committee))
             self._client.spawn(self._keep_streaming_inboxes(committee))
 
     async def catch_up(self) -> None:
@@ -119,6 +121,23 @@ class Readers:
             for _ in range(3):
                 await reader.catch_up()
                 await asyncio.sleep(self._rng.uniform(0, 3))
+
+    async def _keep_chasing_endings(self, committee: Committee) -> None:
+        """Reads the feed the moment that an expiry or withdrawal is told. Both await witnesses."""
+        name = committee.name
+        reader = self._reader(name, {"committee": name, "from_now": True})
+        while True:
+            await reader.catch_up()
+            await asyncio.sleep(self._rng.uniform(0.5, 2))
+            if not committee.only_votes:
+                decision = await committee.open_one(CHASED_LIFE_MS)
+                if self._rng.random() < 0.5:
+                    await committee.end(decision, "withdraw")
+                else:
+                    waiting = {"wait_ms": CHASED_LIFE_MS + WAIT_MS}
+                    await self._client.settle(
+                        Request("decision", name, decision.request.item, waiting)
+                    )
 
     async def _keep_streaming_inboxes(self, committee: Committee) -> None:
         while True:
