@@ -21,6 +21,9 @@ mod stability;
 
 use stateright::{Checker, Model, Property};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const MAX_REPLICAS: usize = 5;
 const MAX_TERMS: usize = 4;
 const OUTSIDER: usize = MAX_REPLICAS;
@@ -651,6 +654,8 @@ impl Model for Protocol {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         let ids = 0..self.replicas;
+        // Without claims, both values of a step's last flag lead to the same state.
+        let of_claims = &[false, true][..1 + usize::from(self.has_claims)];
         let terms =
             (2..=self.campaigns as u8 + 1).filter(|_| state.campaigns.len() <= self.campaigns);
         for term in terms {
@@ -670,7 +675,7 @@ impl Model for Protocol {
                         len,
                         tells_commit,
                     };
-                    steps.extend([false, true].map(step));
+                    steps.extend(of_claims.iter().copied().map(step));
                 }
             }
         }
@@ -679,7 +684,7 @@ impl Model for Protocol {
             for term in 0..=term {
                 for len in 0..=log.len() {
                     let step = |keeps_record| Step::Restart { replica, term, len, keeps_record };
-                    steps.extend([false, true].map(step));
+                    steps.extend(of_claims.iter().copied().map(step));
                 }
             }
         }
