@@ -4,6 +4,7 @@
 //! nodes' defaults. What it founds stays for ever. So it runs only against a cluster that the bench
 //! has made for itself, or one whose operator has made a credential for it alone.
 
+mod first_trespass;
 mod requests;
 mod sockets;
 
@@ -136,6 +137,7 @@ impl Abuser {
         let runtime =
             runtime.worker_threads(self.threads).thread_name("abuser").enable_all().build()?;
         runtime.block_on(async {
+            first_trespass::commit(&self).await?;
             requests::start(&self)?;
             sockets::start(&self);
             anyhow::Ok(())
