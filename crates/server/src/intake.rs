@@ -227,6 +227,7 @@ impl Intake {
                     _ => fits,
                 };
                 if taken {
+                    queue.pace.count(class == Class::Ordinary);
                     let ticket = desk.issue(tag, weight(&request), class == Class::Waiting);
                     if throttle.lets_pass(grant, &request) {
                         queue.push(class, ticket, request, grant, now, more);

@@ -9,7 +9,9 @@
 //! backlog. If none comes it grows ever faster, until it holds nothing back and the pacing ends.
 //!
 //! The average is too low if the trouble has passed. So the first climb goes quickly, as far as the rate
-//! that the node carried with ease before.
+//! that the node carried with ease before. It is too low after an outage as well, and where the node has
+//! just taken over shards. So the rate is never set far below the votes that the node has just carried,
+//! divided by the votes that an open has long caused.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -34,6 +36,10 @@ const SETTLING_PERIODS: f32 = 30.0;
 const RETURN_PERIODS: f32 = 40.0;
 /// The share of an easy rate that is still believed a period later.
 const EASE_KEPT: f32 = 0.998;
+/// The share of its best second of votes that the node is trusted to keep up.
+const PROVEN: f32 = 0.85;
+/// The periods over which the votes of an open are counted.
+const LONG_PERIODS: f32 = 300.0;
 /// What a period always allows.
 const LEAST: f32 = 50.0;
 /// Strain rises by this in a period in which the node was full, and falls by one in any other. It rises
@@ -50,6 +56,10 @@ pub(crate) struct Pace {
     period: Period,
     /// What the last periods took, the newest first.
     taken: VecDeque<f32>,
+    votes: VecDeque<f32>,
+    /// Running means of the opens and the votes of a period without strain.
+    calm: [f32; 2],
+    calm_periods: usize,
     /// The rate at the last step back, and the periods since.
     base: f32,
     since_step: f32,
@@ -68,6 +78,7 @@ pub(crate) struct Pace {
 #[derive(Default)]
 struct Period {
     taken: f32,
+    votes: f32,
     was_full: bool,
     was_paced: bool,
     had_backlog: bool,
@@ -98,10 +109,12 @@ impl Pace {
     }
 
     fn review(&mut self, periods: f32) {
-        let Period { taken, was_full, was_paced, had_backlog, least_backlog } =
+        let Period { taken, votes, was_full, was_paced, had_backlog, least_backlog } =
             std::mem::take(&mut self.period);
         self.taken.truncate(REMEMBERED_PERIODS - 1);
         self.taken.push_front(taken / periods);
+        self.votes.truncate(REMEMBERED_PERIODS - 1);
+        self.votes.push_front(votes / periods);
         let step = match (was_paced || was_full && had_backlog, was_full) {
             (true, _) => STRAIN_STEP + 1,
             (false, true) => 2,
@@ -114,14 +127,37 @@ impl Pace {
             if self.is_strained() && self.since_step >= RETURN_PERIODS / 2.0 {
                 self.easy = 0.0;
             }
-            (self.base, self.since_step) = (STEP_BACK * average, 0.0);
+            (self.base, self.since_step) = ((STEP_BACK * average).max(self.proven()), 0.0);
         } else if self.strain == 0 {
             self.easy = average.max(EASE_KEPT * self.easy);
+            // The votes of a sudden burst have yet to come.
+            if taken / periods <= 2.0 * average {
+                self.calm_periods += 1;
+                for (mean, count) in self.calm.iter_mut().zip([taken, votes]) {
+                    *mean += (count / periods - *mean) / LONG_PERIODS;
+                }
+            }
         }
         let gain = CREEP * self.since_step + (self.since_step / DOUBLING_PERIODS).powi(6);
         let regained = (self.since_step / RETURN_PERIODS).min(1.0).powi(2);
         let from = self.base + regained * (self.easy - self.base).max(0.0);
         self.rate = LEAST.max(from) * (1.0 + gain);
+    }
+
+    /// Zero until it has been calm for long enough to have seen the votes of most of its opens.
+    fn proven(&mut self) -> f32 {
+        let [opens, votes] = self.calm;
+        if votes < opens.max(1.0) || self.calm_periods < 4 * REMEMBERED_PERIODS {
+            return 0.0;
+        }
+        let seconds = self.votes.make_contiguous().windows(10);
+        let best = seconds.map(|it| it.iter().sum::<f32>() / 10.0).fold(0.0, f32::max);
+        PROVEN * best * opens / (opens + votes)
+    }
+
+    /// Counts a request that was taken, if it is a vote or as light as one.
+    pub fn count(&mut self, is_vote: bool) {
+        self.period.votes += f32::from(is_vote);
     }
 
     /// Whether it has been full for a while.
@@ -213,7 +249,9 @@ mod tests {
             let has_room = here < Duration::from_millis(50);
             opens.push((0..offered).filter(|_| pace.admit(has_room)).count());
             voting = voting + opens[ms] - ms.checked_sub(spread_ms).map_or(0, |then| opens[then]);
-            queued += opens[ms] as f32 + 12.0 * voting as f32 / spread_ms as f32;
+            let votes = (12 * voting + ms * 7919 % spread_ms) / spread_ms;
+            (0..votes).for_each(|_| pace.count(true));
+            queued += (opens[ms] + votes) as f32;
             let served = queued.min(CAPACITY);
             queued -= served;
             if ms >= quiet_ms + 15_000 {
@@ -223,9 +261,44 @@ mod tests {
         (done / CAPACITY / 30_000.0, worst)
     }
 
+    /// The node led a quarter of this load, and can carry twice as much. Clients keep what it turns away.
+    #[test]
+    fn a_node_that_takes_over_shards_after_an_outage_soon_takes_all_their_opens() {
+        const CAPACITY: f32 = 520.0;
+        const OUTAGE: std::ops::Range<usize> = 30_000..32_000;
+        let (mut pace, start) = (Pace::default(), Instant::now());
+        let (mut opens, mut voting, mut queued) = (Vec::new(), 0, 0.0);
+        let (mut opens_held, mut votes_held, mut cleared_at) = (0, 0, 0);
+        for ms in 0..60_000 {
+            let backlog = Duration::from_secs_f32(queued / CAPACITY / 1000.0);
+            pace.advance(start + Duration::from_millis(ms as u64), backlog, Duration::ZERO);
+            let is_up = !OUTAGE.contains(&ms);
+            opens_held += if ms < OUTAGE.start { 5 } else { 20 };
+            let tries = if is_up { opens_held.min(100) } else { 0 };
+            opens.push((0..tries).filter(|_| pace.admit(backlog.as_millis() < 50)).count());
+            opens_held -= opens[ms];
+            voting = voting + opens[ms] - ms.checked_sub(2000).map_or(0, |then| opens[then]);
+            votes_held += 12 * voting / 2000 + if is_up { 0 } else { 200 };
+            let votes = if is_up && backlog.as_millis() < 100 { votes_held.min(2000) } else { 0 };
+            (0..votes).for_each(|_| pace.count(true));
+            votes_held -= votes;
+            queued = (queued + (opens[ms] + votes) as f32 - CAPACITY).max(0.0);
+            cleared_at = if opens_held > 0 { ms } else { cleared_at };
+        }
+        assert!(cleared_at < OUTAGE.end + 6000, "{cleared_at}");
+    }
+
     #[test]
     fn three_times_too_many_opens_leave_a_node_busy_and_quick() {
-        for (spread_ms, quiet_ms) in [(100, 0), (2000, 0), (2000, 10_000), (3000, 10_000)] {
+        for (spread_ms, quiet_ms) in [
+            (100, 0),
+            (2000, 0),
+            (2000, 10_000),
+            (3000, 10_000),
+            (2000, 21_000),
+            (3000, 21_000),
+            (2000, 60_000),
+        ] {
             for (is_in_loop, most_ms) in [(false, 80), (true, 200)] {
                 let (used, worst) = overload(spread_ms, quiet_ms, is_in_loop);
                 assert!(
