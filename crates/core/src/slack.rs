@@ -13,6 +13,8 @@ const MOST_DISK_BYTES_PER_S: u64 = 256 * MIB;
 const DISK_GAIN_BYTES_PER_S: u64 = 4 * MIB;
 /// Writes of the log that take less than this are quick enough on any disk.
 const HARMLESS_WRITE_US: u64 = 5000;
+/// Round trips may take a quarter longer than usual, and this much more.
+const HARMLESS_TRIP_US: u64 = 10_000;
 /// Unused time on the disk is made up for this long, since an idle node steps only at each tick.
 const DISK_SAVED_MS: u64 = 100;
 /// Whatever is sent at once holds up the follower's loop, and the answers that queue behind it.
@@ -41,7 +43,7 @@ impl Allowance {
     }
 }
 
-/// The rate rises steadily, and falls at once when the log's writes slow down.
+/// The rate rises steadily, and falls at once when the log's writes or the links slow down.
 pub(crate) struct Slack {
     sending: Allowance,
     disk: Allowance,
@@ -52,6 +54,8 @@ pub(crate) struct Slack {
     tick: Tick,
     /// What a write of the log takes when nothing is being copied.
     usual_write_us: u64,
+    /// The same for the longest round trip.
+    usual_trip_us: u64,
 }
 
 /// What has happened since the last tick.
@@ -60,6 +64,7 @@ struct Tick {
     has_copied: AtomicBool,
     write_ms: u64,
     squares: u64,
+    trip_us: u64,
 }
 
 impl Slack {
@@ -72,6 +77,7 @@ impl Slack {
             write_began: 0,
             tick: Tick::default(),
             usual_write_us: 0,
+            usual_trip_us: 0,
         }
     }
 
@@ -126,21 +132,30 @@ impl Slack {
         self.tick.squares += took_ms * took_ms;
     }
 
+    /// A copy can fill a machine's network before its disk.
+    pub fn note_round_trip(&mut self, longest_ms: u64) {
+        self.tick.trip_us = 1000 * longest_ms.min(60_000);
+    }
+
     pub fn disk_bytes_per_s(&self) -> u64 {
         self.disk.bytes_per_s
     }
 
     /// Call this ten times a second.
     pub fn tick(&mut self) {
-        let Tick { has_copied, write_ms, squares } = std::mem::take(&mut self.tick);
+        let Tick { has_copied, write_ms, squares, trip_us } = std::mem::take(&mut self.tick);
         let has_copied = has_copied.into_inner();
         // More requests wait for a long write than for a short one, so each is weighed by its length.
         let write_us = 1000 * squares / write_ms.max(1);
         let rate = &mut self.disk.bytes_per_s;
-        let is_slowed = write_us > HARMLESS_WRITE_US.max(2 * self.usual_write_us);
-        // A disk that stays slow however little is copied is slow of itself.
-        if write_ms > 0 && (!has_copied || *rate == LEAST_DISK_BYTES_PER_S) {
-            self.usual_write_us = (15 * self.usual_write_us + write_us) / 16;
+        let is_slowed = write_us > HARMLESS_WRITE_US.max(2 * self.usual_write_us)
+            || has_copied && trip_us > HARMLESS_TRIP_US + self.usual_trip_us * 5 / 4;
+        // A disk or link that stays slow however little is copied is slow of itself.
+        if !has_copied || *rate == LEAST_DISK_BYTES_PER_S {
+            self.usual_trip_us = (15 * self.usual_trip_us + trip_us) / 16;
+            if write_ms > 0 {
+                self.usual_write_us = (15 * self.usual_write_us + write_us) / 16;
+            }
         }
         let most = if has_copied { MOST_DISK_BYTES_PER_S } else { FIRST_DISK_BYTES_PER_S };
         *rate = match is_slowed {
@@ -174,6 +189,27 @@ mod tests {
             }
         }
         (copied / 30, waited / 300)
+    }
+
+    #[test]
+    fn copying_takes_what_the_network_has_to_spare() {
+        for distance_ms in [1, 60] {
+            let (mut slack, mut queued_mib, mut longest_ms) = (Slack::new(), 0, 0);
+            for tick in 0..600 {
+                slack.advance_clock(100 * tick);
+                while tick >= 50 && slack.begin_read() {
+                    slack.finish_read(MIB as usize);
+                    queued_mib += 1;
+                }
+                // It has 100 MiB a second to spare.
+                queued_mib = u64::saturating_sub(queued_mib, 10);
+                longest_ms = longest_ms.max(10 * queued_mib);
+                slack.note_round_trip(distance_ms + 10 * queued_mib);
+                slack.tick();
+            }
+            let rate = slack.disk_bytes_per_s() / MIB;
+            assert!(rate >= 30 && longest_ms <= 50, "{rate} MiB/s, {longest_ms} ms");
+        }
     }
 
     #[test]

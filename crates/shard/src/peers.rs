@@ -116,6 +116,12 @@ impl Peers {
         all.get(all.len().checked_sub(1)? / 2).copied()
     }
 
+    /// The longest round trip to a peer that has just spoken. It includes the queues of their link.
+    pub fn longest_round_trip(&self, now: u64) -> u64 {
+        let busy = self.heard.values().map(|it| &it.liveness).filter(|it| now <= it.heard_at + 100);
+        busy.filter_map(Liveness::round_trip).max().unwrap_or(0)
+    }
+
     /// The median of its peers' [`Vitals::delay_ms`].
     pub fn usual_delay(&self, now: u64) -> Option<u64> {
         let all = self.lately_heard(now, |heard| heard.vitals.delay_ms);
