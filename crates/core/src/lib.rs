@@ -24,6 +24,7 @@ mod fitness;
 mod fleet;
 mod format;
 mod frame;
+mod gaps;
 mod host;
 mod map;
 mod metrics;

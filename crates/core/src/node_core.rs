@@ -187,6 +187,9 @@ impl Core {
                 this.host.outbox.send(from, Message::Pong);
                 return Ok(());
             }
+            if this.rewinds.shows_loss(from, frame.numbering) {
+                this.router.handle_loss(from);
+            }
             this.host.peers.hear(this.host.clock(), from, frame.vitals, frame.postmark);
             this.host.witness.heard_from(from);
             this.beat.hear(now.monotonic_us(), from, frame.pulse, frame.brings_entries());
@@ -529,6 +532,7 @@ impl Core {
         shard::take_stock(host, shards);
         repairs.tick(host, shards)?;
         self.housekeeping_at = (host.clock() + 1).next_multiple_of(HOUSEKEEPING_MS);
+        host.disk.slack.note_round_trip(host.peers.longest_round_trip(host.clock()));
         host.disk.measure(host.clock(), host.settings.tuning.disk_reserve_bytes)?;
         host.state_bytes = shards.values().map(|shard| shard.state().bytes()).sum();
         host.disk.store.set_retention(host.witness.roster().retention_ms());

@@ -13,6 +13,7 @@
 //! a restore to less than two seconds ago, or one that no running replica remembers.
 
 use crate::Stop;
+use crate::gaps::{Gaps, Tally};
 use quorate_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -33,6 +34,7 @@ struct Number {
 pub(crate) struct Numbering {
     own: Number,
     echo: Option<Number>,
+    tally: Tally,
 }
 
 pub(crate) struct Rewinds {
@@ -44,6 +46,7 @@ struct Exchange {
     sent: Number,
     /// The highest number from each start of the peer. The one that spoke last is in front.
     heard: VecDeque<Number>,
+    gaps: Gaps,
 }
 
 impl Rewinds {
@@ -53,13 +56,21 @@ impl Rewinds {
 
     fn exchange(&mut self, peer: NodeId) -> &mut Exchange {
         let sent = Number { start: self.start, lap: 0, count: 0 };
-        self.peers.entry(peer).or_insert(Exchange { sent, heard: VecDeque::new() })
+        self.peers.entry(peer).or_insert(Exchange {
+            sent,
+            heard: VecDeque::new(),
+            gaps: Gaps::default(),
+        })
     }
 
     pub fn number(&mut self, to: NodeId) -> Numbering {
-        let Exchange { sent, heard } = self.exchange(to);
+        let Exchange { sent, heard, gaps } = self.exchange(to);
         sent.count += 1;
-        Numbering { own: *sent, echo: heard.front().copied() }
+        Numbering { own: *sent, echo: heard.front().copied(), tally: gaps.count_sent() }
+    }
+
+    pub fn shows_loss(&mut self, from: NodeId, numbering: Numbering) -> bool {
+        self.exchange(from).gaps.hear(numbering.tally)
     }
 
     /// Whether this is the first frame of a peer's new start, where an earlier one was heard.
@@ -73,9 +84,9 @@ impl Rewinds {
     pub fn check(
         &mut self,
         from: NodeId,
-        Numbering { own, echo }: Numbering,
+        Numbering { own, echo, .. }: Numbering,
     ) -> Result<bool, Stop> {
-        let Exchange { sent, heard } = self.exchange(from);
+        let Exchange { sent, heard, .. } = self.exchange(from);
         match echo.filter(|echo| echo.start == sent.start) {
             Some(echo) if echo > *sent => return Err(Stop::Rewound { peer: from }),
             Some(echo) if echo.lap == sent.lap => (sent.lap, sent.count) = (sent.lap + 1, 0),

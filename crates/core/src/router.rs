@@ -13,7 +13,7 @@ use crate::shard::Shard;
 use foldhash::fast::FixedState;
 use quorate_consensus::Term;
 use quorate_protocol::{Answer, Name, NodeId, Request, Route, ShardId, Unknown};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use way::Way;
 
 /// Requests that wait for a leader or for its answer. Past this, only governance is taken.
@@ -37,6 +37,8 @@ pub(crate) struct Router {
     sent: HashMap<u64, Routed, FixedState>,
     waiting: usize,
     give_up_at: u64,
+    /// Peers to or from which a frame was lost since the last tick.
+    lossy: BTreeSet<NodeId>,
     /// Saves hashing the names of busy committees for each vote.
     shards_of: HashMap<Name, ShardId, FixedState>,
     /// Starts at random, so that an answer meant for an earlier start matches nothing.
@@ -61,6 +63,7 @@ impl Router {
             sent: HashMap::default(),
             waiting: 0,
             give_up_at: 0,
+            lossy: BTreeSet::new(),
             shards_of: HashMap::default(),
             next_id: first_id,
             stranded: Vec::new(),
@@ -216,10 +219,19 @@ impl Router {
         self.recall(host, |routed| routed.to == node);
     }
 
+    pub fn handle_loss(&mut self, node: NodeId) {
+        self.lossy.insert(node);
+    }
+
     /// Resends, probes, gives up, and hands reads to the witnesses.
     pub fn tick(&mut self, host: &mut Host, shards: &Shards) {
         let now = host.clock();
         let leader = |shard| shards.get(&shard).and_then(|local: &Shard| local.raft().leader());
+        let lossy = std::mem::take(&mut self.lossy);
+        for routed in self.sent.values_mut().filter(|routed| lossy.contains(&routed.to)) {
+            // Not at once, or a link that stays full would get a copy of each waiting read at every tick.
+            routed.resend_at = routed.resend_at.min(now + RESEND_MS);
+        }
         let mute = Vec::from_iter(self.ways.iter().filter(|it| it.1.is_mute(now)).map(|it| *it.0));
         self.recall(host, |routed| {
             now >= routed.resend_at.min(routed.pending.caller.until)

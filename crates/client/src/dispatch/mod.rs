@@ -305,9 +305,11 @@ impl Dispatcher {
         };
         match (&answer, job.shard) {
             (Ok(Reply::Network(_)), _) => self.map_doubted = false,
-            // Only a leader does a write, or gives a feed's new pages. The rest may come from any node.
+            // Only a leader does a write, reads an item, or gives a feed's new pages. The rest may come
+            // from any node.
             (Ok(reply), Some(shard))
                 if job.is_signed()
+                    || matches!(job.request, Request::Item { .. })
                     || matches!(reply, Reply::Outcomes(_)) && job.follower.is_none() =>
             {
                 self.map_doubted |= !self.routes.learn_leader(shard, served_by);

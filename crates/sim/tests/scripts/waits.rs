@@ -188,6 +188,28 @@ fn a_waiting_read_follows_the_leader() {
 }
 
 #[test]
+fn a_waiting_read_outlives_the_loss_of_its_frame_or_its_answers() {
+    for loses_answer in [false, true] {
+        let mut script = Script::new(Scenario::calm(5, 5, 1));
+        script.world.keep_frames_in_order();
+        let shard = script.replicas(0);
+        let (item, committee) = (script.open(shard[0], DAY_MS), script.name);
+        let link = if loses_answer { (shard[0], shard[1]) } else { (shard[1], shard[0]) };
+        script.world.sleep(200);
+        script.world.cuts.insert(link);
+        let (subject, id) = (Subject::Decision, item.id);
+        script.world.submit(shard[1], 0, Request::Item { committee, subject, id, wait_ms: 30_000 });
+        script.world.sleep(20);
+        assert_eq!(script.send(shard[0], item.vote(Choice::Approve)), Ok(Outcome::Approved));
+        script.world.sleep(20);
+        script.world.cuts.clear();
+        let answers = script.world.advance(script.world.now() + 1200);
+        let outcomes = Vec::from_iter(answers.into_iter().map(|it| outcome_of(it.1.unwrap())));
+        assert_eq!(outcomes, [Outcome::Approved], "loses its answer: {loses_answer}");
+    }
+}
+
+#[test]
 fn reads_of_a_frozen_shard_go_straight_to_the_witnesses_once_that_is_known() {
     let mut script = Script::new(Scenario::calm(71, 5, 14));
     let mut frozen = script.replicas(0);
