@@ -23,7 +23,7 @@ of one set. Waits are those of votes, in ms.
 200 ms gather. In three pairs of runs in turn at the peak, 130 µs a decision fell to 118 to 122. Run side by side on one machine, the gain was only 1 to 4%.
 
 **Pages.** Marks around each part of a step showed two long pauses, both page faults: up to 25 ms when a shard's vector of decisions doubled, and up to 24 when
-a checkpoint copied it. Decisions now lie in pages that never move, and a strained node keeps freed memory for a minute.
+a checkpoint copied it. Decisions now lie in pages that never move, and a strained node keeps freed memory for 15 s.
 
 **Several threads for the shards.** There were two designs.
 

@@ -51,6 +51,20 @@ Two changes to the build were measured on that machine too, three runs of each i
 | With fat LTO and one codegen unit | 3,798 | 4,546 | 4,266 | 4 to 8% more. Not taken: it and the default build took nine minutes together, against one for `f81403a` |
 | With huge pages for the whole heap | 4,129 | 4,330 | 4,474 | 3 to 13% more, for 60 MiB. Not taken: it doubles an idle node. On five machines it gave 4%, and raised the worst second's p99 from 13.5 to 24 |
 
+## Memory
+
+The goal is 300 MiB beside the verifier's tables. A sampling allocator, on an overloaded node, found under half of the resident memory alive. The largest parts of that were free places among the
+decisions (49 MiB with the full ones) and the rings of events (35). These are runs of 28 s at the peak on one set of five machines, in MiB, from the smallest node to the largest:
+
+| | Beside the tables |
+|---|---|
+| Before | 264 to 341 |
+| Followers keep a quarter of the events, and the arena shrinks when half is free | 223 to 327 |
+| And freed pages go back after 1 s in place of 4 | 207 to 325 |
+| And threads keep no full pages, and take over each other's on a free | 212 to 298 |
+
+None cost CPU that showed. The taking over can be set only through the environment, before the program starts, so it is not in the default.
+
 ## Smaller things
 
 | Change | Evidence |

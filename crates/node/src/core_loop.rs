@@ -83,6 +83,7 @@ fn time_of_day() -> Duration {
 impl EventLoop {
     /// Returns after [`Input::Exit`], or with the reason why the node cannot go on.
     pub async fn run(mut self) -> Result<()> {
+        memory::keep_little();
         loop {
             let lanes = Lanes::start(&self.node.inbox, self.crew.waits(), self.threads)?;
             let ended = self.serve(&lanes).await;

@@ -38,6 +38,13 @@ impl Budget {
     }
 }
 
+/// By default the allocator holds a freed page for four of its delays, and each thread keeps some full
+/// ones. With helpers coming and going, that is about a tenth of a busy node's memory.
+pub fn keep_little() {
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_mult, 1);
+    mimalloc::option_set(mimalloc::sys::mi_option_page_full_retain, 0);
+}
+
 /// Has the allocator keep freed pages for fifteen times its usual delay. A strained node soon needs
 /// them again, and on a virtual machine faulting in a checkpoint's buffers can stall it for 20 ms.
 pub fn keep_freed_pages(is_wanted: bool) {
