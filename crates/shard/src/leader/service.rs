@@ -38,6 +38,13 @@ pub(super) struct Service {
     /// One event can wake any number, so they are answered in turns.
     woken: Turns<(Pending, Option<Quiet>)>,
     gate: Gate,
+    /// The ledger's length when it began to serve. An earlier leader may have had all that witnessed.
+    inherited_length: u64,
+    /// Reads of the feed, each until the state knows that so much of the ledger is witnessed.
+    ///
+    /// An outcome that waits for the witnesses is reported when the gate opens, and numbered only
+    /// once that has been logged. A read in between would be told that it has them all.
+    awaiting_numbers: Vec<(u64, Pending)>,
     internal: InternalCommands,
     has_internal_due: bool,
     /// When the clock alone next gives it something to do.
@@ -70,6 +77,8 @@ impl Service {
             waiters: Waiters::new(&shard.state),
             woken: Turns::default(),
             gate: Gate::new(witnessed),
+            inherited_length: shard.state.ledger().head().length,
+            awaiting_numbers: Vec::new(),
             internal: InternalCommands::default(),
             has_internal_due: false,
             wake_at: u64::MAX,
@@ -179,9 +188,19 @@ impl Service {
             self.queue.release(sealed.cost);
             sealed.into_requests().for_each(|pending| self.answer(cx, shard, pending, out));
         }
+        let is_numbered = |(length, _): &mut _| shard.state.has_numbered_up_to(*length);
+        for (_, pending) in Vec::from_iter(self.awaiting_numbers.extract_if(.., is_numbered)) {
+            self.answer_from(cx, shard, pending, None, out);
+        }
     }
 
     fn answer(&mut self, cx: &Context<'_>, shard: &Replicated, pending: Pending, out: &mut Output) {
+        if matches!(&*pending.request, Request::Outcomes(it) if !it.may_lag || it.after.is_none()) {
+            let reported = self.inherited_length.max(self.gate.witnessed().length);
+            if !shard.state.has_numbered_up_to(reported) {
+                return self.awaiting_numbers.push((reported, pending));
+            }
+        }
         self.answer_from(cx, shard, pending, None, out);
     }
 
@@ -267,6 +286,9 @@ impl Service {
                 out.give_up(late.caller, why_late(cx));
             }
         }
+        for (_, late) in self.awaiting_numbers.extract_if(.., |(_, it)| is_late(it)) {
+            out.give_up(late.caller, Unknown::WaitingForWitnesses { shard });
+        }
         self.queue.expire(cx, out);
         self.reads.expire(cx.clock(), out);
         self.gate.expire(shard, cx.clock(), out);
@@ -281,6 +303,7 @@ impl Service {
             self.queue.drain().chain(self.reads.into_waiting()).chain(self.waiters.drain()),
         );
         out.returned.extend(self.woken.extract(|_| true).into_iter().map(|(pending, _)| pending));
+        out.returned.extend(self.awaiting_numbers.into_iter().map(|(_, pending)| pending));
         self.gate.expire(shard, u64::MAX, out);
     }
 }

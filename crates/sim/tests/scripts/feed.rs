@@ -1,10 +1,15 @@
 //! A feed that may lag is served by whoever has it, and only a leader tells of gaps.
+//! One that may not has every outcome that was reported.
 
+use crate::items::{DAY_MS, outcome_of};
 use crate::script::Script;
-use quorate_protocol::reply::GapCause;
+use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, FeedQuery, Outcomes, Selection};
 use quorate_protocol::*;
 use quorate_sim::Scenario;
+
+const WITHDRAWAL: u64 = 0;
+const OPEN: u64 = 1000;
 
 fn archiving(retention_ms: Option<u64>) -> Script {
     let mut scenario = Scenario { retention_ms, ..Scenario::calm(5, 5, 1) };
@@ -79,4 +84,53 @@ fn a_deposed_leader_does_not_take_its_successors_bookmark_for_a_loss() {
     script.world.machine(leader).monotonic_error_ms -= 20_000;
     script.world.sleep(slept - 1);
     assert!(matches!(script.world.call(leader, after(newer, true)), Err(Failure::Unknown(_))));
+}
+
+#[test]
+fn an_outcome_that_was_reported_is_in_the_next_page() {
+    let mut script = Script::new(Scenario { latency_ms: 10, ..Scenario::calm(15, 5, 1) });
+    let leader = script.replicas(0)[0];
+    let start = now(&mut script, leader);
+    let items = Vec::from_iter((0..40).map(|_| script.open(leader, DAY_MS)));
+    for (nth, item) in (0..).zip(&items) {
+        // While the entry of an expiry is on its way, the leader logs nothing more of its own.
+        let expiring = script.sign_open(leader, 3000 + 13 * nth);
+        script.world.submit(leader, OPEN, expiring.request);
+        script.world.submit_after(2800 + 17 * nth, leader, WITHDRAWAL, item.vote(Choice::Withdraw));
+    }
+    // Each read has for its ticket the number of withdrawals that were reported before it.
+    let (mut reported, mut reads, until) = (0, 0, script.world.now() + 10_000);
+    while script.world.now() < until {
+        for (ticket, answer) in script.world.advance(until) {
+            if ticket == WITHDRAWAL {
+                assert_eq!(answer.map(outcome_of), Ok(Outcome::Withdrawn));
+                reported += 1;
+                script.world.submit(leader, reported, after(start, false));
+            } else if ticket != OPEN {
+                let endings = page(answer).endings.into_iter();
+                let withdrawn = endings.filter(|it| it.tally.outcome == Outcome::Withdrawn);
+                assert!(withdrawn.count() as u64 >= ticket, "read {ticket}");
+                reads += 1;
+            }
+        }
+    }
+    assert_eq!(reads, items.len());
+}
+
+#[test]
+fn a_new_leader_waits_to_number_what_the_last_may_have_reported() {
+    let mut script = Script::new(Scenario::calm(15, 5, 1));
+    let shard = script.replicas(0);
+    let (start, item) = (now(&mut script, shard[0]), script.open(shard[0], DAY_MS));
+    script.world.sleep(100);
+    assert_eq!(script.send(shard[0], item.vote(Choice::Withdraw)), Ok(Outcome::Withdrawn));
+    script.world.drop_frames();
+    script.world.isolate(&shard[1..]);
+    script.world.sleep(5000);
+
+    let waiting = Unknown::WaitingForWitnesses { shard: 0 };
+    assert_eq!(script.world.call(shard[1], after(start, false)), Err(waiting.into()));
+    script.world.cuts.clear();
+    let endings = page(script.insist(shard[1], after(start, false)).map_err(Into::into)).endings;
+    assert_eq!(Vec::from_iter(endings.iter().map(|it| it.id)), [item.id]);
 }

@@ -126,6 +126,11 @@ impl ShardState {
         }
     }
 
+    /// Whether every outcome that waited for no more than this `length` of the ledger has its number.
+    pub fn has_numbered_up_to(&self, length: u64) -> bool {
+        self.held.is_empty() || self.saved.ledger.witnessed().length >= length
+    }
+
     /// Whether `query` may be answered late, and this state holds its bookmark. One that it lacks
     /// may be a newer leader's, and then it is no loss.
     pub(super) fn continues_feed(&self, query: &FeedQuery) -> bool {
