@@ -43,6 +43,10 @@ impl Outbox {
         }
     }
 
+    pub fn has_frame_for(&self, node: NodeId) -> bool {
+        self.filling.contains_key(&node)
+    }
+
     pub fn take(
         &mut self,
         vitals: Vitals,

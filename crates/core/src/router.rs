@@ -154,6 +154,9 @@ impl Router {
                 continue;
             }
             let to = way.target(host, shard, shards.get(&shard));
+            if to.is_some_and(|leader| !way.takes_turn(host, leader)) {
+                continue;
+            }
             if to.is_none() || way.waiting.iter().any(Routed::is_prompt) {
                 way.expect(now);
             }

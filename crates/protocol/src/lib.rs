@@ -18,6 +18,7 @@
 
 mod admission;
 mod canonical;
+mod crowding;
 mod epoch;
 mod failure;
 pub mod fleet;
@@ -37,6 +38,7 @@ pub mod stream;
 mod succession;
 
 pub use admission::{Verified, admit};
+pub use crowding::batch_gap_ms;
 pub use epoch::{Config, Epoch, EpochError, EpochNumber, Member, Quorum, Seat, Weight};
 pub use failure::{Failure, Refusal, Unknown};
 pub use limits::*;

@@ -12,26 +12,16 @@ pub(super) struct Crowding(pub u32);
 impl Crowding {
     /// The least time between two batches. The node's own beat is longer.
     pub fn gap(self) -> Duration {
-        static OFF: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var_os("QX_NOGAP").is_some());
-        Duration::from_millis(match self.0 {
-            _ if *OFF => 0,
-            ..20 => 0,
-            20..30 => 2,
-            30..45 => 4,
-            45.. => 8,
-        })
+        Duration::from_millis(quorate_protocol::batch_gap_ms(self.0))
     }
 
     /// What a client lets a leader bear. Clients differ, so that only as many leave as must.
     pub fn tolerance() -> Self {
-        if let Ok(it) = std::env::var("QX_TOLERANCE") {
-            return Self(it.parse().unwrap());
-        }
-        Self(rand::random_range(40..60))
+        let least = std::env::var("QX_TOLERANCE").map_or(25, |it| it.parse().unwrap());
+        Self(rand::random_range(least..least + 20))
     }
 
     pub fn can_help(self, leader: Self) -> bool {
-        self.0.saturating_mul(2) < leader.0
+        self.0.saturating_mul(3) < leader.0.saturating_mul(2)
     }
 }

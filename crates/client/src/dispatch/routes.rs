@@ -15,10 +15,10 @@ const FIRST_PROBE: Duration = Duration::from_millis(100);
 const LONGEST_BETWEEN_PROBES: Duration = Duration::from_secs(2);
 /// How long a node that made no progress, or is just back, gets only what it leads.
 const SUSPICION: Duration = Duration::from_secs(2);
-/// For this many ticks, a detour lasts and a node's crowding is remembered.
+/// For this many ticks a node's crowding is remembered. A detour lasts up to three times as long.
 const DETOUR_TICKS: u64 = 100;
-/// The `load` of a shard below which a detour would save its leader nothing: 2,000 requests a second.
-const LEAST_DETOUR_LOAD: u32 = 80;
+/// The `load` of a shard below which a detour would save its leader nothing: 500 requests a second.
+const LEAST_DETOUR_LOAD: u32 = 20;
 
 pub(super) struct Routes {
     nodes: HashMap<NodeId, Node>,
@@ -306,7 +306,9 @@ impl Routes {
         {
             let can_help = |id: &&NodeId| is_sound(id) && crowding(id).can_help(crowding(&leader));
             let helper = replicas.iter().filter(can_help).choose(&mut rand::rng());
-            *detour = helper.map(|helper| (*helper, *period + DETOUR_TICKS));
+            // Clients that left together must not all come back together.
+            let until = *period + rand::random_range(DETOUR_TICKS..3 * DETOUR_TICKS);
+            *detour = helper.map(|helper| (*helper, until));
         }
         detour.map(|(helper, _)| helper)
     }

@@ -9,7 +9,7 @@ use crate::frame::Call;
 use crate::host::Host;
 use crate::shard::Shard;
 use quorate_consensus::Term;
-use quorate_protocol::{NodeId, ShardId, Unknown};
+use quorate_protocol::{NodeId, ShardId, Unknown, batch_gap_ms};
 use std::collections::BTreeSet;
 
 /// The longest rest between two tries at a shard that has no known leader. A handover takes less.
@@ -36,6 +36,8 @@ pub(super) struct Way {
     /// The node that last declined, and how many rests there have been since an answer.
     declined: Option<(NodeId, u32)>,
     not_before: u64,
+    /// The end of the gap that a crowded leader is left after a batch.
+    spared_until: u64,
     heard_at: u64,
     /// Since when an answer has been due, without any coming.
     silent_since: Option<u64>,
@@ -74,7 +76,22 @@ impl Way {
     }
 
     pub fn rests_until(&self, now: u64) -> Option<u64> {
-        Some(self.not_before).filter(|until| *until > now && !self.waiting.is_empty())
+        let untils = [self.not_before, self.spared_until].into_iter();
+        untils.filter(|until| *until > now && !self.waiting.is_empty()).min()
+    }
+
+    /// Whether what waits goes to `leader` now. A crowded one gets it with an acknowledgement, or
+    /// after a gap, and not in as many packets as it came in.
+    pub fn takes_turn(&mut self, host: &Host, leader: NodeId) -> bool {
+        let now = host.clock();
+        let is_due = now >= self.spared_until || host.outbox.has_frame_for(leader);
+        if is_due {
+            let gap = batch_gap_ms(host.peers.load(now, leader).waiting.into());
+            // A client that asks one thing after another never waits.
+            let is_alone = self.waiting.len() == 1 && self.silent_since.is_none();
+            self.spared_until = if is_alone { now } else { now + gap };
+        }
+        is_due
     }
 
     /// Notes that an answer is due.
