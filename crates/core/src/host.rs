@@ -99,11 +99,20 @@ impl Host {
         self.relay(self.id(), to, 0, id, call);
     }
 
+    /// Connects to `to` if need be. It is for when the relay may be what has failed.
+    pub fn call_directly(&mut self, to: NodeId, call: Call) {
+        self.outbox.send(to, Message::Call { from: self.id(), to, hops: 1, id: 0, call });
+    }
+
+    /// Whether calls to `node` need no relay.
+    pub fn is_near(&self, node: NodeId) -> bool {
+        self.witness.roster().nodes().len() <= FULL_MESH_NODES
+            || self.peers.heard_within(self.clock(), node, 500)
+    }
+
     /// Sends a call on its next hop. A node's connections must not grow with the fleet.
     pub fn relay(&mut self, from: NodeId, to: NodeId, hops: u8, id: u64, call: Call) {
-        let now = self.clock();
-        let is_near = self.witness.roster().nodes().len() <= FULL_MESH_NODES
-            || self.peers.heard_within(now, to, 500);
+        let (now, is_near) = (self.clock(), self.is_near(to));
         let hop = if is_near { to } else { self.witness.next_hop(now, to) };
         if !is_near {
             self.witness.expect(now, hop);

@@ -54,6 +54,7 @@ struct Routed {
     id: u64,
     to: NodeId,
     resend_at: u64,
+    was_relayed: bool,
 }
 
 impl Router {
@@ -130,7 +131,8 @@ impl Router {
             return self.stranded.push((shard, pending));
         }
         self.next_id = self.next_id.wrapping_add(1);
-        self.wait(Routed { pending, shard, id: self.next_id, to: host.id(), resend_at: 0 });
+        let (id, to) = (self.next_id, host.id());
+        self.wait(Routed { pending, shard, id, to, resend_at: 0, was_relayed: false });
     }
 
     fn wait(&mut self, routed: Routed) {
@@ -162,10 +164,11 @@ impl Router {
             }
             let Some(to) = to else { continue };
             self.waiting -= way.waiting.len();
+            let was_relayed = !host.is_near(to);
             for routed in way.waiting.drain(..) {
                 host.call(to, routed.id, Call::Request(routed.pending.request.clone()));
                 let resend_at = now + RESEND_MS + u64::from(routed.pending.request.wait_ms());
-                self.sent.insert(routed.id, Routed { to, resend_at, ..routed });
+                self.sent.insert(routed.id, Routed { to, resend_at, was_relayed, ..routed });
             }
         }
         if self.waiting > 0 && now >= self.give_up_at {
@@ -202,7 +205,9 @@ impl Router {
     pub fn handle_serving(&mut self, host: &Host, from: NodeId, shard: ShardId, term: Term) {
         let Some(way) = self.ways.get_mut(&shard) else { return };
         if way.handle_serving(host.clock(), from, term) {
-            self.recall(host, |routed| routed.shard == shard && routed.to != from);
+            let is_overtaken = |routed: &Routed| routed.was_relayed && routed.is_prompt();
+            self.recall(host, |it| it.shard == shard && (it.to != from || is_overtaken(it)));
+            self.ways.entry(shard).or_default().hear(host.clock(), from);
         }
     }
 

@@ -16,6 +16,8 @@ use std::collections::BTreeSet;
 const GUESS_EVERY_MS: u64 = 25;
 /// Silence, beyond a few round trips, after which every replica is probed.
 const PROBE_AFTER_MS: u64 = 100;
+/// Silence after which probes leave the relay, where each dead node on the way takes a timeout to find.
+const DIRECT_AFTER_MS: u64 = 200;
 /// The longest time between probes. Reads that wait for a change have their leader probed this often.
 const PROBE_EVERY_MS: u64 = 1000;
 /// A node may have such reads at every shard, so in a large network they are probed less often.
@@ -182,7 +184,11 @@ impl Way {
         (self.probed_at, self.term) = (now, 0);
         let own = host.id();
         for node in BTreeSet::from_iter(probed).into_iter().filter(|node| *node != own) {
-            host.call(node, 0, Call::Probe(shard));
+            if self.is_silent_for(now, DIRECT_AFTER_MS) && !self.is_mute(now) {
+                host.call_directly(node, Call::Probe(shard));
+            } else {
+                host.call(node, 0, Call::Probe(shard));
+            }
         }
     }
 }

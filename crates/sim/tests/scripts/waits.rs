@@ -334,3 +334,21 @@ fn a_lost_nodes_shards_go_one_to_each_heir_that_the_map_names() {
         }
     }
 }
+
+#[test]
+fn a_read_whose_relay_is_frozen_goes_straight_to_the_leader() {
+    let mut script = Script::new(Scenario::calm(71, 5, 14));
+    let shard = script.replicas(0);
+    let frozen = Vec::from_iter(script.others(&shard).into_iter().step_by(3));
+    let readers = script.others(&[shard, frozen.clone()].concat());
+    frozen.iter().for_each(|id| script.world.machine(*id).paused_until = u64::MAX / 2);
+    for (nth, node) in (0..).zip(&readers) {
+        script.world.submit(*node, nth, script.reading());
+    }
+    let (start, mut answered) = (script.world.now(), 0);
+    while answered < readers.len() {
+        answered += script.world.advance(u64::MAX).into_iter().flat_map(|it| it.1).count();
+        let wait = script.world.now() - start;
+        assert!(wait <= 500, "{answered} of {} were answered after {wait} ms", readers.len());
+    }
+}
