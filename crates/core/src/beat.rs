@@ -43,6 +43,8 @@ pub(crate) struct Beat {
     period: u64,
     /// The beat clock, less the monotonic one.
     shift: u64,
+    /// How far its cell is ahead of the first.
+    phase: u64,
     /// `None` while it does not beat.
     next_seal: Option<u64>,
     credit_until: u64,
@@ -74,6 +76,7 @@ impl Beat {
             far_period: near_period.min(tuning.far_pace_ms * 1000),
             period: near_period,
             shift: now.wall_ms.saturating_sub(now.monotonic_ms).saturating_mul(1000),
+            phase: 0,
             next_seal: None,
             credit_until: 0,
             arrivals: 0,
@@ -139,6 +142,15 @@ impl Beat {
         }
     }
 
+    /// Cells take turns, or all the nodes of a machine would want its cores at the same instant.
+    pub fn set_cell(&mut self, cell: usize) {
+        /// The longest period, divided by the golden ratio.
+        const STEP: u64 = 9_889;
+        if std::env::var_os("QX_PHASE").is_some() {
+            self.phase = cell as u64 * STEP % CROWDED_PERIOD;
+        }
+    }
+
     pub fn set_restraint(&mut self, restraint: Restraint) {
         if restraint.doublings > self.restraint.doublings {
             self.review_at = 0;
@@ -171,7 +183,8 @@ impl Beat {
         }
         self.review(now);
         let beats = self.period > 0 && self.credit_until > now + MOST_CREDIT / 2 * self.period;
-        self.next_seal = beats.then(|| now + self.period - self.clock(now) % self.period);
+        let into_period = || self.clock(now).saturating_add(self.phase) % self.period;
+        self.next_seal = beats.then(|| now + self.period - into_period());
         true
     }
 

@@ -569,6 +569,7 @@ impl Core {
             || self.housekeeping_at.is_multiple_of(20 * HOUSEKEEPING_MS)
         {
             self.allowed_peers.update(host, shards);
+            self.beat.set_cell(host.witness.roster().cell_of(host.id()).unwrap_or(0));
         }
         unless_damaged(fleet::publish_status(host, shards)).map(drop)
     }

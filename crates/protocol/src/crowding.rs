@@ -6,7 +6,7 @@
 /// lengthens likewise.
 pub fn batch_gap_ms(percent: u32) -> u64 {
     static DIV: std::sync::LazyLock<u32> =
-        std::sync::LazyLock::new(|| std::env::var("QX_DIV").map_or(6, |it| it.parse().unwrap()));
+        std::sync::LazyLock::new(|| std::env::var("QX_DIV").map_or(3, |it| it.parse().unwrap()));
     match percent {
         ..10 => 0,
         _ => (percent / *DIV).min(8).into(),
