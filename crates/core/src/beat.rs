@@ -20,8 +20,8 @@ use std::collections::BTreeMap;
 const MOST_CREDIT: u64 = 32;
 /// Slow syncs lengthen the period up to this.
 const LONGEST_PERIOD: u64 = 8_000;
-/// A crowded machine lengthens it up to this.
-const CROWDED_PERIOD: u64 = 16_000;
+/// A crowded machine doubles it no further than it would double this.
+const ROOMY_PERIOD: u64 = 4_000;
 /// A peer is far if none of its frames comes sooner than this.
 const FAR: u64 = 300;
 /// How often the period is chosen.
@@ -43,8 +43,6 @@ pub(crate) struct Beat {
     period: u64,
     /// The beat clock, less the monotonic one.
     shift: u64,
-    /// How far its cell is ahead of the first.
-    phase: u64,
     /// `None` while it does not beat.
     next_seal: Option<u64>,
     credit_until: u64,
@@ -76,7 +74,6 @@ impl Beat {
             far_period: near_period.min(tuning.far_pace_ms * 1000),
             period: near_period,
             shift: now.wall_ms.saturating_sub(now.monotonic_ms).saturating_mul(1000),
-            phase: 0,
             next_seal: None,
             credit_until: 0,
             arrivals: 0,
@@ -142,15 +139,6 @@ impl Beat {
         }
     }
 
-    /// Cells take turns, or all the nodes of a machine would want its cores at the same instant.
-    pub fn set_cell(&mut self, cell: usize) {
-        /// The longest period, divided by the golden ratio.
-        const STEP: u64 = 9_889;
-        if std::env::var_os("QX_PHASE").is_some() {
-            self.phase = cell as u64 * STEP % CROWDED_PERIOD;
-        }
-    }
-
     pub fn set_restraint(&mut self, restraint: Restraint) {
         if restraint.doublings > self.restraint.doublings {
             self.review_at = 0;
@@ -183,8 +171,7 @@ impl Beat {
         }
         self.review(now);
         let beats = self.period > 0 && self.credit_until > now + MOST_CREDIT / 2 * self.period;
-        let into_period = || self.clock(now).saturating_add(self.phase) % self.period;
-        self.next_seal = beats.then(|| now + self.period - into_period());
+        self.next_seal = beats.then(|| now + self.period - self.clock(now) % self.period);
         true
     }
 
@@ -232,7 +219,7 @@ impl Beat {
         self.period = if is_far { self.far_period } else { self.near_period };
         // What crowds a strained node is its own threads, and longer batches would only bunch their work.
         let doublings = if self.is_strained { 0 } else { self.restraint.doublings };
-        self.period = (self.period << doublings).min(self.period.max(CROWDED_PERIOD));
+        self.period = (self.period << doublings).min(self.period.max(ROOMY_PERIOD << doublings));
         while 2 * self.period < self.sync_time && (1..=LONGEST_PERIOD / 2).contains(&self.period) {
             self.period *= 2;
         }

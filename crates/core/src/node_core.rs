@@ -20,7 +20,7 @@ use quorate_crypto::BulkVerifier;
 use quorate_protocol::ledger::Placement;
 use quorate_protocol::{Name, NodeId, Refusal, Route, ShardId, Verified};
 use quorate_shard::{Alarm, Load};
-use quorate_store::{Disk, Options, Store, quarantine};
+use quorate_store::{Disk, Options, Scrub, Store, quarantine};
 use quorate_witness::{Effect, Event, Setup, Witness};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -80,7 +80,11 @@ impl Core {
     ) -> Result<Self, Stop> {
         let mut rng = SmallRng::seed_from_u64(settings.seed);
         let Settings { id, ref charter, ref tuning, .. } = settings;
+        // Nodes that started together must not all read their disks together.
+        let mut scrub = Scrub::default();
+        scrub.every_ms -= settings.seed % (scrub.every_ms / 3);
         let options = Options {
+            scrub,
             segment_bytes: tuning.segment_bytes,
             opening: settings.seed,
             ..Options::default()
@@ -569,7 +573,6 @@ impl Core {
             || self.housekeeping_at.is_multiple_of(20 * HOUSEKEEPING_MS)
         {
             self.allowed_peers.update(host, shards);
-            self.beat.set_cell(host.witness.roster().cell_of(host.id()).unwrap_or(0));
         }
         unless_damaged(fleet::publish_status(host, shards)).map(drop)
     }

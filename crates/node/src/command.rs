@@ -37,6 +37,8 @@ const MOST_THREADS_PER_CORE: usize = 4;
 const MAX_DEFAULT_THREADS: NonZeroUsize = NonZeroUsize::new(16).unwrap();
 /// A smaller machine cannot afford a short beat, however far its peers are.
 const THREADS_FOR_FAR_PACE: usize = 6;
+/// With more, a machine would spend half of its time on their packets and syncs, so they beat slower.
+const ROOMY_NODES_PER_CORE: usize = 2;
 /// How long a helper thread outlives its work.
 const HELPER_KEEP_ALIVE: Duration = Duration::from_secs(1);
 const MAX_PACE_MS: u64 = 50;
@@ -155,6 +157,7 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
     let (crew, cores) = (server.crew(), std::thread::available_parallelism()?);
     let peer_crew = Crew::on_this_runtime();
     let threads = config.threads.unwrap_or(default_threads(cores, nodes_here));
+    let is_crowded = nodes_here > ROOMY_NODES_PER_CORE * cores.get();
     [&crew, &peer_crew].into_iter().for_each(|crew| crew.set_threads(threads));
     let mut others: BTreeSet<_> = known.borrow().admitted.peers.ids().collect();
     others.extend(contacts.iter().map(|contact| contact.id));
@@ -166,7 +169,7 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
         contacts: others.into_iter().collect(),
         stand_ins: Arc::new(config.stand_ins.as_deref().map_or(Ok(<_>::default()), read_json)?),
         seed: rand::random(),
-        tuning: Tuning { state_bytes: budget.for_states(), ..tuning(config, args, threads)? },
+        tuning: Tuning { state_bytes: budget.for_states(), ..tuning(config, args, threads, is_crowded)? },
     };
     let peers = transport::Settings {
         id,
@@ -242,10 +245,10 @@ fn default_threads(cores: NonZeroUsize, nodes_here: usize) -> NonZeroUsize {
     share.unwrap_or(NonZeroUsize::MIN).min(cores).min(MAX_DEFAULT_THREADS)
 }
 
-fn tuning(config: &Config, args: &Args, threads: NonZeroUsize) -> Result<Tuning> {
+fn tuning(config: &Config, args: &Args, threads: NonZeroUsize, is_crowded: bool) -> Result<Tuning> {
     let default = Tuning::default();
     let chosen_pace = args.pace_ms.or(config.pace.map(millis));
-    let pace_ms = chosen_pace.unwrap_or(default.pace_ms);
+    let pace_ms = chosen_pace.unwrap_or(default.pace_ms << u8::from(is_crowded));
     ensure!(pace_ms <= MAX_PACE_MS, "a pace above {MAX_PACE_MS} ms would delay heartbeats");
     let reserve = config.disk_reserve_mib.map(|mib| u64::from(mib) << 20);
     Ok(Tuning {

@@ -53,12 +53,7 @@ impl Lanes {
         for (lane, name) in LANES {
             let (queue, jobs) = mpsc::channel::<Job>();
             let (inbox, waits) = (inbox.clone(), waits.clone());
-            let work = move || {
-                if let (Lane::Background, Ok(nice)) = (lane, std::env::var("QX_NICE")) {
-                    let _ = rustix::process::nice(nice.parse().unwrap());
-                }
-                jobs.into_iter().for_each(|job| perform(job, name, &inbox, &waits))
-            };
+            let work = move || jobs.into_iter().for_each(|job| perform(job, name, &inbox, &waits));
             lanes.threads.push(Builder::new().name(name.into()).spawn(work)?);
             lanes.queues.push((lane, queue));
         }

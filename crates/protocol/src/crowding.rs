@@ -7,8 +7,5 @@
 pub fn batch_gap_ms(percent: u32) -> u64 {
     static DIV: std::sync::LazyLock<u32> =
         std::sync::LazyLock::new(|| std::env::var("QX_DIV").map_or(3, |it| it.parse().unwrap()));
-    match percent {
-        ..10 => 0,
-        _ => (percent / *DIV).min(8).into(),
-    }
+    (percent.saturating_sub(6) / *DIV).min(8).into()
 }

@@ -29,9 +29,6 @@ impl Lane<'_> {
     }
 
     fn start_read_back(&mut self) {
-        if std::env::var_os("QX_NOBACK").is_some() {
-            return;
-        }
         let nodes = &self.nodes;
         for &committee in self.committees.keys() {
             let some = nodes.choose_multiple(&mut self.rng, NODES_PER_COMMITTEE);

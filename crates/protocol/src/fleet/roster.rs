@@ -243,11 +243,6 @@ impl Roster {
         self.next_id
     }
 
-    /// The number of the node's cell, whose nodes share their shards.
-    pub fn cell_of(&self, id: NodeId) -> Option<usize> {
-        self.plan.cells.iter().position(|cell| cell.contains(&id))
-    }
-
     /// Where a shard's replicas belong.
     pub fn planned(&self, shard: ShardId) -> &[NodeId] {
         self.plan.replicas(shard)
