@@ -44,22 +44,18 @@ impl Balance {
             busy.filter_map(|it: &Shard| it.raft().membership()).flat_map(|it| it.members());
         let elsewhere = members.filter(|node| machine(*node) != machine(host.id()));
         let theirs = elsewhere.map(|node| host.peers.load(host.clock(), node).waiting).max();
-        let theirs = theirs.filter(|_| std::env::var_os("QX_NOFOLLOW").is_none());
         let waiting = host.load.waiting.max(theirs.unwrap_or(0));
         let holds = |(nth, bounds): &(u8, Range<u8>)| {
             waiting >= if *nth < self.doublings { bounds.start } else { bounds.end }
         };
         self.doublings = (0..).zip(DOUBLINGS).filter(holds).count() as u8;
-        if let Ok(most) = std::env::var("QX_DOUBLINGS") {
-            self.doublings = self.doublings.min(most.parse().unwrap());
-        }
         // Where all share one machine, a client that asks one thing after another would only lose.
         let always_beats = self.doublings > 0 && theirs.is_some() && host.led_rate >= STEADY_RATE;
         Restraint { doublings: self.doublings, always_beats }
     }
 
     fn shed(&mut self, host: &mut Host, shards: &mut Shards) {
-        if !host.load.is_pressed() || std::env::var_os("QX_NOSHED").is_some() {
+        if !host.load.is_pressed() {
             return self.move_at = None;
         }
         let now = host.clock();

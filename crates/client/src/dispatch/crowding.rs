@@ -1,7 +1,7 @@
 //! What a client does for a node that is short of CPU.
 //!
-//! A packet costs a node as much as a dozen requests. So a crowded node first gets fewer, larger
-//! batches. If that is not enough, a follower takes the client's writes, checks their signatures and passes them on.
+//! A crowded node first gets fewer, larger batches. If that is not enough, a follower takes
+//! the client's writes, checks their signatures and passes them on.
 
 use std::time::Duration;
 
@@ -10,15 +10,14 @@ use std::time::Duration;
 pub(super) struct Crowding(pub u32);
 
 impl Crowding {
-    /// The least time between two batches. The node's own beat is longer.
+    /// The least time between two batches.
     pub fn gap(self) -> Duration {
         Duration::from_millis(quorate_protocol::batch_gap_ms(self.0))
     }
 
     /// What a client lets a leader bear. Clients differ, so that only as many leave as must.
     pub fn tolerance() -> Self {
-        let least = std::env::var("QX_TOLERANCE").map_or(25, |it| it.parse().unwrap());
-        Self(rand::random_range(least..least + 20))
+        Self(rand::random_range(25..45))
     }
 
     pub fn can_help(self, leader: Self) -> bool {
