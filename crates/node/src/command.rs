@@ -169,7 +169,10 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
         contacts: others.into_iter().collect(),
         stand_ins: Arc::new(config.stand_ins.as_deref().map_or(Ok(<_>::default()), read_json)?),
         seed: rand::random(),
-        tuning: Tuning { state_bytes: budget.for_states(), ..tuning(config, args, threads, is_crowded)? },
+        tuning: Tuning {
+            state_bytes: budget.for_states(),
+            ..tuning(config, args, threads, is_crowded)?
+        },
     };
     let peers = transport::Settings {
         id,
