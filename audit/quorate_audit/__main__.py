@@ -49,7 +49,7 @@ def main() -> int:
         except (KeyboardInterrupt, asyncio.CancelledError):
             shutil.rmtree(out)
             return 130
-    held = _judge(out, partial=bool(options.only or options.cluster))
+    held = _judge(out, options.jobs, partial=bool(options.only or options.cluster))
     if held and not (options.keep or options.recheck):
         shutil.rmtree(out)
     return 0 if held else 1
@@ -90,14 +90,21 @@ async def _run_trials(options: argparse.Namespace, names: list[str], out: Path) 
         sys.exit(f"The check itself failed on {', '.join(crashed)}. The records are in {out}")
 
 
-def _judge(out: Path, partial: bool) -> bool:
+def _judge_one(path: Path) -> tuple[Findings, int, int]:
+    """Also counts the record's faults and calls."""
     gc.disable()  # A record is millions of objects without cycles.
+    record, findings = Record.load(path), Findings()
+    checks.check(record, findings)
+    return findings, len(record.faults), len(record.calls)
+
+
+def _judge(out: Path, jobs: int, partial: bool) -> bool:
     findings, tried, calls = Findings(), 0, 0
-    for path in sorted(out.glob(f"*/{trial.RECORD_FILE}")):
-        record = Record.load(path)
-        checks.check(record, findings)
-        tried += len(record.faults)
-        calls += len(record.calls)
+    with get_context("fork").Pool(jobs, maxtasksperchild=1) as pool:
+        for more, faults, made in pool.imap(_judge_one, sorted(out.glob(f"*/{trial.RECORD_FILE}"))):
+            findings.add(more)
+            tried += faults
+            calls += made
     print(report.table(findings))
     due = [rule for rule in Rule if findings.checks_made[rule] or not partial]
     held = all(report.verdict(findings, rule) == "held" for rule in due)

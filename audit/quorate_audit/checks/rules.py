@@ -107,6 +107,12 @@ class Findings:
         if not holds:
             self.breaches[rule].append([subject, *filter(None, earlier)])
 
+    def add(self, other: "Findings") -> None:
+        self.checks_made += other.checks_made
+        self.faults_tried += other.faults_tried
+        for rule, breaches in other.breaches.items():
+            self.breaches[rule] += breaches
+
     def close_record(self, faults: list[Fault]) -> None:
         """Counts the faults of one record during which each rule was checked."""
         while self._checked_at:
