@@ -25,6 +25,12 @@ longer fit. Replacing one node of 60 moves one replica of that node's shards and
 Each leader compares its membership with the plan ten times a second and takes one step. The steps are
 read off the membership, so there is no move to record or resume.
 
+## Leaders
+
+A leader works several times as hard as a follower. Release 0.1.0 took each shard's first replica, so with three nodes on a machine, a fifth of
+the machines led three shards and the rest none. Each shard now takes the replica whose machine leads least, and a new network gets as many shards as give each
+machine one. On 100 machines, 60 then led one shard each. What happens when that is not enough is in [crowding.md](crowding.md).
+
 ## Details that were not obvious
 
 - **A learner must answer a ping before it is added.** An election by every replica includes learners, so

@@ -84,6 +84,12 @@ Half of a fleet being dead was planned for. Nearly all of it being dead was not,
 Before that last change, 1,000 real processes on a 32-core machine overloaded by other work served after 42 s and
 72 s in two runs. The quicker used 311 CPU-seconds in all. 3,000 real processes were not run here.
 
+## Forwarded requests
+
+In a fleet of over 64 nodes, a request for a distant shard and its answer follow the hypercube too, so connections do not grow with the fleet. With a fifth of 300
+nodes frozen, most such paths held a dead node, and each took a timeout to find. Reads over HTTP waited 2.3 s at the median and 4.3 s at most, on a crowded machine.
+So after 200 ms of silence a node probes the shard's replicas directly, and sends its requests again to the one that answers. A script holds that to 500 ms.
+
 ## Limits
 
 - Rationing makes an adversarial outage slow. If the dead are chosen by their hashes, to leave one survivor in a
