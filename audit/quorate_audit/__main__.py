@@ -49,7 +49,9 @@ def main() -> int:
         except (KeyboardInterrupt, asyncio.CancelledError):
             shutil.rmtree(out)
             return 130
-    held = _judge(out, options.jobs, partial=bool(options.only or options.cluster))
+    held = _judge(
+        out, options.jobs, partial=bool(options.only or options.cluster or options.recheck)
+    )
     if held and not (options.keep or options.recheck):
         shutil.rmtree(out)
     return 0 if held else 1

@@ -6,13 +6,14 @@ The check learns of an outage as any client would: a node takes no connections.
 import asyncio
 import sys
 import tomllib
+from dataclasses import replace
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from .cluster import Cluster, Shape
 from .protobuf import Messages
 from .proxy import Network
-from .record import Wait, now
+from .record import Trust, Wait, now
 from .stage import POLL_S, Stage, until
 from .surfaces import open_session
 
@@ -46,6 +47,9 @@ class GivenCluster(Cluster):
                 }
         self.killed = set(self.urls)  # Its past is unknown.
         return Messages(given["nodes"][0]["address"], access.authority, access.token)
+
+    def trust(self) -> Trust:
+        return replace(super().trust(), shares_clock=False)
 
     async def destroy(self, keep_logs_in: Path) -> None:
         """It is not the check's to stop."""

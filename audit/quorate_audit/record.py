@@ -74,6 +74,8 @@ class Trust:
     network: str
     node_keys: list[str]
     shards: int
+    shares_clock: bool = True
+    """Whether the nodes run on the check's machine."""
 
 
 @dataclass(slots=True)
