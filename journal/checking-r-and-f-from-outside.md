@@ -39,3 +39,13 @@ from a node's reflection.
 - Every request could be submitted for an hour, so that it could be retried at the end. A shard keeps an item in memory for that long, so nothing
   reached the archive or the retention. Half now have three seconds.
 - 648 early `past_retention` replies looked like lost history. All were for ids that had never been accepted, after most clocks had been a year ahead.
+- Time locks had committees of their own, which only L judged, under three faults. So no rule of P1 to P5 had ever seen an epoch that executed by itself, or a
+  guardian. Half the load's committees now have safeguards: in one run 1,219 waits ended in an execution and 559 in a veto.
+- A fault at a cut-off leader's *executions* first held back only its outgoing frames, so that it would still hear the time. In 24 proposals it never logged one,
+  since the followers' clocks come in their answers. Setting every time of day ahead leaves only the leader's own clock, and the first run then turned a veto into an execution.
+  Its votes and opens needed only that the others stand still until the disks are copied, or the copies hold a later term. Before stable entries, those three faults broke R 4 times,
+  F 149 times and L 52 times in one run.
+- A run on an overloaded machine was nearly dismissed for its seven timeouts. One check in its 201,171 of the feed had also failed: an expiry had been told, and a later read of
+  the feed lacked it. The window is one commit long, and fast links hide it. Delaying every frame by up to 60 ms showed it twice in a minute, and is now a fault.
+- On separate machines, an expiry came 3 ms before its deadline. The nodes' clocks were 4 to 7 ms ahead of the check's throughout, as opens that were dated after
+  their own replies showed. The check had assumed one clock. For a fleet that it did not start, it now allows the lead that those dates show.
