@@ -58,6 +58,10 @@ The age was the obvious thing to reuse. But it is logged only under a retention,
 So a leader logs `Served` about sixteen times in a delay, and at least once a minute, only while something waits. The first step after an approval counts
 nothing. A step counts for no more than its planned length and 250 ms, so a pause of every machine counts as one step. A change of leader loses one.
 
+One simulated run in thousands still opened a lock of 700 ms about 20 ms early, with a single wrong machine. In a shard of three, one clock was slow and one replica paused, so the shard's
+time stood still when the wait began. Then the leader's clocks both leapt: the shard's time caught up, which looked like time passed, and the leap counted as a late step. A time that most
+clocks have reached is a safe *end* of a span, and an unsafe *start*. The start is now the median of the running clocks, and no step is logged while the leader has not lately heard a quorum.
+
 ## A veto that is lost
 
 A witnessed mark protects a finished veto against the loss of a shard, as it does a withdrawal. It does not protect against putting back the

@@ -23,8 +23,8 @@ fn recent_clock_of(cx: &Context<'_>, node: NodeId) -> Option<Millis> {
 /// A pause or a leap makes every peer seem silent. To leave out those that are not yet heard again
 /// would let this node's own clock, which may have leapt too, outweigh the first that is.
 fn running_clock_of(cx: &Context<'_>, node: NodeId) -> Option<Millis> {
-    let is_silent = cx.peers.silence_ms(cx.clock(), node).is_none_or(|span| span > RECENT_MS);
-    clock_of(cx, node).filter(|_| node == cx.id() || !is_silent)
+    let own = (node == cx.id()).then_some(cx.now.wall_ms);
+    own.or_else(|| cx.peers.likely_clock_of(cx.now, node, RECENT_MS))
 }
 
 impl Replicated {
@@ -34,12 +34,17 @@ impl Replicated {
         self.raft.membership().map_or(0, |voters| voters.reached_by_quorum(clock))
     }
 
+    /// After a pause or a leap it may have heard nobody, and its own clock may be the wrong one.
+    pub(crate) fn knows_the_time(&self, cx: &Context<'_>) -> bool {
+        let is_recent = |node| recent_clock_of(cx, node).is_some();
+        self.raft.membership().is_some_and(|it| it.is_quorum(is_recent))
+    }
+
     /// What the next entry would be stamped with.
     pub(crate) fn clocks(&self, cx: &Context<'_>) -> Clocks {
         let Some(membership) = self.raft.membership() else { return Clocks::default() };
         let reached_ms = self.time_reached(cx);
-        // After a pause it may have heard nobody, and its own clock may be the wrong one.
-        if !membership.is_quorum(|node| recent_clock_of(cx, node).is_some()) {
+        if !self.knows_the_time(cx) {
             return Clocks::at(reached_ms);
         }
         let voters = membership.voters.union(&membership.outgoing);

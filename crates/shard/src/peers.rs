@@ -226,6 +226,18 @@ impl Peers {
         Some(vitals.wall_ms.saturating_add(since.unwrap_or(0)))
     }
 
+    /// What its clock probably says by now, if it has been silent for no more than `longest_ms`.
+    pub(crate) fn likely_clock_of(
+        &self,
+        now: Now,
+        node: NodeId,
+        longest_ms: u64,
+    ) -> Option<Millis> {
+        let silence_ms = self.silence_ms(now.monotonic_ms, node).filter(|it| *it <= longest_ms)?;
+        let carried = self.heard.get(&node)?.vitals.wall_ms.saturating_add(silence_ms);
+        self.clock_of(now, node).max(Some(carried))
+    }
+
     /// The median of this node's clock and those of `others`, so that one wrong clock moves nothing.
     pub fn median_time(&self, now: Now, others: impl Iterator<Item = NodeId>) -> Millis {
         let mut clocks: Vec<_> = others.filter_map(|node| self.clock_of(now, node)).collect();

@@ -107,12 +107,14 @@ impl InternalCommands {
         if is_wanted && gate.witnessed().length >= length { self.next_mark_at } else { u64::MAX }
     }
 
-    /// A step begins once the one before has been applied, so no time is counted twice.
+    /// A step begins once the one before has been applied, so no time is counted twice. It begins
+    /// again while the leader does not know the time, since the first step's says when a wait began.
     fn step_of_locks(&mut self, cx: &Context<'_>, shard: &Replicated) -> Option<Command> {
         let step_ms = shard.state.next_step_ms();
-        self.step_began_at = step_ms.map(|_| self.step_began_at.unwrap_or(cx.clock()));
+        let began_at = self.step_began_at.filter(|_| shard.knows_the_time(cx));
+        self.step_began_at = step_ms.map(|_| began_at.unwrap_or(cx.clock()));
         let span_ms = self.step_began_at.map(|at| cx.clock() - at);
-        self.is_step_due = step_ms.is_some() && span_ms >= step_ms;
+        self.is_step_due = step_ms.is_some() && span_ms >= step_ms && shard.knows_the_time(cx);
         span_ms.filter(|_| self.is_step_due).map(|span_ms| Command::Served { span_ms })
     }
 
