@@ -159,11 +159,11 @@ The races below ran every variant in one thread, in turn on the same calls of 12
 
 | `avx2` | 16 keys | 16 keys, again | The peak |
 |---|---:|---:|---:|
-| Ten integer limbs, first wide tables | 4.50 | 6.91 | 7.203 |
+| Ten integer limbs, first wide tables | 4.50 | 6.91 | 7.20 |
 | Floating point, ordered by the compiler ("Multiply in floating point on AVX2, in an order that the compiler chooses") | | 6.24 | |
-| **Floating point in assembly, planned steps, today's tables** | 3.21 | 4.52 | 4.450 |
-| An earlier form of that, with no wide tables | 4.62 | | 5.264 |
-| An earlier form, with no huge pages | 3.34 | | 5.673 |
+| **Floating point in assembly, planned steps, today's tables** | 3.21 | 4.52 | 4.45 |
+| An earlier form of that, with no wide tables | 4.62 | | 5.26 |
+| An earlier form, with no huge pages | 3.34 | | 5.67 |
 
 The compiler lost again, in the same way: it puts off the second half of each product and spills what that needs. In calls of 8 the first and third rows took 7.3 and 5.4 µs. `portable` shares
 the tables and the planning, and went from 10.1 to 8.8.
@@ -175,7 +175,7 @@ On Zen 3 at the peak, the verifier is now 40% of a node's profile.
 
 ## Larger tables under load
 
-The same race on IFMA, as the peak. Each row changes one thing in the second.
+The same race on IFMA, as the peak. Later rows are changes to the second.
 
 | Variant | µs | MiB |
 |---|---:|---:|

@@ -62,7 +62,7 @@ def carried(timeline: dict[str, Any], seconds: int) -> str:
     end = next((at for at in range(3, len(slow) - 1) if slow[at] and slow[at + 1]), len(slow))
     finished = timeline["decisions"][:end]
     most = max(map(sum, pairwise(finished))) // 2
-    return f"carries {most}/s, offered {timeline['offered'][end - 1]} in second {end}"
+    return f"carries {most}/s, offered {timeline['offered'][end - 1]}, finished {finished}"
 
 
 def steady(report: dict[str, Any]) -> str:
