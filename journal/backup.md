@@ -49,22 +49,30 @@ A fully signed link is no proof that it ran, since its proposal may have been wi
 node of the old fleet, and only a restored fleet takes one. `--chain` writes the same command into the log before the first start, so
 there is no moment at which the old epoch is served.
 
+A proposal that was open in the backup is interrupted by the restore, and may then turn up in a proved chain. The independent check
+found it reading `interrupted` beside its own link. Its record may be in the archive, which is never rewritten. So a read of an interrupted
+proposal looks at the link of its number, if there is one, and answers from that if the ids agree.
+
 Freezing every committee until it confirms its epoch would close the remaining window. It would also make each of 4,000 committees act
 before any work could go on. We did not build it, and say so in the docs and in the command's output.
 
-## Numbers
+## Speed
 
-These are from a shared 32-core machine at a load near 50, with three nodes and the backup on one disk, so they show only proportions.
+The first backup wrote through the page cache and synced every 8 MiB. On a quiet virtual machine with eight cores, 10.6 GB took 42 s, though
+the disk could copy as much in 6.2. The cores were idle for 78% of the samples, and the largest other share was the kernel clearing fresh pages for the cache.
 
-| 975 MB | Seconds |
+| 10.6 GB, source and backup on one disk | Seconds |
 |---|---|
-| `dd` of as much, with a sync | 2.7 |
-| A full backup, of which 0.8 s is fixed pauses | 3.0 to 5.1 |
-| A second one | 1.4 to 2.0 |
-| Verifying | 0.5 |
-| Restoring three copies | 7.6 |
-| The first start | 1.2 |
+| Through the page cache | 42 |
+| Past it, with a second thread that writes, and four files read back at once ("Back up and restore past the page cache, and check several files at once") | 13.9 to 16.0 |
+| `dd` past the cache, file by file | 6.2 to 6.8 |
+| Reading the backup back, which a backup includes | 3.2 to 3.6 |
+| `dd` of zeros through the cache | 15 to 30 |
 
-At 12,500 decisions a second, the p99 of a vote was 51 ms in a run without a backup and 52 ms in one with two. One earlier pair showed 57 and 233 ms.
-Four more runs at 2,500 a second, two of them writing to memory, were no slower than the runs without a backup beside them, so we took that pair for noise and added no throttle.
-The receiver syncs every 8 MiB, so that a node on the same disk never waits behind a whole file.
+Then the node was let read 4 MiB ahead in place of 1. On another machine, whose disk copies in 17 s and reads back in 7, a backup
+takes 22 to 25 s, which is the sum. So what is left is the reading back, and we keep that: it is what finds a bad copy while a good one can still be had.
+A backup also spends 0.8 s in pauses, for the nodes' reports and the witnesses to catch up, which shows at 1 GB.
+
+A backup has no throttle. The node sends 256 KiB and then lets its other work run, so a busy node sends less: 40 to 110 MiB a second at half
+the peak, over a network. The others' p99 was then 17 and 24 ms. With five nodes and the backup on one disk it was 29, and 73 in the worst second.
+An early pair of runs on a busy machine showed 57 and 233 ms, and we took that for noise. The quiet runs agree.

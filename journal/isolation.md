@@ -44,14 +44,25 @@ are behind barriers at once, chosen by fair queueing on committee and member. Vo
 Lists of open decisions are ordered by id, which the arena is not. A tree for every committee would add an insertion to every open.
 So a committee's newest 8,192 to 16,384 stay in a vector, and only older ones go to a tree.
 
+Timing every read at ten times the usual size showed no growth, but it varied one thing at a time. Reading the code for products of
+two sizes found two more, each a request with an answer of a few bytes:
+
+| Request | Took of the loop | Cause | Now |
+|---|---|---|---|
+| Events of a stranger's key, 28,000 behind, on a committee of 1,000 | 17.2 ms | Events times members | 0.4 ms. One verdict for each epoch |
+| One item of the inbox of a key with 60 committees of 4,000 open decisions | 19.5 ms | Each committee's vector was under its own bound | 1.2 ms. A decision also goes to the tree after 32,768 later ones of its shard |
+
+At the peak few decisions live that long outside a hot committee, whose old ones were in the tree already. Having the leader report
+each request's cost to the front was the other option. It would have charged for the 19 ms, and left them on the loop.
+
 ## Scopes
 
 Filtering replies in the front looked enough, and is not. `next` names a hidden item, a short page counts hidden ones, and a page of events
 that is no longer full changes what its `time_ms` promises. So the scope travels with the verified request, and lists are made within it.
 
-## What the abusive tenant showed
+## What the abusive tenant showed on one busy machine
 
-All runs were on a machine with two to three times more runnable threads than cores, so latencies there say little. CPU and memory do.
+These runs were on a machine with two to three times more runnable threads than cores, so latencies there say little. CPU and memory do.
 
 - With fair queues alone, nothing honest was refused, and five nodes used 11 to 12 cores where the workload alone takes 1.2. Nearly all
   of it was refusing: forged signatures, and bodies that were evicted and sent again. Reading slowly from a credential that wastes took that to 2.9.
@@ -61,8 +72,58 @@ All runs were on a machine with two to three times more runnable threads than co
   once. That loop takes 70 to 85 ms in all, and the worst wait was 7 to 17 ms, beside 12 ms when idle.
 - A window of eight such votes was the other option. It would have needed 83 commits for the rotation.
 
+## Order is not enough
+
+Turns and windows were meant to be the whole answer, and on five separate machines at half the peak they were not. A tenant that
+sends the next request as soon as one is answered keeps every window full. A window is about 2 ms of work, but a node has one for each
+of its 20 shards, and a vote waits behind them at each hop.
+
+| Step | The abuser does | Others' p99 of opens, ms |
+|---|---|---|
+| Turns, windows and slow reading | Everything | 54 |
+| | Only the six things that waste nothing | 88 |
+| A rate for costly requests, and handshakes and wasteful tenants off the loop ("Hold back a tenant's costly requests, and keep handshakes and wasteful tenants off the loop") | Everything, from the generators' machines | 74, with the generators 58 late at p99 |
+| | The six | 61 |
+| | Only rotations, of 200 small committees | 125, with 5 elections |
+| Rotation votes checked together, and a rate for rotations ("Check an entry's rotation votes together, and hold back a tenant's flood of rotations") | Everything, from a machine of its own | 25, 32 and 32 |
+| | The six and the small rotations | 28 |
+| | Only the small rotations | 20 |
+
+The runs of 74 and 61 had six cores to a node and the others eight, and hosts differ. Only 125 against 20 is a pair on the same machines.
+
+Doing everything at once is the easier test, since a tenant that forges is read slowly and its other abuses starve. So the bench can pick abuses.
+
+The rate is fixed, and applies only where a node has several tenants. One that followed the load would have to know the load of
+four other nodes, since work that enters here falls on every replica.
+
+Rotations were exempt at first, so that a removal could never wait. That left the dearest work unbounded: every replica checks each
+signature, those of P-256 one by one, and followers gathered 200 ms of them into one stride. Profiles showed stalls of 10 to 21 ms on all five nodes.
+Now an entry's votes are verified in one call, a follower takes no strides around a large rotation, and rotations have their own rate.
+Within it signers take turns, and each may have only 256 held, so the member to be removed can neither get ahead nor fill the node.
+Charging for a vote's large reply was rejected. The front cannot tell that reply from a read's, and reads are not held, so a member
+could have kept the rate overdrawn for ever.
+
+What is left: in two runs of three, one second near the 31st had a p99 of 141 and 217 ms. The generators were on time, and the
+profile did not cover that second. The cause is not known.
+
+## The script that still fails
+
+The script that fills a shard from one seat passes every step about isolation. It then restarts the whole cluster, and sends an open
+that names generation 0. A shard that has restarted whole cannot know that its disks were not rolled back, so that open may have run before,
+and [promise F](rollbacks.md) refuses it as `interrupted`.
+
+| Way | Result |
+|---|---|
+| The script as it is, with one seat or forty | Exit 1, at that last step |
+| It reads the generation before it signs, as every shipped client does | Exit 0 |
+| The shard accepts older generations | Two of the simulator's 98 scripts fail, one of them on a copy of a stopped fleet. An id could get a second outcome |
+
+A mark of a clean shutdown would not help, since a copy of the stopped fleet has it too.
+
 ## Wrong guesses
 
 - That the 100 ms of each read on a single node came from the turns. A lone replica confirms its own round, and nothing woke it to answer.
 - That a credential's load could be floored at half the node's, to bound the overshoot. That shed every open once another credential held over half.
+- That the abuser could share six cores with the generator that measures. The generator then ran 58 ms late at p99, which counts as
+  the service's wait. Alone it is under 2 ms late.
 - That checkpoints and archive records, being checksummed, need no checks of sense. Fuzzing found that one which decodes could name a seat, a committee or a voter that does not exist, and make a replica panic.

@@ -221,3 +221,32 @@ fn no_number_that_javascript_would_round_is_accepted() {
     shard.charter.limits.max_life_ms = 1 << 53;
     assert!(shard.charter.check().is_ok() && shard.charter.check_new().is_err());
 }
+
+#[test]
+fn a_forged_vote_costs_the_other_votes_of_its_entry_nothing() {
+    let mut shard = Shard::new("abcde", 3);
+    let item = shard.propose('a', config("abcde", 3)).unwrap();
+    let live = shard.live();
+    let (rival, _) = shard.proposing(&live, 'b', config("abcd", 3));
+    let Request::Vote(sound) = item.vote('b', Approve) else { unreachable!() };
+    let forged = Request::Vote(Vote { voter: key('c').public_key(), ..sound.clone() });
+    let entry = [item.vote('a', Approve), rival, forged, Request::Vote(sound)];
+    shard.log(shard.draft(entry.iter()));
+    let Reply::Proposal(view) = shard.read(&item) else { panic!("not a proposal") };
+    let voters = Vec::from_iter(view.votes.iter().map(|cast| cast.key));
+    assert_eq!(voters, ['a', 'b'].map(|who| key(who).public_key()));
+}
+
+#[test]
+fn only_a_rotation_of_very_many_ends_a_followers_strides_and_only_for_a_while() {
+    let mut shard = Shard::new("a", 1);
+    shard.propose('a', config("ab", 1)).unwrap();
+    assert!(!shard.state.expects_slow_entries());
+    let member = |seat: u8| {
+        Member::voter(format!("m{seat}").parse().unwrap(), key(seat.into()).public_key())
+    };
+    shard.propose('a', Config::new((0..100).map(member).collect(), 1)).unwrap();
+    assert!(shard.state.expects_slow_entries());
+    shard.wait(60_000);
+    assert!(!shard.state.expects_slow_entries());
+}

@@ -1,10 +1,12 @@
 //! A shortage falls on whoever caused it, and never on a removal.
 
 use crate::shard::*;
+use quorate_crypto::{BulkVerifier, Hash, SecretKey};
 use quorate_protocol::reply::Items;
 use quorate_protocol::stream::{Notice, Place, Subscription};
 use quorate_protocol::*;
-use quorate_shard::state::{Command, Room};
+use quorate_shard::state::{Command, Room, ShardState};
+use std::sync::Arc;
 
 const DAY_MS: Millis = 86_400_000;
 
@@ -259,4 +261,34 @@ fn standing(shard: &mut Shard, who: char) -> Vec<Vec<Id>> {
         next = page.place;
     }
     pages
+}
+
+#[test]
+fn the_largest_rotation_costs_a_replica_one_check_of_each_signature() {
+    let (mut shard, verifier) = (Shard::new("a", 1), Arc::<BulkVerifier>::default());
+    shard.state = ShardState::new(&shard.charter, &shard.charter.roster(), 0, verifier.clone());
+    shard.state.set_indexed(true);
+    let keys = Vec::from_iter(
+        (0..MAX_MEMBERS).map(|seat| SecretKey::from_seed(Hash::of(&seat.to_le_bytes()).0)),
+    );
+    let member = |(seat, key): (_, &SecretKey)| {
+        Member::voter(format!("m{seat}").parse().unwrap(), key.public_key())
+    };
+    let config = Config::new(keys.iter().enumerate().map(member).collect(), 667);
+    let first = Epoch::first(shard.charter.network(), shard.name, config.clone()).unwrap();
+    shard.run(Request::Found(Link::found(first.clone(), &keys).into())).unwrap();
+    let (next, proposer) = (first.successor(config).unwrap().into(), keys[0].public_key());
+    let proposal = Proposal { next, proposer, terms: shard.terms() };
+    let approve = |key| Vote::sign(Subject::Proposal, &first, proposal.id(), Choice::Approve, key);
+    let votes = Vec::from_iter(keys[..667].iter().map(approve).map(Request::Vote));
+    shard.run(Request::Propose(proposal.sign(&keys[0]).into())).unwrap();
+
+    let before = verifier.signatures();
+    // Repeats of a counted vote are not even logged.
+    for entry in votes.chunks(25).flat_map(|entry| [entry; 2]) {
+        shard.log(shard.draft(entry.iter()));
+    }
+    assert_eq!(verifier.signatures() - before, 667);
+    assert_eq!(shard.live().number(), 2);
+    assert!(shard.state.cost(&votes[0]).0 > 16 << 10, "only a few share an entry");
 }
