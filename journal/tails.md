@@ -79,10 +79,18 @@ It checks that every leader holds what was stable, and that none but a recovery 
 |---|---|---|---|---|---|
 | 3 | 1 | 1 | 2 | 0.4 to 1.1 million | safe; runs with the tests |
 | 3 | 1 | 2 | 2 | 2.1 to 5.4 million | safe |
+| 3 | 1 | 1 | 3 | 9.1 to 16.8 million | safe |
+| 3 | 2 | 0 | 2 | 1.4 to 3.5 million | safe |
+| 3 | 2 | 1 | 1 | 2.7 to 8.8 million | safe |
+| 5 | 1 | 0 | 2 | 2.0 to 10.7 million | safe |
+| 5 | 1 | 1 | 1 | 0.4 to 4.3 million | safe |
 
 Each of twelve guards has a schedule that breaks the model without it, and not with it. They are written out, since some are too deep to search for, and one needs five replicas.
 `consensus/tests/group/tails.rs` runs the shipped code through the like, against fifteen planted bugs. `an_overwritten_tail_does_not_come_back_with_the_whole_fleet` does so for whole nodes.
-The checker's allowances are gone.
+The checker's allowances are gone, and seeds 710,000 to 714,999 pass without them. The model has no moves, and no size with five replicas and two lost disks was searched. Only scripts and seeds cover those.
+
+Two of an earlier 5,000 seeds failed, both on the simulator's own checks. The feed's reader did not know F's exception for a member who signs both ways (700445). And a replica that its shard had
+left, with a damaged entry that the others had trimmed, counted as giving up before it was dropped (700085).
 
 ## What remains
 
