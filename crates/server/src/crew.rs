@@ -28,6 +28,10 @@ const HOME_COST: f32 = 0.6;
 const SMOOTHING: f32 = 0.3;
 /// Waiting tasks for each helper, above which another is called.
 const TASKS_PER_HELPER: usize = 2;
+/// On a small machine the home thread is full long before it uses a whole core. It then runs for at least
+/// the first of these shares of its time, and runs or waits for a core for the second.
+const OWN_SHARE: f32 = 0.5;
+const NEVER_IDLE: f32 = 0.8;
 const HELPERS_APART: usize = 2;
 
 /// The estimate of a turn's length grows by this after a longer turn, and shrinks by this after a
@@ -147,10 +151,12 @@ impl Crew {
         self.lock().commits.note(Instant::now(), took);
     }
 
-    /// How long commits queue, if that can be for want of CPU.
+    /// How long commits queue, if that can be for want of CPU that this node's own work has used.
     pub(crate) fn commit_backlog(&self, now: Instant) -> Duration {
         let state = self.lock();
-        if state.is_away { state.commits.backlog(now) } else { Duration::ZERO }
+        let demand = state.load + f32::from(state.crowding) / 100.0;
+        let is_short = state.is_away || state.load >= OWN_SHARE && demand >= NEVER_IDLE;
+        if is_short { state.commits.backlog(now) } else { Duration::ZERO }
     }
 
     /// Requests that were read at `since` have had their signatures checked.
