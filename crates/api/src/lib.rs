@@ -7,6 +7,8 @@
 //! Wire messages become the protocol's types once, here, so nothing behind this crate sees an unchecked
 //! field. It has no socket and checks no signature: `quorate-server` and `quorate-client` are its two ends.
 
+#![warn(missing_docs)]
+
 mod convert;
 mod failure;
 pub mod json;

@@ -1,6 +1,7 @@
 //! `quorate bench`.
 
 use crate::abuser::{ABUSES, Abuser};
+use crate::clock::Clock;
 use crate::deal::{deal, shards_of};
 use crate::faults::{FaultKind, Injector, Scripted};
 use crate::followers::Followers;
@@ -8,7 +9,7 @@ use crate::lane::{Cues, Plan};
 use crate::layout::Layout;
 use crate::measures::Count;
 use crate::report::{Raw, Report, Setting, VERSION};
-use crate::session::{Clock, Results, Session};
+use crate::session::{Results, Session};
 use crate::target::Target;
 use crate::{Micros, SECOND, Workload, micros, seconds};
 use anyhow::{Context, Result, ensure};

@@ -4,8 +4,8 @@
 //! healthy nodes for stalled ones and sends everything again.
 
 use crate::MILLISECOND;
+use crate::clock::Clock;
 use crate::lane::{Lane, Plan};
-use crate::session::Clock;
 use anyhow::Result;
 use quorate_client::{Client, ClusterFile, Options};
 use std::sync::{Arc, atomic::Ordering::Relaxed};

@@ -8,8 +8,11 @@
 //! The loop is open. A request has a time at which it is due, and its wait runs from then, so a slow
 //! generator shows as a slow service, never as a fast one.
 
+#![warn(missing_docs)]
+
 mod abuser;
 mod announcements;
+mod clock;
 mod command;
 mod deal;
 mod draw;

@@ -1,5 +1,6 @@
 //! One run: the lanes, the faults, the meter and the history file, kept in step.
 
+use crate::clock::Clock;
 use crate::deal::Hand;
 use crate::driver::drive;
 use crate::faults::{FaultLog, Injector};
@@ -17,7 +18,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread::{self, ScopedJoinHandle};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Duration;
 use std::{fs::File, io::BufWriter, io::IsTerminal};
 
 /// Chunks of history that may wait for the disk before the lanes do.
@@ -25,30 +26,6 @@ const HISTORY_BACKLOG: usize = 8192;
 const SURVEY_PATIENCE: Duration = Duration::from_secs(5);
 /// An election by every replica leaps far ahead in terms, and hides the others of its shard.
 const LEAP: u64 = 1000;
-const POLL: Micros = 10 * MILLISECOND;
-
-/// A steady clock, and the wall time at which it read zero.
-#[derive(Clone, Copy)]
-pub struct Clock {
-    pub origin: Instant,
-    pub origin_unix_us: u64,
-}
-
-impl Clock {
-    pub fn new() -> Result<Self> {
-        let (origin, wall) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?);
-        Ok(Self { origin, origin_unix_us: wall.as_micros() as u64 })
-    }
-
-    pub fn now(&self) -> Micros {
-        self.origin.elapsed().as_micros() as Micros
-    }
-
-    /// Returns at `time`, or sooner so that the caller can look around.
-    pub fn nap(&self, time: Micros) {
-        thread::sleep(Duration::from_micros(time.saturating_sub(self.now()).min(POLL)));
-    }
-}
 
 pub struct Session<'a> {
     pub plan: &'a Plan,

@@ -16,6 +16,7 @@ const MAX_PROPOSALS_PER_ROUND: u32 = 10_000;
 /// The generator's tick. Nothing can change more often.
 const MIN_PERIOD_S: f64 = 0.001;
 
+/// What the clients do in a run. `docs/bench.md` explains each key of the file.
 #[derive(Debug, Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Workload {
@@ -148,6 +149,7 @@ fn ten_seconds() -> u32 {
 }
 
 impl Workload {
+    /// Reads and checks a workload's TOML file.
     pub fn load(path: &Path) -> Result<Self> {
         let text = fs::read_to_string(path);
         let text = text.with_context(|| format!("cannot read the workload {}", path.display()))?;

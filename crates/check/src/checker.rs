@@ -1,18 +1,18 @@
 //! Follows one lane of a history, and hands each record to the committee that it is about.
 
 use crate::Violation;
-use crate::chain::Chain;
 use crate::committee::{Committee, Totals};
 use crate::feed::Feeds;
 use crate::moment::Circumstances;
 use crate::record::{Fact, Header, Micros, Record, Upset};
-use crate::verdict::Verdict;
+use crate::verdict::{Findings, Verdict};
 use crate::violation::Breach;
 use foldhash::HashMap;
 
 /// Characters of a record quoted in a violation.
 const MAX_QUOTE: usize = 600;
 
+/// Judges one lane's records, in the order in which they were made.
 pub struct Checker {
     circumstances: Circumstances,
     committees: HashMap<u32, Committee>,
@@ -21,14 +21,8 @@ pub struct Checker {
     verdict: Verdict,
 }
 
-/// What one lane found, and what it knows of each chain.
-pub struct Findings {
-    pub(crate) header: Header,
-    pub(crate) chains: Vec<(String, Chain)>,
-    pub(crate) verdict: Verdict,
-}
-
 impl Checker {
+    /// A checker that has seen no record.
     pub fn new(header: Header) -> Self {
         Self {
             circumstances: Circumstances { header, ..Circumstances::default() },
@@ -98,6 +92,7 @@ impl Checker {
         })
     }
 
+    /// Ends the lane. [`judge`](crate::judge) then compares its findings with the other lanes'.
     pub fn finish(self) -> Findings {
         let chains = self.committees.into_values().map(|each| (each.name, each.chain));
         Findings {

@@ -22,6 +22,7 @@ pub struct Args {
     json: bool,
 }
 
+/// Runs `quorate check`. A broken promise gives a failing exit code, and a bad file an error.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (mut lanes, mut cut_short) = (Vec::new(), None);
     for batch in args.histories.chunks(thread::available_parallelism()?.get()) {

@@ -27,7 +27,9 @@ enum Frame<'a, H = Header> {
     End,
 }
 
+/// Why a file cannot be read as a history.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
 pub enum Error {
     #[error("this is not a history written by `quorate bench --history`")]
     NotAHistory,
@@ -43,15 +45,18 @@ pub enum Error {
 pub struct Chunk(Vec<u8>);
 
 impl Chunk {
+    /// Encodes some records of one lane.
     pub fn new<'a>(records: impl IntoIterator<Item = &'a Record>) -> Self {
         let append = |bytes, record| postcard::to_extend(record, bytes).expect("it fits in memory");
         Self(records.into_iter().fold(Vec::new(), append))
     }
 }
 
+/// Writes a history as a stream.
 pub struct Writer<W>(W);
 
 impl<W: Write> Writer<W> {
+    /// Writes the start of the file.
     pub fn new(mut to: W, header: &Header) -> io::Result<Self> {
         to.write_all(&MAGIC)?;
         to.write_all(&VERSION.to_le_bytes())?;
@@ -60,10 +65,12 @@ impl<W: Write> Writer<W> {
         Ok(writer)
     }
 
+    /// Appends the next records of `lane`.
     pub fn write(&mut self, lane: u16, chunk: &Chunk) -> io::Result<()> {
         self.write_frame(&Frame::Records { lane, bytes: &chunk.0 })
     }
 
+    /// Writes the end, without which a file counts as cut short.
     pub fn finish(mut self) -> io::Result<()> {
         self.write_frame(&Frame::End)?;
         self.0.flush()
@@ -79,11 +86,13 @@ impl<W: Write> Writer<W> {
 
 /// A history, checked lane by lane.
 pub struct Replayed {
+    /// What each lane's checker found.
     pub lanes: Vec<Findings>,
     /// False if the file stops before its end mark, as when its writer was killed.
     pub complete: bool,
 }
 
+/// Reads a history of any version, and checks each of its lanes.
 pub fn replay(mut from: impl Read) -> Result<Replayed, Error> {
     if read_array(&mut from).ok() != Some(MAGIC) {
         return Err(Error::NotAHistory);

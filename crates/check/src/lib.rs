@@ -17,6 +17,8 @@
 //! This crate shares no code with the service. `quorate-observer` makes its records from requests
 //! and answers, for the bench and the simulator alike.
 
+#![warn(missing_docs)]
+
 mod ballots;
 mod chain;
 mod checker;
@@ -36,7 +38,7 @@ mod v1;
 mod verdict;
 mod violation;
 
-pub use checker::{Checker, Findings};
+pub use checker::Checker;
 pub use command::{Args, run};
-pub use verdict::{Verdict, judge};
+pub use verdict::{Findings, Verdict, judge};
 pub use violation::{Promise, Violation};

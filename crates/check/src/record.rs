@@ -1,4 +1,5 @@
 //! What a history says. The order of fields and variants is the file format.
+#![allow(missing_docs, reason = "what has no comment restates its namesake in `docs/api.md`")]
 
 use serde::{Deserialize, Serialize};
 

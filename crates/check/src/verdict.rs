@@ -7,7 +7,7 @@
 use crate::chain::Chain;
 use crate::record::{Epoch, Header, Micros};
 use crate::violation::{Breach, Checked, require};
-use crate::{Findings, Promise, Violation};
+use crate::{Promise, Violation};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::{fmt, sync::Arc};
@@ -15,15 +15,21 @@ use std::{fmt, sync::Arc};
 /// Violations of each promise that are described; the rest are only counted.
 const MAX_EXAMPLES: usize = 5;
 
+/// The result of a check.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Verdict {
+    /// How many were judged.
     pub records: u64,
+    /// How many broke a promise.
     pub violations: u64,
+    /// The same count, for each promise that was broken.
     pub by_promise: BTreeMap<Promise, u64>,
+    /// The first few violations of each promise.
     pub examples: Vec<Violation>,
 }
 
 impl Verdict {
+    /// Counts a violation, and keeps it if it is among the first of its promise.
     pub fn add(&mut self, violation: Violation) {
         self.violations += 1;
         *self.by_promise.entry(violation.promise).or_default() += 1;
@@ -37,6 +43,7 @@ impl Verdict {
         }
     }
 
+    /// Adds another lane's or machine's verdict.
     pub fn merge(&mut self, other: Self) {
         self.records += other.records;
         self.violations += other.violations;
@@ -60,6 +67,13 @@ impl fmt::Display for Verdict {
         )?;
         self.examples.iter().try_for_each(|violation| write!(f, "\n  {violation}"))
     }
+}
+
+/// What one lane found, and what it knows of each chain.
+pub struct Findings {
+    pub(crate) header: Header,
+    pub(crate) chains: Vec<(String, Chain)>,
+    pub(crate) verdict: Verdict,
 }
 
 /// The verdict on some lanes, whose clocks differ by at most `skew`.

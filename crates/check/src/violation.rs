@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
+/// What a violation breaks. `docs/bench.md` says when each one fails.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     /// A reported epoch is shown by every later read.
@@ -41,12 +42,16 @@ pub enum Promise {
     Protocol,
 }
 
+/// One answer that breaks a promise.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Violation {
+    /// The promise that it breaks.
     pub promise: Promise,
+    /// The name of the committee that it is about.
     pub committee: String,
     /// When it was seen, in seconds since 1970, to set beside the nodes' logs.
     pub unix_s: f64,
+    /// What is wrong, and the record.
     pub detail: String,
 }
 

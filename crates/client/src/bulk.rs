@@ -2,10 +2,11 @@
 
 use crate::Client;
 use crate::dispatch::Sink;
-use quorate_protocol::{Answer, NodeId, Request};
+use crate::tray::{Finished, Tray};
+use quorate_protocol::{NodeId, Request};
 use std::mem;
-use std::sync::{Arc, Mutex, MutexGuard};
-use tokio::{sync::Notify, time::Instant};
+use std::sync::Arc;
+use tokio::time::Instant;
 
 /// One request of a bulk.
 #[derive(Debug, Clone)]
@@ -16,41 +17,6 @@ pub struct Submission {
     pub request: Request,
     /// Send to this node, for as long as it answers.
     pub via: Option<NodeId>,
-}
-
-/// The last word on a request.
-#[derive(Debug, Clone)]
-pub struct Finished {
-    /// That of its [`Submission`].
-    pub tag: u64,
-    /// `Unknown` only if the client gave up.
-    pub answer: Answer,
-    /// `None` if the answer is the client's own.
-    pub served_by: Option<NodeId>,
-    /// The node that the request was last sent to.
-    pub entry: Option<NodeId>,
-    /// How many times it was sent.
-    pub attempts: u32,
-}
-
-#[derive(Default)]
-pub(crate) struct Tray {
-    finished: Mutex<Vec<Finished>>,
-    filled: Notify,
-}
-
-impl Tray {
-    pub fn put(&self, finished: Finished) {
-        let mut all = self.lock();
-        all.push(finished);
-        if all.len() == 1 {
-            self.filled.notify_one();
-        }
-    }
-
-    fn lock(&self) -> MutexGuard<'_, Vec<Finished>> {
-        self.finished.lock().expect("no holder of this lock panics")
-    }
 }
 
 /// The end of [`Client::bulk`] that takes requests.

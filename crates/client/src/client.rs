@@ -1,5 +1,6 @@
 //! The handle, and one method for each request.
 
+use crate::clock::now_ms;
 use crate::dispatch::{self, Dialer, Job, Sink};
 use crate::roster::Knowledge;
 use crate::{ClusterFile, ConfigError, Options};
@@ -9,13 +10,9 @@ use quorate_protocol::reply::*;
 use quorate_protocol::*;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
-
-pub(crate) fn now_ms() -> Millis {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as Millis
-}
 
 /// How long a request signed just now may take to reach the service.
 const SUBMIT_WINDOW_MS: Millis = 60_000;

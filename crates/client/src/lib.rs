@@ -21,8 +21,11 @@
 //! [`Client`] has a method for each request, and [`Client::bulk`] for many at a time. Both hand
 //! their requests to one task, which owns the connections and the map of shards.
 
+#![warn(missing_docs)]
+
 mod bulk;
 mod client;
+mod clock;
 mod cluster_file;
 mod dispatch;
 mod feed;
@@ -30,13 +33,15 @@ mod inbox;
 mod lists;
 mod options;
 mod roster;
+mod tray;
 mod watch;
 
-pub use bulk::{BulkReceiver, BulkSender, Finished, Submission};
+pub use bulk::{BulkReceiver, BulkSender, Submission};
 pub use client::{Client, terms};
 pub use cluster_file::{ClusterFile, ConfigError, NodeEntry, tls_trusting};
 pub use feed::{Bookmarks, Feed, FeedOptions};
 pub use inbox::InboxStream;
 pub use lists::{ChainError, Inbox};
 pub use options::Options;
+pub use tray::Finished;
 pub use watch::{Missing, Position, Progress, Watch};

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 /// A process that was killed a moment ago may still be exiting.
 const EXIT_GRACE: Duration = Duration::from_millis(500);
 
+/// The arguments of `quorate cluster`.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -148,6 +149,7 @@ impl At {
     }
 }
 
+/// Runs `quorate cluster`.
 pub fn run(args: Args) -> Result<()> {
     let report = match args.command {
         Command::Up(up) => up.run()?,

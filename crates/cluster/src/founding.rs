@@ -15,14 +15,19 @@ use std::time::Duration;
 /// The shape of a cluster on one machine.
 #[derive(Debug, Clone)]
 pub struct LocalOptions {
+    /// How many to found it with.
     pub nodes: u32,
     /// Replicas of each shard: 1, 3 or 5.
     pub replicas: u32,
+    /// By default, [`Charter::default_shards`](quorate_protocol::fleet::Charter::default_shards).
     pub shards: Option<u32>,
     /// Pretended failure zones, which the nodes take in turn.
     pub zones: u32,
+    /// With none, ended items are kept for ever.
     pub retention: Option<Duration>,
+    /// Copied to each node's configuration.
     pub threads: Option<usize>,
+    /// The network's, at its founding.
     pub limits: Limits,
 }
 

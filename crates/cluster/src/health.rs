@@ -10,6 +10,7 @@ use quorate_protocol::{Millis, NodeId, ShardId};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// A judgement of the fleet, from its nodes' reports.
 #[derive(Debug, Serialize)]
 pub struct Health {
     /// Every shard serves.
@@ -17,11 +18,13 @@ pub struct Health {
     /// Every shard serves, and nothing below needs attention. So the fleet can lose any one node,
     /// unless it was founded with one replica of each shard.
     pub healthy: bool,
+    /// That of the node that was asked.
     pub roster_version: u64,
     /// Absent if ended items are kept for ever.
     pub retention_ms: Option<Millis>,
     /// How many replicas a shard should have.
     pub replicas: u32,
+    /// How many the roster holds.
     pub nodes: usize,
     /// Nodes that did not report and are not written off.
     pub down: Vec<NodeId>,
@@ -35,9 +38,11 @@ pub struct Health {
     pub entries_to_copy: BTreeMap<NodeId, u64>,
     /// Nodes with records that await repair.
     pub damaged: Vec<NodeId>,
+    /// Nodes with less free space than their reserve.
     pub disk_low: Vec<NodeId>,
     /// These harm nobody else, so they leave the fleet healthy.
     pub near_limits: Vec<quorate_protocol::reply::NearLimit>,
+    /// By shard number.
     pub shards: Vec<ShardHealth>,
     #[serde(skip)]
     roster: BTreeSet<NodeId>,
@@ -45,11 +50,16 @@ pub struct Health {
     next_node: NodeId,
 }
 
+/// A judgement of one shard.
 #[derive(Debug, Serialize)]
 pub struct ShardHealth {
+    /// Its number.
     pub shard: ShardId,
+    /// Whether it serves, or why not.
     pub state: ShardState,
+    /// Absent if no node reports that it leads.
     pub leader: Option<NodeId>,
+    /// The nodes on which it is placed.
     pub replicas: Vec<NodeId>,
     /// Replicas in the roster that did not report.
     pub missing: Vec<NodeId>,
@@ -67,13 +77,17 @@ pub struct ShardHealth {
     pub moving: bool,
 }
 
+/// Whether a shard serves, or why not.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ShardState {
+    /// Its leader takes requests.
     Serving,
     /// It has a leader, which a majority of the fleet has yet to witness.
     AwaitingWitnesses,
+    /// It has no leader, and waits for no replica.
     Electing,
+    /// It needs replicas to come back, or to be written off.
     Waiting,
     /// A majority of its replicas are written off.
     Lost,
@@ -94,6 +108,7 @@ struct ShardReports<'a> {
 }
 
 impl Health {
+    /// Judges the answer to a `Fleet` request.
     pub fn of(fleet: &FleetView) -> Self {
         let FleetView { network, reports, down, .. } = fleet;
         let nodes = Nodes {

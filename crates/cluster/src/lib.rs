@@ -15,6 +15,8 @@
 //! There is no supervisor: nodes outlive the command that started them, and one that exits stays
 //! down. Production machines should run each node under their service manager.
 
+#![warn(missing_docs)]
+
 mod authority;
 mod backup;
 mod command;

@@ -41,17 +41,24 @@ pub(crate) struct Resident {
     tls: bool,
 }
 
+/// One node, as `quorate cluster status` shows it.
 #[derive(Debug, Clone, Serialize)]
 pub struct NodeStatus {
+    /// Its number in the roster.
     pub id: NodeId,
+    /// Absent unless it runs.
     pub pid: Option<u32>,
     /// The base URL of the client listener.
     pub http: String,
     /// `host:port` of the peer listener.
     pub peer: String,
+    /// Its failure zone.
     pub zone: String,
+    /// Its state.
     pub data_dir: PathBuf,
+    /// Its `node.toml`.
     pub config: PathBuf,
+    /// Where its standard error goes.
     pub log: PathBuf,
     /// Whether the process exists. It may be paused, or not yet serving.
     pub up: bool,
@@ -64,6 +71,7 @@ impl LocalCluster {
         Self::open(binary, dir)
     }
 
+    /// Reads a cluster's directory, whose nodes run as `binary`. It starts none.
     pub fn open(binary: &Path, dir: &Path) -> Result<Self> {
         ensure!(Self::exists(dir), "there is no cluster in {}", dir.display());
         let dir = dir.canonicalize()?;
@@ -118,6 +126,7 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// The network's founding document.
     pub fn charter(&self) -> &Charter {
         &self.charter
     }
@@ -127,14 +136,17 @@ impl LocalCluster {
         self.dir.join(CLUSTER_FILE)
     }
 
+    /// The nodes that this directory describes.
     pub fn ids(&self) -> Vec<NodeId> {
         self.nodes.read().expect("no holder panics").keys().copied().collect()
     }
 
+    /// Each of those nodes.
     pub fn status(&self) -> Vec<NodeStatus> {
         self.ids().into_iter().filter_map(|id| self.node(id).ok()).collect()
     }
 
+    /// Fails if this directory has no such node.
     pub fn node(&self, id: NodeId) -> Result<NodeStatus> {
         let Resident { node, data_dir, tls } = self.resident(id)?;
         let (pid, dir) = (self.pid(id), self.process(id).dir);
@@ -151,6 +163,7 @@ impl LocalCluster {
         })
     }
 
+    /// Absent unless the node runs.
     pub fn pid(&self, id: NodeId) -> Option<u32> {
         self.process(id).pid().map(|pid| pid.as_raw_nonzero().get() as u32)
     }
@@ -160,6 +173,7 @@ impl LocalCluster {
         self.start_together(&[id])
     }
 
+    /// Starts every node that is stopped, and does not wait for them to serve.
     pub fn start_all(&self) -> Result<()> {
         self.start_together(&self.ids())
     }
@@ -192,10 +206,12 @@ impl LocalCluster {
         self.end(&[id], Signal::KILL)
     }
 
+    /// Sends SIGSTOP.
     pub fn pause(&self, id: NodeId) -> Result<()> {
         self.process(id).signal(Signal::STOP).map(drop)
     }
 
+    /// Sends SIGCONT.
     pub fn resume(&self, id: NodeId) -> Result<()> {
         self.process(id).signal(Signal::CONT).map(drop)
     }

@@ -11,10 +11,12 @@ use std::time::Duration;
 pub struct Retention(pub Option<Millis>);
 
 impl Retention {
+    /// Whether a change from `other` to this deletes history.
     pub fn is_shorter_than(self, other: Self) -> bool {
         self.0.unwrap_or(Millis::MAX) < other.0.unwrap_or(Millis::MAX)
     }
 
+    /// None for ever.
     pub fn duration(self) -> Option<Duration> {
         self.0.map(Duration::from_millis)
     }

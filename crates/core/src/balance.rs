@@ -6,8 +6,7 @@
 //! leads, from the loads that its peers' frames carry.
 
 use crate::host::Host;
-use crate::router::Shards;
-use crate::shard::Shard;
+use crate::shard::{Shard, Shards};
 use rand::Rng;
 use std::ops::Range;
 

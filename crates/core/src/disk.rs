@@ -1,7 +1,7 @@
 //! The disk work that a replica hands out, and what it knows of the room left.
 
-use crate::repair::{ReplayStep, Reply};
-use crate::shard::{Encoded, Encoding, Fetch, Group, Lookup, ReadOutcome};
+use crate::repair::{LoanTag, ReplayStep};
+use crate::shard::{Encoded, Encoding, Fetch, FinishedRead, Group, Lookup};
 use crate::slack::Slack;
 use crate::{Output, Stop};
 use quorate_protocol::NodeId;
@@ -17,8 +17,11 @@ const FULL_RETRY_MS: u64 = 200;
 /// Jobs of different lanes should run on different threads, so that none waits for another's sync.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
+    /// Writes and syncs of the shards' shared log.
     Log,
+    /// The witness's store.
     Witness,
+    /// Checkpoints, the archive, repairs and the scrubber.
     Background,
     /// Reads of what has left memory. It never writes.
     Reader,
@@ -28,6 +31,8 @@ pub enum Lane {
     Backlog,
 }
 
+/// Work that blocks. Run it off the loop, and give its result to
+/// [`Core::handle_done`](crate::Core::handle_done).
 pub struct Job {
     lane: Lane,
     work: Work,
@@ -35,7 +40,7 @@ pub struct Job {
 
 enum Work {
     Store(quorate_store::Job),
-    Loan(NodeId, Reply, Box<Loan>),
+    Loan(NodeId, LoanTag, Box<Loan>),
     Encoding(Encoding),
     Lookup(Box<Lookup>),
     Fetch(Box<Fetch>),
@@ -44,17 +49,17 @@ enum Work {
 
 /// The result of a [`Job`], for [`Core::handle_done`](crate::Core::handle_done).
 pub struct Done {
-    pub(crate) outcome: Outcome,
+    pub(crate) finished: Finished,
     pub(crate) lane: Lane,
     /// How long the job ran, if its caller has timed it. The wait for the loop is no part of that.
     pub took_us: u64,
 }
 
-pub(crate) enum Outcome {
+pub(crate) enum Finished {
     Log(Lane, quorate_store::Done),
-    Read(Box<ReadOutcome>),
+    Read(Box<FinishedRead>),
     Witness(quorate_store::Done),
-    Loan(NodeId, Reply, Supply),
+    Loan(NodeId, LoanTag, Supply),
     Replayed(Box<ReplayStep>),
     Encoded(Encoded),
 }
@@ -65,8 +70,8 @@ impl Job {
         Self { lane, work: Work::Store(job) }
     }
 
-    pub(crate) fn of_loan(to: NodeId, reply: Reply, loan: Loan) -> Self {
-        Self { lane: Lane::Reader, work: Work::Loan(to, reply, loan.into()) }
+    pub(crate) fn of_loan(to: NodeId, tag: LoanTag, loan: Loan) -> Self {
+        Self { lane: Lane::Reader, work: Work::Loan(to, tag, loan.into()) }
     }
 
     pub(crate) fn of_encoding(encoding: Encoding) -> Self {
@@ -85,25 +90,26 @@ impl Job {
         Self { lane: Lane::Reader, work: Work::Replay(step.into()) }
     }
 
+    /// Where it should run.
     pub fn lane(&self) -> Lane {
         self.lane
     }
 
     /// Blocks until the work is durable.
     pub fn run(self) -> Done {
-        let outcome = match self.work {
-            Work::Store(job) if self.lane == Lane::Witness => Outcome::Witness(job.run()),
-            Work::Store(job) => Outcome::Log(self.lane, job.run()),
+        let finished = match self.work {
+            Work::Store(job) if self.lane == Lane::Witness => Finished::Witness(job.run()),
+            Work::Store(job) => Finished::Log(self.lane, job.run()),
             Work::Replay(mut step) => {
                 step.run();
-                Outcome::Replayed(step)
+                Finished::Replayed(step)
             }
-            Work::Lookup(lookup) => Outcome::Read(ReadOutcome::Lookup(lookup.run()).into()),
-            Work::Fetch(fetch) => Outcome::Read(ReadOutcome::Fetch(fetch.run()).into()),
-            Work::Loan(to, reply, loan) => Outcome::Loan(to, reply, loan.run()),
-            Work::Encoding(encoding) => Outcome::Encoded(encoding.run()),
+            Work::Lookup(lookup) => Finished::Read(FinishedRead::Lookup(lookup.run()).into()),
+            Work::Fetch(fetch) => Finished::Read(FinishedRead::Fetch(fetch.run()).into()),
+            Work::Loan(to, tag, loan) => Finished::Loan(to, tag, loan.run()),
+            Work::Encoding(encoding) => Finished::Encoded(encoding.run()),
         };
-        Done { outcome, lane: self.lane, took_us: 0 }
+        Done { finished, lane: self.lane, took_us: 0 }
     }
 }
 

@@ -22,6 +22,7 @@ pub struct Frame {
     pub(crate) messages: Vec<Message>,
 }
 
+/// Bytes from a peer that are no frame.
 #[derive(Debug, thiserror::Error)]
 #[error("a peer's frame cannot be read: {0}")]
 pub struct FrameError(#[from] postcard::Error);

@@ -17,6 +17,8 @@
 //! its answer back. `fleet` answers what concerns no single shard, and reads epochs from the
 //! witnesses when a shard cannot. `repair` fetches damaged records from other nodes.
 
+#![warn(missing_docs)]
+
 mod balance;
 mod beat;
 mod disk;
@@ -50,7 +52,7 @@ pub use node_core::Core;
 pub use outbox::Output;
 pub use quorate_shard::{Load, Now, Ticket};
 pub use settings::{Settings, Tuning};
-pub use shard::backup::{BackedUp, Cut, Pinned};
+pub use shard::backup::{BackedUp, Cut, PinnedFiles};
 pub use spread::Spread;
 pub use stand_ins::{StandIn, StandIns};
 pub use stop::Stop;

@@ -2,7 +2,7 @@
 
 use crate::fleet::Losses;
 use crate::host::Host;
-use crate::router::Shards;
+use crate::shard::Shards;
 use quorate_protocol::NodeId;
 use quorate_protocol::fleet::Node;
 use quorate_protocol::reply::{NetworkView, ShardView};

@@ -2,8 +2,7 @@
 
 use crate::fleet::readiness;
 use crate::host::Host;
-use crate::router::Shards;
-use crate::shard::Shard;
+use crate::shard::{Shard, Shards};
 use quorate_protocol::NodeId;
 use quorate_protocol::reply::NearLimit;
 use quorate_store::Health;
@@ -46,6 +45,7 @@ metrics! {
         removed: bool = readiness::is_removed(host);
         /// Items that have ended in shards led here, since it started.
         outcomes: quorate_shard::state::OutcomeCounts = host.outcomes;
+        /// Who has used most of a limit.
         near_limits: Vec<NearLimit> = near_limits(shards);
         /// Damage, repairs and the scrubber's progress.
         health: Health = host.health();

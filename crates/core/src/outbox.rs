@@ -11,11 +11,16 @@ use std::collections::BTreeMap;
 
 const FULL_FRAME_BYTES: usize = 1 << 20;
 
+/// What one step asks its caller to do.
 #[derive(Default)]
 pub struct Output {
+    /// For clients.
     pub responses: Vec<(Ticket, Response)>,
+    /// For peers. They may be sent at once.
     pub frames: Vec<(NodeId, Frame)>,
+    /// For the disk's threads.
     pub jobs: Vec<Job>,
+    /// For the histograms.
     pub waits: Vec<Wait>,
     /// The nodes that may connect, and where they are. Given by the first step, and on each change.
     pub peers: Option<Vec<Node>>,

@@ -9,7 +9,7 @@ mod way;
 
 use crate::frame::Call;
 use crate::host::{Host, Origin, Pending};
-use crate::shard::Shard;
+use crate::shard::{Shard, Shards};
 use foldhash::fast::FixedState;
 use quorate_consensus::Term;
 use quorate_protocol::{Answer, Name, NodeId, Request, Route, ShardId, Unknown};
@@ -29,8 +29,6 @@ const GIVE_UP_WAITS_MS: u64 = 200;
 
 /// Few enough to stay in the CPU's cache, and for names that were made to collide to cost little.
 const MAX_REMEMBERED_NAMES: usize = 1792;
-
-pub(crate) type Shards = BTreeMap<ShardId, Shard>;
 
 pub(crate) struct Router {
     ways: BTreeMap<ShardId, Way>,

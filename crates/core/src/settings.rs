@@ -5,16 +5,22 @@ use quorate_protocol::NodeId;
 use quorate_protocol::fleet::Charter;
 use std::sync::Arc;
 
+/// Who this node is, and in which network.
 #[derive(Clone)]
 pub struct Settings {
+    /// Its number in the roster.
     pub id: NodeId,
+    /// Signs its receipts.
     pub key: SecretKey,
+    /// The network's founding document.
     pub charter: Arc<Charter>,
     /// Nodes to learn the roster from, for a node that joined after the founding.
     pub contacts: Vec<NodeId>,
+    /// Empty, unless the fleet was restored from a backup.
     pub stand_ins: Arc<crate::StandIns>,
     /// Random, and different at every start. Start ids and timeouts are drawn from it.
     pub seed: u64,
+    /// What changes cost and delay.
     pub tuning: Tuning,
 }
 
@@ -36,9 +42,11 @@ pub struct Tuning {
     pub state_bytes: u64,
     /// How long a replica may be silent before it is replaced. Each shard adds up to as much again.
     pub heal_after_ms: u64,
+    /// The sizes of entries and windows, and the timeouts.
     pub consensus: quorate_consensus::Limits,
     /// What all the leaders on a node keep of their logs in memory, for followers that are missing.
     pub spare_log_bytes: usize,
+    /// The size at which a segment of the log is sealed.
     pub segment_bytes: u64,
 }
 

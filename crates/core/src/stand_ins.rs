@@ -14,14 +14,17 @@ use std::collections::BTreeMap;
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct StandIns {
+    /// By the number that each has taken.
     pub nodes: BTreeMap<NodeId, StandIn>,
     /// Whose receipt shows that an epoch was activated after the backup.
     pub earlier: Option<Trust>,
 }
 
+/// A restored node, in the place of one that the roster lists.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct StandIn {
+    /// Its own key and addresses.
     pub node: Node,
     /// Every entry that the roster had held under this number. A later order overrides the stand-in.
     pub replaces: Vec<Node>,

@@ -6,8 +6,10 @@ use quorate_shard::Fault;
 use quorate_store::Error;
 use quorate_witness::STORE_DIR as WITNESS_DIR;
 
+/// Why a node cannot go on.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
+#[allow(missing_docs, reason = "each message says it")]
 pub enum Stop {
     /// A read met damage. The store repairs it, so callers within the replica wait and go on.
     #[error("the store `{store}` is damaged: {problem}")]

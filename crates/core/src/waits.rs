@@ -11,10 +11,12 @@ use std::collections::VecDeque;
 /// One stage of one batch.
 #[derive(Debug, Clone, Copy)]
 pub struct Wait {
+    /// Where it was spent.
     pub shard: ShardId,
     /// `queued` until it is sealed, by its oldest request; `commit` from then until a quorum has it on
     /// disk; `gate` for as long as any answer waits for the witnesses.
     pub stage: &'static str,
+    /// How long it took.
     pub micros: u64,
 }
 

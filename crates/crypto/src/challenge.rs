@@ -1,23 +1,7 @@
 //! The challenge of an Ed25519 signature: SHA-512 of R, the key and the message, modulo L.
 
 use crate::Engine;
-use crate::bulk::Bytes;
-use sha2::{Digest, Sha512};
-
-/// What a challenge is the hash of.
-#[derive(Clone, Copy)]
-pub(crate) struct Transcript<'a> {
-    pub r: &'a Bytes,
-    pub key: &'a Bytes,
-    pub message: &'a [u8],
-}
-
-impl Transcript<'_> {
-    pub fn digest(&self) -> [u8; 64] {
-        let hasher = Sha512::new().chain_update(self.r).chain_update(self.key);
-        hasher.chain_update(self.message).finalize().into()
-    }
-}
+use crate::engine::{Bytes, Transcript};
 
 pub(crate) fn challenges(engine: Engine, transcripts: &[Transcript<'_>]) -> Vec<Bytes> {
     engine.0.digests(transcripts).iter().map(reduce).collect()

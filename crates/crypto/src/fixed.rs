@@ -11,6 +11,7 @@ pub use serde;
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("expected {bytes} bytes ({} hex digits)", bytes * 2)]
 pub struct WrongLength {
+    /// The length that was expected.
     pub bytes: usize,
 }
 

@@ -42,7 +42,9 @@ impl FromStr for Algorithm {
     }
 }
 
+/// Why bytes or text are no key.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
 pub enum KeyError {
     #[error("a key is `ed25519:` and 64 hex digits, or `p256:` and 66 that start with 02 or 03")]
     Malformed,
@@ -86,6 +88,7 @@ impl PublicKey {
         Self::from_bytes(key.to_sec1_point(true).as_bytes()).expect("a compressed point")
     }
 
+    /// Ed25519 or P-256.
     #[inline]
     pub fn algorithm(&self) -> Algorithm {
         match self.0 {
@@ -94,6 +97,7 @@ impl PublicKey {
         }
     }
 
+    /// 32 bytes for Ed25519, and 33 (compressed SEC1) for P-256.
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         match &self.0 {

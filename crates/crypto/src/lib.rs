@@ -1,4 +1,17 @@
 //! Hashes, keys and the one rule that says which signatures count.
+//!
+//! That rule is [`PublicKey::verify`], which leaves the arithmetic to `ed25519-dalek`'s strict check
+//! and to `ring`. Every node and every auditor must reach the same verdict on the same bytes, or a
+//! certificate that one accepts would fail at another.
+//!
+//! A node checks hundreds of thousands of votes a second, nearly all by keys that it has seen before.
+//! [`BulkVerifier`] gives the rule's verdicts far faster by keeping a table for each such key: `bulk`
+//! argues that the verdicts are equal, and `engine` holds the arithmetic.
+//!
+//! Left out: randomised batch verification, whose verdict on a crafted signature can differ from the
+//! rule's. Key files and external signers are in `quorate-keys`.
+
+#![warn(missing_docs)]
 
 mod bulk;
 mod challenge;

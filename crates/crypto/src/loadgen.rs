@@ -4,7 +4,8 @@
 //! made in advance. What is left is one SHA-512 and one multiply-add. The signatures are valid,
 //! differ for every key and message, and cost a verifier what any other would.
 
-use crate::challenge::{Transcript, challenges};
+use crate::challenge::challenges;
+use crate::engine::Transcript;
 use crate::key::Encoded;
 use crate::{Engine, PublicKey, Signature};
 use curve25519_dalek::{EdwardsPoint, Scalar, scalar::clamp_integer};
@@ -51,10 +52,12 @@ impl ThrowawayKey {
         Self { scalar: Scalar::from_bytes_mod_order(scalar), public }
     }
 
+    /// An ordinary Ed25519 key.
     pub fn public_key(&self) -> PublicKey {
         PublicKey(Encoded::Ed25519(self.public))
     }
 
+    /// A valid signature, made in a way that leaks the key.
     pub fn sign(&self, message: &[u8]) -> Signature {
         sign_many(&[(self, message)])[0]
     }

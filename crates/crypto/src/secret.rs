@@ -72,6 +72,7 @@ impl SecretKey {
         .to_bytes()
     }
 
+    /// The key that verifies its signatures.
     pub fn public_key(&self) -> PublicKey {
         match &self.0 {
             Scheme::Ed25519(key) => PublicKey(Encoded::Ed25519(key.verifying_key().to_bytes())),

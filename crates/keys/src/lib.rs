@@ -7,6 +7,8 @@
 //! Files are read as people save them, and an [`Error`] names the file and the cause without quoting a
 //! secret. Left out: RSA, other curves and FIDO keys. PKCS#11 needs a command, such as the example's.
 
+#![warn(missing_docs)]
+
 mod agent;
 mod command;
 mod error;

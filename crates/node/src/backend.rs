@@ -1,7 +1,7 @@
 //! The node as the server and the transport see it.
 
 use crate::config::Config;
-use crate::inbox::{Inbox, Input};
+use crate::input::{Input, InputQueue};
 use crate::known_peers::KnownPeers;
 use crate::readiness::Moment;
 use crate::report::Report;
@@ -15,13 +15,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tokio::sync::{Semaphore, watch};
 
 /// Bytes of frames that may wait for the core thread before peers are no longer read.
-const MAX_INBOX_BYTES: usize = 2 * MAX_FRAME_BYTES;
+const MAX_INPUT_BYTES: usize = 2 * MAX_FRAME_BYTES;
 
 pub struct Node {
     pub id: NodeId,
     pub data_dir: PathBuf,
     pub responder: Responder,
-    pub inbox: Arc<Inbox>,
+    pub input_queue: Arc<InputQueue>,
     pub verifier: Arc<BulkVerifier>,
     pub traffic: Arc<transport::Counters>,
     frame_budget: Arc<Semaphore>,
@@ -39,10 +39,10 @@ impl Node {
             id: config.id,
             data_dir: config.data_dir.clone(),
             responder: Responder::default(),
-            inbox: Arc::default(),
+            input_queue: Arc::default(),
             verifier: Arc::new(verifier),
             traffic: Arc::default(),
-            frame_budget: Arc::new(Semaphore::new(MAX_INBOX_BYTES)),
+            frame_budget: Arc::new(Semaphore::new(MAX_INPUT_BYTES)),
             report: Mutex::default(),
             known,
         }
@@ -59,7 +59,7 @@ impl Node {
     /// Why the node is not ready, in one word.
     pub fn unready(&self) -> Option<&'static str> {
         let report = self.report();
-        match &report.replica {
+        match &report.sample {
             _ if self.known.borrow().removed => Some("removed"),
             _ if report.stopping => Some("stopping"),
             None => Some("starting"),
@@ -85,7 +85,7 @@ fn is_for_outsiders(request: &Request, map_shows_removal: bool) -> bool {
 
 impl Backend for Node {
     fn submit(&self, mut batch: Vec<(Ticket, Verified)>) {
-        let shows_removal = self.report().replica.as_ref().map(|it| it.metrics.removed);
+        let shows_removal = self.report().sample.as_ref().map(|it| it.metrics.removed);
         let Some(shows_removal) = shows_removal else {
             return self.turn_away(batch, "is starting");
         };
@@ -93,11 +93,11 @@ impl Backend for Node {
             let refused = batch.extract_if(.., |(_, it)| !is_for_outsiders(it, shows_removal));
             self.turn_away(refused.collect(), "was removed from the fleet");
         }
-        self.inbox.push(Input::Requests(batch));
+        self.input_queue.push(Input::Requests(batch));
     }
 
     fn backup(&self, request: &[u8]) -> std::io::Result<quorate_server::Pieces> {
-        crate::backup::start(self, request)
+        crate::backup::start(self.id, self.data_dir.clone(), &self.input_queue, request)
     }
 
     fn is_ready(&self) -> bool {
@@ -123,12 +123,12 @@ impl transport::Host for Node {
     }
 
     async fn deliver(&self, from: NodeId, frames: Vec<Frame>, bytes: usize) {
-        let share = self.frame_budget.clone().acquire_many_owned(bytes.min(MAX_INBOX_BYTES) as u32);
+        let share = self.frame_budget.clone().acquire_many_owned(bytes.min(MAX_INPUT_BYTES) as u32);
         let _budget = share.await.expect("the budget is never closed");
-        self.inbox.push(Input::Frames { from, frames, _budget });
+        self.input_queue.push(Input::Frames { from, frames, _budget });
     }
 
     fn peer_down(&self, peer: NodeId, is_gone: bool) {
-        self.inbox.push(Input::PeerDown { peer, is_gone });
+        self.input_queue.push(Input::PeerDown { peer, is_gone });
     }
 }

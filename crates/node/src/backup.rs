@@ -2,9 +2,8 @@
 //!
 //! The reply is a [`Listing`] on one line of JSON, and then the bytes of each such file, in its order.
 
-use crate::backend::Node;
-use crate::inbox::Input;
-use quorate_core::{Cut, Pinned};
+use crate::input::{Input, InputQueue};
+use quorate_core::{Cut, PinnedFiles};
 use quorate_crypto::Hash;
 use quorate_protocol::NodeId;
 use quorate_server::Pieces;
@@ -13,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::{fs, path::Path};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -22,46 +22,61 @@ const PIECES_AHEAD: usize = 16;
 /// Each backup holds a thread, and files that the store has let go.
 static TURNS: Semaphore = Semaphore::const_new(3);
 
+/// Asks a node for the files of one store.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Wanted {
+    /// Which of its two.
     pub store: StoreKind,
     /// The stamps of files that need not be sent.
     pub held: BTreeSet<Hash>,
 }
 
+/// A node's two stores.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StoreKind {
+    /// That of its shards.
     Log,
+    /// That of its witness.
     Witness,
 }
 
+/// What a node's store held when its files were pinned.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Listing {
+    /// The node's number.
     pub node: NodeId,
+    /// How far each shard's log is committed in these files.
     pub cuts: Vec<Cut>,
+    /// All of them, whether or not they are sent.
     pub files: Vec<Listed>,
 }
 
+/// One file of a [`Listing`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Listed {
     /// Within the data directory.
     pub path: String,
+    /// In bytes.
     pub size: u64,
     /// Changes whenever the file does. Its path would not: a node that is refilled uses the same again.
     pub stamp: Hash,
 }
 
 /// Nothing is read faster than the receiver takes it, and dropping that lets the files go.
-pub(crate) fn start(node: &Node, request: &[u8]) -> io::Result<Pieces> {
+pub(crate) fn start(
+    id: NodeId,
+    root: PathBuf,
+    input_queue: &InputQueue,
+    request: &[u8],
+) -> io::Result<Pieces> {
     let wanted: Wanted = serde_json::from_slice(request)?;
     let turn = TURNS.try_acquire().map_err(|_| io::Error::other("other backups are running"))?;
     let ((to_pin, pinned), (out, pieces)) = (oneshot::channel(), mpsc::channel(PIECES_AHEAD));
-    node.inbox.push(Input::Pin(to_pin));
-    let (id, root) = (node.id, node.data_dir.clone());
+    input_queue.push(Input::Pin(to_pin));
     tokio::task::spawn_blocking(move || {
         let pinned = pinned.blocking_recv().map_err(|_| io::Error::other("the node is stopping"));
         let put = |piece: Vec<u8>| {
@@ -79,7 +94,7 @@ pub(crate) fn start(node: &Node, request: &[u8]) -> io::Result<Pieces> {
 fn send(
     node: NodeId,
     root: &Path,
-    pinned: Pinned,
+    pinned: PinnedFiles,
     wanted: &Wanted,
     put: impl Fn(Vec<u8>) -> io::Result<()>,
 ) -> io::Result<()> {

@@ -1,14 +1,14 @@
 //! `quorate node`: from a configuration file to a running node, and back to an orderly exit.
 
-use crate::alarm::Alarm;
 use crate::backend::Node;
 use crate::config::{Config, LogFormat, LogLevel, read_charter, read_json};
 use crate::core_loop::{Clock, EventLoop};
-use crate::inbox::Input;
+use crate::input::Input;
 use crate::known_peers::{self, KnownPeers};
 use crate::listen::listen;
 use crate::memory::Budget;
 use crate::reload::{Reloader, guard_secrets, read_security};
+use crate::timer::Timer;
 use crate::transport::{self, Transport};
 use crate::{data_dir, make_durable};
 use anyhow::{Context, Result, ensure};
@@ -46,6 +46,7 @@ const MAX_PACE_MS: u64 = 50;
 const HAND_OVER_PATIENCE: Duration = Duration::from_secs(1);
 const HAND_OVER_POLL: Duration = Duration::from_millis(10);
 
+/// The arguments of `quorate node`.
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's configuration file
@@ -199,7 +200,7 @@ async fn start(config: &Config, args: &Args) -> Result<EventLoop> {
         transport,
         crew,
         peer_crew,
-        alarm: Alarm::new()?,
+        timer: Timer::new()?,
         clock: Clock::start(),
         meter: crate::load::LoadMeter::of_this_thread(),
         read_for_us: 0,
@@ -285,8 +286,8 @@ async fn serve_clients(
         }
         info!("stopping");
         node.report().stopping = true;
-        node.inbox.push(Input::HandOver);
-        let leads = || node.report().replica.as_ref().is_some_and(|it| it.metrics.leading > 0);
+        node.input_queue.push(Input::HandOver);
+        let leads = || node.report().sample.as_ref().is_some_and(|it| it.metrics.leading > 0);
         let until_none = async {
             while leads() {
                 tokio::time::sleep(HAND_OVER_POLL).await;
@@ -297,5 +298,5 @@ async fn serve_clients(
         }
     };
     server.run(handed_over).await;
-    node.inbox.push(Input::Exit);
+    node.input_queue.push(Input::Exit);
 }

@@ -16,14 +16,17 @@ use std::time::Duration;
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// The node's number in the roster.
     pub id: NodeId,
     /// The node's private Ed25519 key.
     pub key: PathBuf,
+    /// The network's `charter.json`.
     pub charter: PathBuf,
     /// A JSON list of recent nodes, for a node that is younger than the charter or has lost its disk.
     pub contacts: Option<PathBuf>,
     /// Written by a restore: the nodes that have taken the places of the roster's.
     pub stand_ins: Option<PathBuf>,
+    /// Holds the node's state, and nothing else.
     pub data_dir: PathBuf,
     /// Where the node notes who is in the fleet, to know it after losing `data_dir`. By default,
     /// `node.peers.json` beside `node.toml`.
@@ -50,7 +53,9 @@ pub struct Config {
     pub heal_after: Option<Duration>,
     /// With less free space than this, the node refuses new decisions.
     pub disk_reserve_mib: Option<u32>,
+    /// `info` by default.
     pub log_level: Option<LogLevel>,
+    /// `text` by default.
     pub log_format: Option<LogFormat>,
     /// A file with the bearer token that has every scope. Off loopback, this or `credentials_file` is needed.
     pub token_file: Option<PathBuf>,
@@ -75,8 +80,10 @@ pub struct Tls {
     pub key: PathBuf,
 }
 
+/// The least severe message that is logged.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the usual levels")]
 pub enum LogLevel {
     Error,
     Warn,
@@ -85,11 +92,14 @@ pub enum LogLevel {
     Debug,
 }
 
+/// How lines are written to standard error.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LogFormat {
+    /// For people.
     #[default]
     Text,
+    /// One object to a line.
     Json,
 }
 
@@ -138,6 +148,7 @@ impl Config {
     }
 }
 
+/// Reads and checks a `charter.json`.
 pub fn read_charter(path: &Path) -> Result<Charter> {
     let charter: Charter = read_json(path)?;
     charter.check().with_context(|| path.display().to_string())?;

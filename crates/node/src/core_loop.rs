@@ -1,13 +1,13 @@
 //! The task that owns the core. It shares its thread with the sockets.
 
-use crate::alarm::Alarm;
 use crate::backend::Node;
-use crate::inbox::Input;
+use crate::input::Input;
 use crate::known_peers::{Admitted, PeerList};
 use crate::lanes::Lanes;
 use crate::load::LoadMeter;
 use crate::memory;
 use crate::readiness::{Moment, Sample};
+use crate::timer::Timer;
 use crate::transport::Transport;
 use anyhow::Result;
 use quorate_core::{Core, Load, Metrics, Now, Output, Settings, Spread, Stop, Wait};
@@ -42,7 +42,7 @@ pub struct EventLoop {
     /// The clients'.
     pub crew: Crew,
     pub peer_crew: Crew,
-    pub alarm: Alarm,
+    pub timer: Timer,
     pub clock: Clock,
     pub meter: LoadMeter,
     pub threads: NonZeroUsize,
@@ -85,13 +85,13 @@ impl EventLoop {
     pub async fn run(mut self) -> Result<()> {
         memory::keep_little();
         loop {
-            let lanes = Lanes::start(&self.node.inbox, self.crew.waits(), self.threads)?;
+            let lanes = Lanes::start(&self.node.input_queue, self.crew.waits(), self.threads)?;
             let ended = self.serve(&lanes).await;
             self.crew.hold(false);
-            self.node.report().replica = None;
+            self.node.report().sample = None;
             // Dropping the lanes waits for the writes that are under way.
             spawn_blocking(|| drop(lanes)).await?;
-            self.node.inbox.drop_finished_jobs();
+            self.node.input_queue.drop_finished_jobs();
             self.node.responder.abandon();
             let Err(rewound @ Stop::Rewound { .. }) = ended else { return Ok(ended?) };
             warn!("{rewound}; starting anew");
@@ -130,7 +130,7 @@ impl EventLoop {
                 }
             }
             let woke = Instant::now();
-            self.node.inbox.take(&mut inputs);
+            self.node.input_queue.take(&mut inputs);
             if inputs.drain(..).try_for_each(|input| feed(&mut core, now, input)).is_break() {
                 return Ok(());
             }
@@ -163,13 +163,13 @@ impl EventLoop {
     /// Always lets the sockets run, even if more is due at once.
     async fn wait(&mut self, deadline_us: u64) {
         let deadline = self.clock.instant(deadline_us);
-        if deadline <= Instant::now() || self.node.inbox.is_filled() {
+        if deadline <= Instant::now() || self.node.input_queue.is_filled() {
             return yield_now().await;
         }
         tokio::select! {
             biased;
-            () = poll_fn(|cx| self.node.inbox.poll_filled(cx)) => {}
-            () = self.alarm.wait_until(deadline) => {}
+            () = poll_fn(|cx| self.node.input_queue.poll_filled(cx)) => {}
+            () = self.timer.wait_until(deadline) => {}
         }
     }
 
@@ -184,11 +184,11 @@ impl EventLoop {
             report.load = self.meter.measure();
             core.handle_load(report.load);
             self.crew.set_crowding(report.load.waiting);
-            let (metrics, last) = (core.metrics(), report.replica.as_ref());
+            let (metrics, last) = (core.metrics(), report.sample.as_ref());
             if last.is_none_or(|last| last.metrics.ready != metrics.ready) {
                 self.transport.use_contacts(!metrics.ready);
             }
-            report.replica = Some(Sample::new(metrics, Moment::now(), last));
+            report.sample = Some(Sample::new(metrics, Moment::now(), last));
             *next_report_ms = (now.monotonic_ms + 1).next_multiple_of(REPORT_EVERY_MS);
             if next_report_ms.is_multiple_of(GIVE_BACK_EVERY_MS)
                 && std::mem::take(&mut self.busy_time) < IDLE_TIME
@@ -214,12 +214,12 @@ impl EventLoop {
         self.peer_crew.is_away()
     }
 
-    fn hand_out(&self, output: Output, replica: &Core, lanes: &Lanes) {
+    fn hand_out(&self, output: Output, core: &Core, lanes: &Lanes) {
         let Output { responses, frames, jobs, waits, peers } = output;
         jobs.into_iter().for_each(|job| lanes.run(job));
         if let Some(peers) = peers {
             let (Metrics { roster_version, next_node, .. }, peers) =
-                (replica.metrics(), PeerList::new(peers));
+                (core.metrics(), PeerList::new(peers));
             self.transport.set_peers(Admitted { roster_version, next_node, peers });
         }
         self.transport.send(frames);

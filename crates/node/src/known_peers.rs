@@ -1,8 +1,8 @@
 //! What a node has learnt of who is in the fleet. It only ever moves forwards.
 //!
-//! A replica that lost its disk, or got an old one back, starts from an old roster, and would let
+//! A core that lost its disk, or got an old one back, starts from an old roster, and would let
 //! in nodes and keys that were voted out since. So this is kept apart from the data directory,
-//! beside the node's configuration, and outranks whatever older roster the replica shows.
+//! beside the node's configuration, and outranks whatever older roster the core shows.
 
 use crate::config::read_json;
 use crate::private;
@@ -89,7 +89,7 @@ impl KnownPeers {
         }
     }
 
-    /// A file that is damaged, or another node's, is passed over: the replica knows as much
+    /// A file that is damaged, or another node's, is passed over: the core knows as much
     /// unless its disk was lost too.
     pub fn load(path: &Path, network: Hash, node: NodeId) -> Self {
         match path.exists().then(|| read_json::<Self>(path)) {
@@ -125,7 +125,7 @@ impl KnownPeers {
         if news.roster_version < self.admitted.roster_version {
             return false;
         }
-        // A replica that is catching up takes removed nodes to be needed until it sees the shards move.
+        // A core that is catching up takes removed nodes to be needed until it sees the shards move.
         news.peers.0.retain(|peer| !self.admitted.is_out(peer.id));
         self.removed |= news.is_out(self.node);
         std::mem::replace(&mut self.admitted, news) != self.admitted

@@ -1,6 +1,6 @@
 //! The threads that wait for the disk, so that the core thread does not.
 
-use crate::inbox::{Inbox, Input};
+use crate::input::{Input, InputQueue};
 use quorate_core::{Job, Lane};
 use quorate_server::Waits;
 use std::io;
@@ -29,17 +29,21 @@ pub struct Lanes {
     threads: Vec<JoinHandle<()>>,
     /// Only their pools of threads are used.
     pools: Vec<(Lane, &'static str, Runtime)>,
-    inbox: Arc<Inbox>,
+    input_queue: Arc<InputQueue>,
     waits: Waits,
 }
 
 impl Lanes {
-    pub fn start(inbox: &Arc<Inbox>, waits: &Waits, most: NonZeroUsize) -> io::Result<Self> {
+    pub fn start(
+        input_queue: &Arc<InputQueue>,
+        waits: &Waits,
+        most: NonZeroUsize,
+    ) -> io::Result<Self> {
         let mut lanes = Self {
             queues: Vec::new(),
             threads: Vec::new(),
             pools: Vec::new(),
-            inbox: inbox.clone(),
+            input_queue: input_queue.clone(),
             waits: waits.clone(),
         };
         for (lane, name, threads) in POOLS {
@@ -52,8 +56,9 @@ impl Lanes {
         }
         for (lane, name) in LANES {
             let (queue, jobs) = mpsc::channel::<Job>();
-            let (inbox, waits) = (inbox.clone(), waits.clone());
-            let work = move || jobs.into_iter().for_each(|job| perform(job, name, &inbox, &waits));
+            let (input_queue, waits) = (input_queue.clone(), waits.clone());
+            let work =
+                move || jobs.into_iter().for_each(|job| perform(job, name, &input_queue, &waits));
             lanes.threads.push(Builder::new().name(name.into()).spawn(work)?);
             lanes.queues.push((lane, queue));
         }
@@ -63,19 +68,19 @@ impl Lanes {
     pub fn run(&self, job: Job) {
         if let Some(&(_, name, ref pool)) = self.pools.iter().find(|(lane, ..)| *lane == job.lane())
         {
-            let (inbox, waits) = (self.inbox.clone(), self.waits.clone());
-            return drop(pool.spawn_blocking(move || perform(job, name, &inbox, &waits)));
+            let (input_queue, waits) = (self.input_queue.clone(), self.waits.clone());
+            return drop(pool.spawn_blocking(move || perform(job, name, &input_queue, &waits)));
         }
         let queue = self.queues.iter().find(|(lane, _)| *lane == job.lane());
         queue.expect("every lane has a thread").1.send(job).expect("the lane is running");
     }
 }
 
-fn perform(job: Job, name: &'static str, inbox: &Inbox, waits: &Waits) {
+fn perform(job: Job, name: &'static str, input_queue: &InputQueue, waits: &Waits) {
     let began = Instant::now();
     let mut done = job.run();
     done.took_us = began.elapsed().as_micros() as u64;
-    inbox.push(Input::Done(done));
+    input_queue.push(Input::Done(done));
     waits.record(name, began.elapsed());
 }
 

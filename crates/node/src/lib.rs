@@ -8,7 +8,8 @@
 //!
 //! A wake-up costs more than the requests that it hands over, so work stays on the loop while it fits.
 
-mod alarm;
+#![warn(missing_docs)]
+
 mod backend;
 pub mod backup;
 mod certificate;
@@ -17,7 +18,7 @@ pub mod config;
 mod core_loop;
 mod data_dir;
 mod durable;
-mod inbox;
+mod input;
 mod known_peers;
 mod lanes;
 mod listen;
@@ -29,6 +30,7 @@ mod readiness;
 mod reload;
 mod report;
 mod shard_threads;
+mod timer;
 mod transport;
 mod verifier_load;
 

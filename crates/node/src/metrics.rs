@@ -40,19 +40,19 @@ pub fn collect(
     samples.extend(report.certificate_expiry.into_iter().flat_map(|at| samples! {
         certificate_expiry_timestamp_seconds = at, "When the TLS certificate for clients expires.";
     }));
-    samples.extend(report.replica.iter().flat_map(|it| it.metrics.outcomes.iter()).map(
+    samples.extend(report.sample.iter().flat_map(|it| it.metrics.outcomes.iter()).map(
         |(outcome, count)| {
             let help = "Decisions and proposals that have ended in shards led here.";
             Metric::new("quorate_outcomes_total", help, count as f64).labelled("outcome", outcome)
         },
     ));
-    samples.extend(report.replica.iter().flat_map(|it| &it.metrics.near_limits).map(|near| {
+    samples.extend(report.sample.iter().flat_map(|it| &it.metrics.near_limits).map(|near| {
         let help = "The part of a limit that a holder has lately used, if that is 0.8 or more.";
         Metric::new("quorate_limit_used_ratio", help, near.used as f64 / near.limit.max(1) as f64)
             .labelled("limit", format!("{} of {}", near.name, near.whose))
     }));
     samples.extend(of_traffic(traffic));
-    for core in report.replica.iter().map(|sample| &sample.metrics) {
+    for core in report.sample.iter().map(|sample| &sample.metrics) {
         samples.extend(core.samples().map(|(name, help, it)| Metric::new(name, help, it as f64)));
         samples.extend(of_health(&core.health));
     }

@@ -1,10 +1,10 @@
-//! Whether the node may call itself ready. The replica judges what it holds; this judges whether
+//! Whether the node may call itself ready. The core judges what it holds; this judges whether
 //! that word is still worth anything.
 
 use quorate_core::Metrics;
 use std::time::{Duration, Instant, SystemTime};
 
-/// The replica reports ten times a second. After this long without, the node has stood still.
+/// The core reports ten times a second. After this long without, the node has stood still.
 const STALE_AFTER: Duration = Duration::from_secs(2);
 /// Frames that waited in the kernel make a woken node believe in leaders and peers that may be long
 /// gone. This outlasts the timeouts by which it finds out.
@@ -24,7 +24,7 @@ impl Moment {
     }
 }
 
-/// The replica's last word on itself.
+/// The core's last word on itself.
 #[derive(Clone)]
 pub struct Sample {
     pub metrics: Metrics,

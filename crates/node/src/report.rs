@@ -5,8 +5,8 @@ use std::time::Duration;
 
 #[derive(Default, Clone)]
 pub struct Report {
-    /// Absent while the replica is being opened.
-    pub replica: Option<Sample>,
+    /// Absent while the core is being opened.
+    pub sample: Option<Sample>,
     pub stopping: bool,
     pub reload_failed: bool,
     pub certificate_expiry: Option<i64>,

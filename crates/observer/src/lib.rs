@@ -4,6 +4,8 @@
 //! [`Observer`]'s records to a checker on another thread. The simulator uses a [`Referee`], which
 //! judges each answer on the spot.
 
+#![warn(missing_docs)]
+
 mod observer;
 mod referee;
 mod translate;

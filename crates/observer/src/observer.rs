@@ -19,9 +19,13 @@ const EXPIRY_LEASE_PER_SHARD: Micros = 50_000;
 /// What is known of a network before anything is asked of it.
 #[derive(Clone)]
 pub struct Network {
+    /// What proofs are verified against.
     pub trust: Trust,
+    /// How many the network has.
     pub shards: u32,
+    /// Those that refusals are held to.
     pub limits: Limits,
+    /// Checks the signatures of proofs.
     pub verifier: Arc<BulkVerifier>,
 }
 
@@ -55,7 +59,9 @@ enum Scope {
     NamesAfter(Option<Box<Name>>),
 }
 
+/// Makes one lane's records.
 pub struct Observer {
+    /// What it knows of the service.
     pub network: Network,
     /// What has been observed, for the caller to take away.
     pub records: Vec<Record>,
@@ -66,6 +72,7 @@ pub struct Observer {
 }
 
 impl Observer {
+    /// Its records count microseconds from `origin_unix_us`.
     pub fn new(network: Network, origin_unix_us: u64) -> Self {
         Self {
             network,
@@ -111,6 +118,7 @@ impl Observer {
         );
     }
 
+    /// Records what the reader of a shard's feed was given.
     pub fn feed(&mut self, at: Micros, shard: ShardId, step: FeedStep) {
         self.records.push(Record::Feed { shard, at, step });
     }
@@ -130,6 +138,7 @@ impl Observer {
         self.records.push(Record::Upset { shard, at, kind, is_over });
     }
 
+    /// Notes that the network has, or may soon have, this retention.
     pub fn retention(&mut self, retention_ms: Option<Millis>) {
         self.records.extend(retention_ms.map(translate::span).map(Record::Retention));
     }
@@ -225,6 +234,7 @@ impl Observer {
         }
     }
 
+    /// Records the answer to a send.
     pub fn answered(&mut self, at: Micros, sent: &Sent, answer: &Answer) {
         let Some((scope, ask)) = &sent.question else { return };
         let numbers = match *scope {

@@ -22,6 +22,7 @@ pub struct Referee {
 }
 
 impl Referee {
+    /// A referee of a whole network, which sees every request.
     pub fn new(charter: &Charter, trust: Trust, verifier: Arc<BulkVerifier>) -> Self {
         let network = Network { trust, shards: charter.shards, limits: charter.limits, verifier };
         let checker = Checker::new(Header { is_whole: true, ..network.header(0, CLOCK_ERROR) });
@@ -36,6 +37,7 @@ impl Referee {
         self.observer.network.trust = trust;
     }
 
+    /// Whether the certificate holds, under the epoch that it carries.
     pub fn verifies(&self, certificate: &Certificate) -> bool {
         let Network { trust, verifier, .. } = &self.observer.network;
         certificate.verify(trust, &certificate.epoch, verifier).is_ok()
@@ -53,6 +55,7 @@ impl Referee {
         self.observer.sending(at, request, is_forged(request))
     }
 
+    /// Judges the answer to a send.
     pub fn answered(
         &mut self,
         now_ms: Millis,

@@ -16,6 +16,8 @@
 //!
 //! Left out on purpose: changing a vote, grace periods for retired keys, and any admin key.
 
+#![warn(missing_docs)]
+
 mod admission;
 mod canonical;
 mod crowding;

@@ -78,6 +78,7 @@ impl Bookmark {
         Self { number: *number, inherited: (*number == 0).then_some((*committee, *id)), ..self }
     }
 
+    /// Whether it lies at or after the outcome with this number.
     pub fn has_passed(&self, number: u64) -> bool {
         self.inherited.is_none() && self.number >= number
     }

@@ -7,6 +7,7 @@
 use crate::SetupError;
 use crate::account::{Account, Users};
 use crate::credential::{Credential, Grant};
+use crate::setup_error::MIN_TOKEN_CHARS;
 use axum::http::header::{AUTHORIZATION, HOST, ORIGIN};
 use axum::http::{HeaderMap, Uri, uri::Authority};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -21,26 +22,28 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
-pub(crate) const MIN_TOKEN_CHARS: usize = 16;
-
 /// The name of the credential that `Security::token` makes, and that of all clients if there is none.
 const DEFAULT_NAME: &str = "default";
 
 /// A listener off loopback needs TLS, and a token or named credentials.
 #[derive(Clone, Default)]
 pub struct Security {
+    /// Required unless the listener is on loopback.
     pub tls: Option<Tls>,
     /// What clients must present, as a bearer token or as the password of Basic authentication.
     /// Each line is a token and any will do, so that a new one can overlap the old.
     /// They make one credential with every scope.
     pub token: Option<String>,
+    /// Credentials with scopes and quotas, by name.
     pub named: Option<BTreeMap<Name, Credential>>,
 }
 
+/// What a node shows its clients.
 #[derive(Clone)]
 pub struct Tls {
     /// The node's certificate, then any intermediates.
     pub certificate_pem: String,
+    /// The certificate's private key.
     pub key_pem: String,
 }
 

@@ -33,16 +33,21 @@ pub trait Backend: Send + Sync + 'static {
 pub struct Metric {
     /// The full name, such as `quorate_votes_total`. It is a counter if it ends in `_total`.
     pub name: &'static str,
+    /// Its description.
     pub help: &'static str,
+    /// A label's name and value.
     pub label: Option<(&'static str, String)>,
+    /// Its present value.
     pub value: f64,
 }
 
 impl Metric {
+    /// A metric without a label.
     pub fn new(name: &'static str, help: &'static str, value: f64) -> Self {
         Self { name, help, label: None, value }
     }
 
+    /// The same metric, with this label.
     pub fn labelled(self, name: &'static str, value: impl ToString) -> Self {
         Self { label: Some((name, value.to_string())), ..self }
     }

@@ -1,9 +1,8 @@
 //! What a named credential may do. It only opens the door: changing a committee takes signatures.
 
-use crate::account::Account;
+use crate::account::{Account, Quota};
 use quorate_protocol::{Failure, Name, Prefixes, Refusal, Request, Unknown};
 use serde::Deserialize;
-use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -13,24 +12,16 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 pub struct Credential {
     /// Any will do, so that a new one can overlap the old.
     pub tokens: Vec<String>,
+    /// The committees that it may read.
     pub read: Prefixes,
     /// Opens, votes, proposals, and for the fleet committee, orders.
     pub write: Prefixes,
+    /// The names under which it may found committees.
     pub found: Prefixes,
     /// Whether it may read `/metrics`, which can name any committee.
     pub metrics: bool,
+    /// What it may use on each node.
     pub quota: Quota,
-}
-
-/// What a credential may take of one node, however much room the node has.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Quota {
-    pub requests_per_s: Option<NonZeroU32>,
-    pub foundings_per_day: Option<NonZeroU32>,
-    pub connections: Option<NonZeroU32>,
-    /// For its requests, waits, replies and connections' buffers.
-    pub memory_mib: Option<NonZeroU32>,
 }
 
 impl Default for Credential {

@@ -264,6 +264,7 @@ impl Crew {
         }
     }
 
+    /// Runs its tasks on the caller's thread, whenever they are at home. It never returns.
     pub async fn run_at_home(self) {
         loop {
             let (mut next, began) = (Some(poll_fn(|cx| self.poll_task(cx)).await), Instant::now());

@@ -8,8 +8,10 @@
 //!
 //! Each gRPC stream or HTTP request is a *session* with a mailbox. `intake` sheds what the node has
 //! no room for, checks the signatures of the rest in slices, and hands them on with tickets that
-//! name their mailboxes. Nothing is allocated, spawned or timed per request, and no mailbox can make
+//! name their mailboxes. No task or timer is made for a request, and no mailbox can make
 //! the backend wait. All of it runs on the [`Crew`].
+
+#![warn(missing_docs)]
 
 mod access;
 mod account;
@@ -27,18 +29,24 @@ mod limits;
 mod listener;
 mod meter;
 mod metrics;
+mod options;
 mod pace;
 mod responder;
 mod room;
+mod setup_error;
+mod tab;
 mod throttle;
 mod ticket;
 mod waits;
 
 pub use access::{Credentials, Security, Tls};
+pub use account::Quota;
 pub use backend::{Backend, Metric, Pieces, Ticket};
-pub use credential::{Credential, Quota};
+pub use credential::Credential;
 pub use crew::Crew;
 pub use limits::ServerLimits;
-pub use listener::{Options, Server, SetupError};
+pub use listener::Server;
+pub use options::Options;
 pub use responder::Responder;
+pub use setup_error::SetupError;
 pub use waits::Waits;

@@ -1,6 +1,6 @@
 //! Connections: accepting them, bounding them, and giving each call to gRPC or HTTP.
 
-use crate::access::{Credentials, Denial, MIN_TOKEN_CHARS};
+use crate::access::{Credentials, Denial};
 use crate::account::Pool;
 use crate::credential::Grant;
 use crate::inbox::Inboxes;
@@ -8,19 +8,17 @@ use crate::intake::Intake;
 use crate::meter::{Executor, Meter, Metered};
 use crate::metrics::Gauges;
 use crate::room::{Room, Share, Yields};
-use crate::{Backend, Crew, Responder, Security, ServerLimits, grpc, http};
+use crate::{Backend, Crew, Options, Responder, SetupError, grpc, http};
 use axum::http::{Request, header::CONTENT_TYPE};
 use axum::{body::Body, response::Response};
 use hyper::{body::Incoming, rt::Executor as _};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
-use quorate_crypto::{BulkVerifier, Hash};
-use quorate_protocol::{Failure, Name, NodeId, Unknown};
+use quorate_protocol::{Failure, Unknown};
 use rustix::process::{Resource, getrlimit};
-use rustls::pki_types::pem;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::{convert::Infallible, error::Error, io, net::SocketAddr, pin::pin, time::Duration};
+use std::{convert::Infallible, error::Error, pin::pin, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -51,40 +49,7 @@ const WINDOW_BYTES: u32 = 2 << 20;
 /// Paths that tell only whether the node is up and ready, and need no credential.
 const OPEN_PATHS: [&str; 3] = ["/healthz", "/readyz", "/grpc.health.v1.Health/Check"];
 
-pub struct Options {
-    pub node: NodeId,
-    pub network: Hash,
-    pub security: Security,
-    pub limits: ServerLimits,
-    pub verifier: Arc<BulkVerifier>,
-    /// The one through which the backend answers.
-    pub responder: Responder,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum SetupError {
-    #[error("{0} is not a loopback address, so clients need both TLS and a token")]
-    Exposed(SocketAddr),
-    #[error(
-        "credential `{0}` needs a token, and each is at least {MIN_TOKEN_CHARS} ASCII characters, with no spaces"
-    )]
-    WeakToken(Name),
-    #[error("credentials `{0}` and `{1}` have a token in common")]
-    SharedToken(Box<Name>, Box<Name>),
-    #[error("`{0}` is the name of the token file's credential, so no other may have it")]
-    NameOfToken(Name),
-    #[error("the credentials file holds no credential")]
-    NoCredentials,
-    #[error("the TLS certificate is not valid PEM: {0}")]
-    Certificate(pem::Error),
-    #[error("the TLS key is not valid PEM: {0}")]
-    Key(pem::Error),
-    #[error("the TLS certificate and key are unusable: {0}")]
-    Tls(#[from] rustls::Error),
-    #[error("the listener has no address: {0}")]
-    Address(#[from] io::Error),
-}
-
+/// Serves gRPC and HTTP on one port.
 pub struct Server {
     listener: TcpListener,
     front: Arc<Front>,
@@ -140,10 +105,12 @@ impl Server {
         Ok(Self { listener, front: Arc::new(front) })
     }
 
+    /// A handle by which tokens and certificates are replaced while it runs.
     pub fn credentials(&self) -> Credentials {
         self.front.credentials.clone()
     }
 
+    /// The executor of its connections.
     pub fn crew(&self) -> Crew {
         self.front.crew.clone()
     }

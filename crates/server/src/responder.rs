@@ -7,9 +7,10 @@
 //! fullest session of the credential that has most of them is ended, so a client that does not read harms only itself.
 
 use crate::Ticket;
-use crate::account::{Pool, Tab};
+use crate::account::Pool;
 use crate::credential::Grant;
 use crate::limits::{Load, ServerLimits, footprint};
+use crate::tab::Tab;
 use crate::throttle::price_of_reply;
 use crate::ticket::{SESSION_IDS, TicketFields};
 use foldhash::HashMap;
@@ -278,7 +279,7 @@ pub(crate) struct LockedSession<'a> {
 
 impl Session {
     /// Runs `enter` under the lock, unless the session is ending. The caller polls afterwards.
-    pub fn with_desk(&self, enter: impl FnOnce(&mut LockedSession<'_>)) {
+    pub fn with_lock(&self, enter: impl FnOnce(&mut LockedSession<'_>)) {
         let all = &mut *self.responder.lock();
         let mailbox = all.by_session.get_mut(&self.id).expect("a session keeps its mailbox");
         if mailbox.state == State::Open && !all.stopping {

@@ -12,6 +12,7 @@ const BUCKETS_MS: [f64; 16] =
 type Stage = [(&'static str, &'static str); 1];
 type Histograms<Labels> = Family<Labels, Histogram, fn() -> Histogram>;
 
+/// Histograms of how long requests spend at each stage.
 #[derive(Clone)]
 pub struct Waits {
     of_node: Histograms<Stage>,
@@ -29,10 +30,12 @@ impl Default for Waits {
 }
 
 impl Waits {
+    /// Adds a wait that concerns the whole node.
     pub fn record(&self, stage: &'static str, wait: Duration) {
         self.of_node.get_or_create(&[("stage", stage)]).observe(wait.as_secs_f64());
     }
 
+    /// Adds a wait within one shard.
     pub fn record_for_shard(&self, shard: ShardId, stage: &'static str, wait: Duration) {
         let labels = ([("stage", stage)], [("shard", shard)]);
         self.of_shards.get_or_create(&labels).observe(wait.as_secs_f64());

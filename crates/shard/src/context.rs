@@ -1,10 +1,10 @@
 //! What a replica is told of its node: settings that never change, and how things stand right now.
 
 use crate::state::{Room, ShardState};
-use crate::{Load, Peers, Spare};
+use crate::{Load, Now, Peers, Spare};
 use quorate_crypto::{BulkVerifier, SecretKey};
 use quorate_protocol::fleet::{Charter, Roster};
-use quorate_protocol::{Millis, NodeId, ShardId};
+use quorate_protocol::{NodeId, ShardId};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -35,24 +35,6 @@ pub struct Settings {
 impl Settings {
     pub(crate) fn empty_state(&self, shard: ShardId) -> ShardState {
         ShardState::new(&self.charter, &self.first_roster, shard, self.verifier.clone())
-    }
-}
-
-/// The host's two clocks.
-#[derive(Debug, Clone, Copy, Default)]
-pub struct Now {
-    /// Timers use this.
-    pub monotonic_ms: u64,
-    /// This is one vote on what time it is.
-    pub wall_ms: Millis,
-    /// Past `monotonic_ms`. Only the host's batching, and its record of waits, are this fine.
-    pub micros: u16,
-}
-
-impl Now {
-    /// The monotonic clock in microseconds.
-    pub fn monotonic_us(self) -> u64 {
-        self.monotonic_ms * 1000 + u64::from(self.micros)
     }
 }
 

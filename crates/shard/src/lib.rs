@@ -28,15 +28,16 @@
 #![warn(missing_docs)]
 
 mod agreement;
-mod backlog;
 mod checkpoint;
 mod clocks;
 mod context;
 mod fault;
+mod follower_reads;
 mod group;
 mod leader;
 mod liveness;
 mod load;
+mod now;
 mod output;
 mod peers;
 mod pending;
@@ -47,12 +48,13 @@ mod stride;
 
 pub use agreement::StateHash;
 pub use checkpoint::{Checkpoint, Checkpointed, Replay, summary_of};
-pub use context::{Context, Now, Settings};
+pub use context::{Context, Settings};
 pub use fault::Fault;
 pub use group::Group;
 pub use leader::{Read, ReadDone, Relief, Witnessing};
 pub use liveness::{Alarm, Postmark};
 pub use load::Load;
+pub use now::Now;
 pub use output::{Effect, Output};
 pub use peers::{Peers, Spare, Vitals};
 pub use pending::{Caller, Origin, Pending, Ticket};

@@ -1,9 +1,9 @@
 //! The machine's inputs, its step, and what it tells of itself.
 
 use crate::agreement::{Agreement, StateHash, Verdict};
-use crate::backlog::Backlog;
 use crate::checkpoint::{self, Checkpointed, Checkpoints};
 use crate::clocks::Lifetime;
+use crate::follower_reads::FollowerReads;
 use crate::leader::{Leader, ReadDone, Relief, Witnessing, is_away};
 use crate::replicated::Replicated;
 use crate::state::{Answers, ShardState};
@@ -33,7 +33,7 @@ const SILENT_MS: u64 = 1000;
 pub struct Replica {
     replicated: Replicated,
     leader: Option<Leader>,
-    backlog: Backlog,
+    follower_reads: FollowerReads,
     agreement: Agreement,
     rng: SmallRng,
     addressed_at: u64,
@@ -77,7 +77,7 @@ impl Replica {
         let mut replica = Self {
             replicated,
             leader: None,
-            backlog: Backlog::default(),
+            follower_reads: FollowerReads::default(),
             agreement: Agreement::default(),
             rng,
             addressed_at: now,
@@ -93,7 +93,7 @@ impl Replica {
     pub fn offer(&mut self, pending: Pending) -> Option<Pending> {
         match &mut self.leader {
             Some(leader) => leader.offer(&self.replicated, pending, &mut self.output),
-            None => self.backlog.offer(&self.replicated, pending, &mut self.output),
+            None => self.follower_reads.offer(&self.replicated, pending, &mut self.output),
         }
     }
 
@@ -139,7 +139,7 @@ impl Replica {
     /// Takes the result of an [`Effect::Read`].
     pub fn handle_read(&mut self, done: ReadDone) {
         match &mut self.leader {
-            _ if done.is_of_follower() => self.backlog.finish(done, &mut self.output),
+            _ if done.is_of_follower() => self.follower_reads.finish(done, &mut self.output),
             Some(leader) => leader.handle_read(&self.replicated, done, &mut self.output),
             None => self.output.returned.push(done.into_pending()),
         }
@@ -324,7 +324,7 @@ impl Replica {
             self.addressed_at = cx.clock();
             leader.tick(cx, &mut self.replicated, moves, &mut self.output);
         } else {
-            self.backlog.tick(cx.clock(), &self.replicated);
+            self.follower_reads.tick(cx.clock(), &self.replicated);
         }
         let Replicated { state, checkpoints, lifetime, .. } = &mut self.replicated;
         lifetime.advance(cx.clock(), state.age_ms());

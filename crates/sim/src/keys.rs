@@ -30,6 +30,7 @@ pub fn operator(number: usize) -> (&'static SecretKey, Member) {
     (key, Member::voter(format!("op{number}").parse().expect("a valid name"), key.public_key()))
 }
 
+/// The same in every run.
 pub fn node_key(id: NodeId) -> &'static SecretKey {
     key(OPERATORS + id as usize)
 }

@@ -14,6 +14,8 @@
 //!
 //! A [`World`] can also be driven by hand, for scripted schedules.
 
+#![warn(missing_docs)]
+
 mod batch;
 mod client;
 mod configs;

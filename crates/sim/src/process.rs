@@ -1,6 +1,6 @@
-//! One life of a replica, with a tape of all that it was told.
+//! One life of a core, with a tape of all that it was told.
 //!
-//! A replica cannot be cloned, but it is deterministic: playing the tape to a new one, on the disk
+//! A core cannot be cloned, but it is deterministic: playing the tape to a new one, on the disk
 //! that the old one started from, gives the same memory. That is how a machine's snapshot is restored.
 
 use crate::keys::VERIFIER;
@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub(crate) struct Process {
-    pub replica: Core,
+    pub core: Core,
     /// The nodes that it will exchange frames with.
     pub peers: BTreeSet<NodeId>,
     /// Disk jobs that have not run yet, numbered in the order that they were handed out.
@@ -54,32 +54,32 @@ impl Process {
     pub fn start(settings: Settings, disk: &SimDisk, now: Now) -> Result<Self, Stop> {
         let peers = settings.contacts.iter().copied().collect();
         let tape = Tape { settings, disk: disk.snapshot(), started: now, entries: Vec::new() };
-        let replica =
+        let core =
             Core::open(tape.settings.clone(), Arc::new(disk.clone()), VERIFIER.clone(), now)?;
-        Ok(Self { replica, peers, jobs: BTreeMap::new(), jobs_handed_out: 0, tape })
+        Ok(Self { core, peers, jobs: BTreeMap::new(), jobs_handed_out: 0, tape })
     }
 
     pub fn handle(&mut self, now: Now, input: Input) {
         self.tape.entries.push((now, Some(input.clone())));
-        let replica = &mut self.replica;
+        let core = &mut self.core;
         match input {
             Input::Frame(from, bytes) => {
-                replica.handle_frame(now, from, Frame::decode(bytes).expect("a whole frame"))
+                core.handle_frame(now, from, Frame::decode(bytes).expect("a whole frame"))
             }
-            Input::PeerDown { peer, is_gone } => replica.handle_peer_down(now, peer, is_gone),
-            Input::Request(ticket, request) => replica.handle_request(now, ticket, *request),
+            Input::PeerDown { peer, is_gone } => core.handle_peer_down(now, peer, is_gone),
+            Input::Request(ticket, request) => core.handle_request(now, ticket, *request),
             Input::Job(number) => {
-                replica.handle_done(now, self.jobs.remove(&number).expect("a waiting job").run())
+                core.handle_done(now, self.jobs.remove(&number).expect("a waiting job").run())
             }
-            Input::Load(load) => replica.handle_load(load),
-            Input::HandOver => replica.hand_over(),
+            Input::Load(load) => core.handle_load(load),
+            Input::HandOver => core.hand_over(),
         }
     }
 
     /// The output's jobs and peers are kept here.
     pub fn step(&mut self, now: Now) -> Result<Output, Stop> {
         self.tape.entries.push((now, None));
-        let mut output = self.replica.step(now)?;
+        let mut output = self.core.step(now)?;
         if let Some(peers) = output.peers.take() {
             let contacts = self.tape.settings.contacts.iter().copied();
             self.peers = peers.iter().map(|node| node.id).chain(contacts).collect();

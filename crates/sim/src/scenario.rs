@@ -30,22 +30,32 @@ pub enum Losses {
     OfEverything,
 }
 
+/// The cluster, load and faults that a seed has drawn.
 #[derive(Debug, Clone)]
 pub struct Scenario {
+    /// How many found the network.
     pub nodes: u32,
+    /// Of each shard.
     pub replicas: u32,
+    /// How many the network has.
     pub shards: u32,
+    /// How many disks may be lost at once.
     pub losses: Losses,
     /// Whether bits flip in old data on all nodes.
     pub rots: bool,
     /// Whether the fleet committee changes the retention, and whether the roster too.
     pub gives_orders: bool,
+    /// Whether nodes join and leave during the run.
     pub changes_roster: bool,
+    /// The network's, at its founding.
     pub retention_ms: Option<u64>,
+    /// Every node's.
     pub tuning: Tuning,
+    /// The network's, at its founding.
     pub limits: Limits,
     /// The longest that a frame or a sync usually takes.
     pub latency_ms: u64,
+    /// The longest that a job takes on a sound disk.
     pub sync_ms: u64,
     /// The share of frames that are lost, and as many again that are repeated late.
     pub loss: f64,
@@ -55,7 +65,9 @@ pub struct Scenario {
     pub delayed: f64,
     /// The longest that a stopped node stays down.
     pub down_ms: u64,
+    /// How many the load founds.
     pub committees: usize,
+    /// The size of the largest.
     pub most_members: usize,
     /// How many of those who may be members hold P-256 keys.
     pub p256_keys: usize,
@@ -65,7 +77,9 @@ pub struct Scenario {
     pub safeguarded: f64,
     /// How many decisions are now and then opened at once.
     pub burst: usize,
+    /// How long the load and the faults go on.
     pub duration_ms: u64,
+    /// The mean time between faults.
     pub fault_every_ms: u64,
 }
 
@@ -100,6 +114,7 @@ impl Scenario {
         }
     }
 
+    /// A random one.
     pub fn draw(rng: &mut impl Rng) -> Self {
         use Losses::*;
         let losses =

@@ -8,10 +8,12 @@ use std::fmt;
 pub struct Summary(BTreeMap<&'static str, BTreeMap<String, u64>>);
 
 impl Summary {
+    /// How often `name` was met among this kind.
     pub fn get(&self, kind: &str, name: &str) -> u64 {
         self.0.get(kind).and_then(|counts| counts.get(name)).copied().unwrap_or(0)
     }
 
+    /// Adds another run's counts.
     pub fn merge(&mut self, other: Self) {
         for (kind, counts) in other.0 {
             counts.into_iter().for_each(|(name, count)| self.add(kind, name, count));

@@ -16,15 +16,21 @@ use std::sync::Arc;
 /// The true time of day when a run begins.
 const DAWN_MS: Millis = 1_800_000_000_000;
 
+/// A cluster's machines, and the network between them.
 pub struct World {
+    /// Its shape and its delays.
     pub scenario: Scenario,
+    /// The network's founding document.
     pub charter: Arc<Charter>,
+    /// Version 0 of the roster.
     pub first_roster: Roster,
+    /// The source of every random choice in the run.
     pub rng: SmallRng,
     /// Frames from the first of a pair to the second are dropped.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     /// Frames from the first of a pair to the second are held until this time.
     pub stalls: BTreeMap<(NodeId, NodeId), u64>,
+    /// By node number.
     pub machines: Vec<Machine>,
     /// Once frames keep their order, when the last arrives on each link.
     last_arrivals: Option<BTreeMap<(NodeId, NodeId), u64>>,
@@ -86,22 +92,27 @@ impl World {
         world
     }
 
+    /// Milliseconds since the run began.
     pub fn now(&self) -> u64 {
         self.now
     }
 
+    /// The true one, which a machine's clock may not show.
     pub fn time_of_day(&self) -> Millis {
         DAWN_MS + self.now
     }
 
+    /// Every machine that was ever added.
     pub fn ids(&self) -> std::ops::Range<NodeId> {
         0..self.machines.len() as NodeId
     }
 
+    /// Change it to inject a fault.
     pub fn machine(&mut self, id: NodeId) -> &mut Machine {
         &mut self.machines[id as usize]
     }
 
+    /// Whether a process runs there, paused or not.
     pub fn is_up(&self, id: NodeId) -> bool {
         self.machines[id as usize].process.is_some()
     }
@@ -115,10 +126,12 @@ impl World {
             && self.machines.iter().all(|it| it.slow_link_ms == 0)
     }
 
+    /// None while the node is down.
     pub fn metrics(&self, id: NodeId) -> Option<Metrics> {
-        Some(self.machines[id as usize].process.as_ref()?.replica.metrics())
+        Some(self.machines[id as usize].process.as_ref()?.core.metrics())
     }
 
+    /// Starts a node on an empty disk, under the next number.
     pub fn add_machine(&mut self, contacts: Vec<NodeId>) -> NodeId {
         let (id, disk) = (self.ids().end, SimDisk::new(self.rng.random()));
         self.machines.push(Machine {
@@ -139,6 +152,7 @@ impl World {
         id
     }
 
+    /// What that machine's clocks show.
     pub fn clocks(&self, id: NodeId) -> Now {
         let machine = &self.machines[id as usize];
         Now {
@@ -148,6 +162,7 @@ impl World {
         }
     }
 
+    /// Starts a process on whatever the machine's disk holds.
     pub fn start(&mut self, id: NodeId) {
         if self.is_up(id) {
             return;
@@ -209,6 +224,7 @@ impl World {
         jobs.into_iter().for_each(|number| self.run_job(id, number));
     }
 
+    /// Begins a planned stop.
     pub fn hand_over(&mut self, id: NodeId) {
         let now = self.clocks(id);
         self.machine(id)
@@ -266,6 +282,7 @@ impl World {
         self.submit_after(0, node, ticket, request);
     }
 
+    /// Has a request reach `node` after a delay.
     pub fn submit_after(&mut self, delay_ms: u64, node: NodeId, ticket: Ticket, request: Request) {
         self.schedule(delay_ms, node, Arrival::Request(ticket, Box::new(request)));
     }
@@ -368,7 +385,7 @@ impl World {
                 return;
             }
         };
-        machine.step_at = process.replica.next_deadline().max(now.monotonic_ms + 1);
+        machine.step_at = process.core.next_deadline().max(now.monotonic_ms + 1);
         for (ticket, response) in output.responses {
             let caller = machine.owed.remove(&ticket).expect("a request is answered once");
             self.answers.extend(caller.map(|ticket| (ticket, response.answer)));

@@ -1,6 +1,6 @@
 //! Keeping what a node is about to give up, where only an operator will delete it.
 
-use crate::files::{Dir, Name};
+use crate::files::{Dir, FileName};
 use crate::{Disk, Error, File};
 use std::io::{self, ErrorKind};
 
@@ -29,7 +29,7 @@ pub fn quarantine(disk: &dyn Disk, dir: &str) -> Result<(), Error> {
 
 /// Makes `to` a store like this one. The first `size` bytes of the tail segment are copied, and the
 /// other files are shared by hard links. Running it again after a failure is harmless.
-pub fn keep(dir: &Dir, original: &dyn File, tail: Name, size: u64, to: &str) -> io::Result<()> {
+pub fn keep(dir: &Dir, original: &dyn File, tail: FileName, size: u64, to: &str) -> io::Result<()> {
     let disk = &dir.disk;
     let copy = disk.create(&format!("{to}/{tail}"))?;
     for offset in (0..size).step_by(COPY_BYTES as usize) {
@@ -38,7 +38,7 @@ pub fn keep(dir: &Dir, original: &dyn File, tail: Name, size: u64, to: &str) -> 
         copy.write_at(offset, &bytes)?;
     }
     copy.sync()?;
-    for name in disk.list(&dir.path)?.iter().filter_map(|name| Name::parse(name)) {
+    for name in disk.list(&dir.path)?.iter().filter_map(|name| FileName::parse(name)) {
         match disk.link(&dir.path_of(name), &format!("{to}/{name}")) {
             // The other lane may have deleted a file that nothing needs.
             Err(error)

@@ -5,7 +5,7 @@
 
 use crate::archive::Volume;
 use crate::backfill::{CopiedSegment, Step};
-use crate::files::{Name, encode};
+use crate::files::{FileName, encode};
 use crate::log::Location;
 use crate::{GroupId, MAX_STATE_BYTES};
 use serde::{Deserialize, Serialize};
@@ -128,7 +128,7 @@ pub struct Catalog {
     pub groups: Groups,
     pub tail: Extents,
     /// Files that a group has let go. Another group may still need a segment among them.
-    released: Vec<Name>,
+    released: Vec<FileName>,
 }
 
 impl Group {
@@ -146,12 +146,12 @@ impl Group {
         self.checkpoints.last().copied().or(self.base)
     }
 
-    pub fn files(&self) -> impl Iterator<Item = Name> {
+    pub fn files(&self) -> impl Iterator<Item = FileName> {
         let checkpoints = self.base.iter().chain(&self.checkpoints);
-        (self.spans.iter().flat_map(|span| span.segments.clone().map(Name::Segment)))
-            .chain(self.copied.iter().map(|segment| Name::Segment(segment.number)))
-            .chain(checkpoints.map(|checkpoint| Name::Checkpoint(checkpoint.number)))
-            .chain(self.volumes.iter().map(|volume| Name::Volume(volume.number)))
+        (self.spans.iter().flat_map(|span| span.segments.clone().map(FileName::Segment)))
+            .chain(self.copied.iter().map(|segment| FileName::Segment(segment.number)))
+            .chain(checkpoints.map(|checkpoint| FileName::Checkpoint(checkpoint.number)))
+            .chain(self.volumes.iter().map(|volume| FileName::Volume(volume.number)))
     }
 
     fn validate(&self, tail: u64) -> Result<(), &'static str> {
@@ -204,7 +204,7 @@ impl Group {
         }
     }
 
-    fn backfill(&mut self, step: Step, released: &mut Vec<Name>) {
+    fn backfill(&mut self, step: Step, released: &mut Vec<FileName>) {
         match step {
             Step::Volume { mut volume, after } => {
                 let through = self.missing_runs_through.replace(after);
@@ -222,26 +222,29 @@ impl Group {
         }
     }
 
-    fn forgo_history_before_base(&mut self, released: &mut Vec<Name>) {
+    fn forgo_history_before_base(&mut self, released: &mut Vec<FileName>) {
         let unneeded = self.copied.partition_point(|it| it.indexes.end <= self.first_index());
         let unneeded = Arc::make_mut(&mut self.copied).drain(..unneeded);
-        released.extend(unneeded.map(|segment| Name::Segment(segment.number)));
+        released.extend(unneeded.map(|segment| FileName::Segment(segment.number)));
         self.missing_runs_through = None;
     }
 
-    fn release_segments_before(&mut self, segment: u64, released: &mut Vec<Name>) {
+    fn release_segments_before(&mut self, segment: u64, released: &mut Vec<FileName>) {
         let spans = Arc::make_mut(&mut self.spans);
         for span in spans.iter_mut() {
             let (first, last) = span.segments.clone().into_inner();
-            released.extend((first..=last).take_while(|n| *n < segment).map(Name::Segment));
+            released.extend((first..=last).take_while(|n| *n < segment).map(FileName::Segment));
             span.segments = first.max(segment)..=last;
         }
         spans.retain(|span| !span.segments.is_empty());
     }
 }
 
-fn release_checkpoints(released: &mut Vec<Name>, files: impl IntoIterator<Item = CheckpointFile>) {
-    released.extend(files.into_iter().map(|file| Name::Checkpoint(file.number)));
+fn release_checkpoints(
+    released: &mut Vec<FileName>,
+    files: impl IntoIterator<Item = CheckpointFile>,
+) {
+    released.extend(files.into_iter().map(|file| FileName::Checkpoint(file.number)));
 }
 
 fn require(holds: bool, otherwise: &'static str) -> Result<(), &'static str> {
@@ -281,7 +284,7 @@ impl Catalog {
                 if from < tail_start {
                     let spans = Arc::make_mut(&mut group.spans);
                     while let Some(span) = spans.pop_if(|span| span.first_index >= from) {
-                        self.released.extend(span.segments.map(Name::Segment));
+                        self.released.extend(span.segments.map(FileName::Segment));
                     }
                     if let Some(span) = spans.last_mut() {
                         span.cut = true;
@@ -308,7 +311,7 @@ impl Catalog {
             Change::Trim { runs_through, base } => {
                 let old = Arc::make_mut(&mut group.volumes)
                     .extract_if(.., |volume| volume.last_index <= runs_through);
-                self.released.extend(old.map(|volume| Name::Volume(volume.number)));
+                self.released.extend(old.map(|volume| FileName::Volume(volume.number)));
                 if let Some((index, first_segment)) = base {
                     let older = group.checkpoints.iter().position(|file| file.index == index);
                     let older = older.ok_or("the new base is not a checkpoint")?;
@@ -342,13 +345,13 @@ impl Catalog {
                     let at = at.ok_or("a replaced checkpoint does not exist")?;
                     group.checkpoints.splice(at..=at, with);
                 }
-                self.released.push(Name::Checkpoint(number));
+                self.released.push(FileName::Checkpoint(number));
             }
             Change::ReplaceVolume { number, ref with } => {
                 let at = group.volumes.iter().position(|volume| volume.number == number);
                 let at = at.ok_or("a replaced volume does not exist")?;
                 Arc::make_mut(&mut group.volumes).splice(at..=at, with.clone());
-                self.released.push(Name::Volume(number));
+                self.released.push(FileName::Volume(number));
             }
             Change::AwaitHistory => {
                 group.missing_runs_through = Some(group.base.ok_or("there is no base")?.index);
@@ -363,7 +366,7 @@ impl Catalog {
 
     /// Records that the tail is now the sealed segment `segment`, and returns its index.
     pub fn seal(&mut self, segment: u64) -> Extents {
-        self.released.push(Name::Segment(segment));
+        self.released.push(FileName::Segment(segment));
         let extents = std::mem::take(&mut self.tail);
         for (id, extent) in &extents {
             let group = self.groups.get_mut(id).expect("an extent goes when its group goes");
@@ -409,9 +412,9 @@ impl Catalog {
     }
 
     /// The files that were let go since the last call: those that no group needs, and the rest.
-    pub fn take_released(&mut self) -> (Vec<Name>, Vec<Name>) {
+    pub fn take_released(&mut self) -> (Vec<FileName>, Vec<FileName>) {
         std::mem::take(&mut self.released).into_iter().partition(|name| match *name {
-            Name::Segment(segment) => !self.needs_segment(segment),
+            FileName::Segment(segment) => !self.needs_segment(segment),
             _ => true,
         })
     }

@@ -3,7 +3,7 @@
 //! Equal frames let any part be read and verified alone, which is how a base is sent to a peer.
 
 use crate::Error;
-use crate::files::{Dir, FRAME_HEADER_BYTES, Name, PREAMBLE_BYTES, checksum, pieces, preamble};
+use crate::files::{Dir, FRAME_HEADER_BYTES, FileName, PREAMBLE_BYTES, checksum, pieces, preamble};
 use std::{io, ops::Range};
 
 pub const CHUNK_BYTES: u64 = 1 << 20;
@@ -33,14 +33,14 @@ pub fn chunk_checksum(number: u64, chunk: u64, bytes: &[u8]) -> u64 {
 }
 
 pub fn overwrite_chunk(dir: &Dir, number: u64, chunk: u64, bytes: &[u8]) -> Result<(), Error> {
-    let (name, mut frame) = (Name::Checkpoint(number), Vec::new());
+    let (name, mut frame) = (FileName::Checkpoint(number), Vec::new());
     name.put_frame(&mut frame, chunk_offset(chunk), bytes);
     dir.open(name)?.overwrite(chunk_offset(chunk), &frame)
 }
 
 /// Writes and syncs the file. The caller syncs the directory.
 pub fn write(dir: &Dir, number: u64, state: &[u8]) -> io::Result<()> {
-    let name = Name::Checkpoint(number);
+    let name = FileName::Checkpoint(number);
     let file = dir.create(name)?;
     let (mut offset, mut buffer) = (0, preamble());
     let mut chunks = state.chunks(CHUNK_BYTES as usize);
@@ -56,7 +56,7 @@ pub fn write(dir: &Dir, number: u64, state: &[u8]) -> io::Result<()> {
 
 /// Reads a part of the state.
 pub fn read(dir: &Dir, number: u64, part: Range<u64>) -> Result<Vec<u8>, Error> {
-    let file = dir.open(Name::Checkpoint(number))?;
+    let file = dir.open(FileName::Checkpoint(number))?;
     let mut state = Vec::new();
     let mut at = part.start;
     while at < part.end {

@@ -5,6 +5,7 @@ use std::io;
 
 /// A failure of the store.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
 pub enum Error {
     /// Stored data is missing or fails its checksum. After a read, the store sees to its repair, so try
     /// again later. From [`Store::open`](crate::Store::open) it means that no catalog is left.

@@ -59,7 +59,7 @@ fn preamble_of(format: u32) -> Vec<u8> {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Name {
+pub enum FileName {
     Segment(u64),
     /// A segment that is still being created.
     Draft(u64),
@@ -67,7 +67,7 @@ pub enum Name {
     Volume(u64),
 }
 
-impl Name {
+impl FileName {
     pub fn parse(text: &str) -> Option<Self> {
         let number = text.split_once('.')?.0.parse::<u64>().ok().filter(|n| *n < 1 << 60)?;
         let kinds = [Self::Segment, Self::Draft, Self::Checkpoint, Self::Volume];
@@ -88,7 +88,7 @@ impl Name {
     }
 }
 
-impl fmt::Display for Name {
+impl fmt::Display for FileName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let kind = match self {
             Self::Segment(_) => "log",
@@ -105,7 +105,7 @@ impl fmt::Display for Name {
 pub struct Dir {
     pub disk: Arc<dyn Disk>,
     pub path: Arc<str>,
-    suspects: Arc<Mutex<BTreeSet<Name>>>,
+    suspects: Arc<Mutex<BTreeSet<FileName>>>,
 }
 
 impl Dir {
@@ -114,7 +114,7 @@ impl Dir {
     }
 
     /// The files in which a read through this handle or a clone of it has met damage.
-    pub fn suspects(&self) -> MutexGuard<'_, BTreeSet<Name>> {
+    pub fn suspects(&self) -> MutexGuard<'_, BTreeSet<FileName>> {
         self.suspects.lock().expect("no thread panics while it holds the suspects")
     }
 
@@ -123,24 +123,24 @@ impl Dir {
         Self::new(self.disk.clone(), self.path.clone())
     }
 
-    pub fn path_of(&self, name: Name) -> String {
+    pub fn path_of(&self, name: FileName) -> String {
         format!("{}/{name}", self.path)
     }
 
-    pub fn damaged(&self, name: Name, problem: impl fmt::Display) -> Error {
+    pub fn damaged(&self, name: FileName, problem: impl fmt::Display) -> Error {
         self.suspects().insert(name);
         Error::Damaged { path: self.path_of(name), problem: problem.to_string() }
     }
 
-    pub fn unreadable(&self, name: Name, problem: impl fmt::Display) -> Error {
+    pub fn unreadable(&self, name: FileName, problem: impl fmt::Display) -> Error {
         Error::Unreadable { path: self.path_of(name), problem: problem.to_string() }
     }
 
-    pub fn create(&self, name: Name) -> io::Result<Arc<dyn File>> {
+    pub fn create(&self, name: FileName) -> io::Result<Arc<dyn File>> {
         self.disk.create(&self.path_of(name))
     }
 
-    pub fn remove(&self, name: Name) -> io::Result<()> {
+    pub fn remove(&self, name: FileName) -> io::Result<()> {
         self.disk.remove(&self.path_of(name))
     }
 
@@ -149,20 +149,20 @@ impl Dir {
     }
 
     /// Opens a file that must exist, and checks its preamble.
-    pub fn open(&self, name: Name) -> Result<OpenFile, Error> {
+    pub fn open(&self, name: FileName) -> Result<OpenFile, Error> {
         let file = self.open_unchecked(name)?;
         file.check_preamble()?;
         Ok(file)
     }
 
     /// Like [`Dir::open`], and says whether the preamble first had to be written anew.
-    pub fn open_or_correct(&self, name: Name) -> Result<(OpenFile, bool), Error> {
+    pub fn open_or_correct(&self, name: FileName) -> Result<(OpenFile, bool), Error> {
         let file = self.open_unchecked(name)?;
         let was_corrected = file.check_or_correct_preamble()?;
         Ok((file, was_corrected))
     }
 
-    pub fn open_unchecked(&self, name: Name) -> Result<OpenFile, Error> {
+    pub fn open_unchecked(&self, name: FileName) -> Result<OpenFile, Error> {
         let file = self.disk.open(&self.path_of(name)).map_err(|error| match error.kind() {
             io::ErrorKind::NotFound => self.damaged(name, "it is missing"),
             _ => error.into(),
@@ -181,7 +181,7 @@ pub struct Checked {
 #[derive(Clone)]
 pub struct OpenFile {
     pub dir: Dir,
-    pub name: Name,
+    pub name: FileName,
     pub file: Arc<dyn File>,
 }
 

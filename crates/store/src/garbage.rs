@@ -2,7 +2,7 @@
 //!
 //! The change that let a file go must be durable, and no reader on another thread may still need it.
 
-use crate::files::Name;
+use crate::files::FileName;
 use std::sync::{Arc, Weak};
 
 /// While a clone of this lives, no file is deleted that the store had when it was made.
@@ -21,14 +21,14 @@ impl Fence {
 #[derive(Default)]
 pub struct Garbage {
     /// Files that no record names, or ever did.
-    unnamed: Vec<Name>,
+    unnamed: Vec<FileName>,
     /// Oldest first.
     released: Vec<Release>,
     current: Pin,
 }
 
 struct Release {
-    names: Vec<Name>,
+    names: Vec<FileName>,
     batch: u64,
     /// Shared by the readers that began since the release before.
     pin: Pin,
@@ -39,12 +39,12 @@ impl Garbage {
         self.current.clone()
     }
 
-    pub fn discard(&mut self, unnamed: impl IntoIterator<Item = Name>) {
+    pub fn discard(&mut self, unnamed: impl IntoIterator<Item = FileName>) {
         self.unnamed.extend(unnamed);
     }
 
     /// Takes the files that a change in `batch` lets go.
-    pub fn release(&mut self, batch: u64, names: Vec<Name>) {
+    pub fn release(&mut self, batch: u64, names: Vec<FileName>) {
         if !names.is_empty() {
             self.released.push(Release { names, batch, pin: std::mem::take(&mut self.current) });
         }
@@ -58,13 +58,13 @@ impl Garbage {
     }
 
     /// The files that the log, as far as it is durable, may still name, and a pin that keeps them too.
-    pub fn still_named(&self, durable: u64) -> (impl Iterator<Item = Name>, Pin) {
+    pub fn still_named(&self, durable: u64) -> (impl Iterator<Item = FileName>, Pin) {
         let later = &self.released[self.released.partition_point(|it| it.batch <= durable)..];
         let pin = later.first().map_or(&self.current, |oldest| &oldest.pin).clone();
         (later.iter().flat_map(|it| &it.names).copied(), pin)
     }
 
-    pub fn take_due(&mut self, durable: u64) -> Vec<Name> {
+    pub fn take_due(&mut self, durable: u64) -> Vec<FileName> {
         // A reader holds back later releases too, since it began before them.
         let is_due = |it: &&Release| it.batch <= durable && Arc::strong_count(&it.pin.0) == 1;
         let due = self.released.iter().take_while(is_due).count();

@@ -3,7 +3,7 @@
 use crate::archive::{self, Volume};
 use crate::backfill::{Content, Draft, Step};
 use crate::catalog::CheckpointFile;
-use crate::files::{Dir, Name};
+use crate::files::{Dir, FileName};
 use crate::log::{Compaction, Write};
 use crate::repair::{Finding, Inspection, Repair, Repaired, Tally};
 use crate::{Error, File, Run, checkpoint};
@@ -19,19 +19,19 @@ pub struct Job {
 
 /// The result of a [`Job`].
 #[must_use]
-pub struct Done(pub(crate) Outcome);
+pub struct Done(pub(crate) Finished);
 
 pub(crate) enum Work {
     Write(Arc<Write>),
     Checkpoint { file: CheckpointFile, state: Bytes, run: Arc<Run>, volume: Option<Volume> },
-    Delete(Vec<Name>),
+    Delete(Vec<FileName>),
     Backfill(Box<Draft>, Content),
     Compact(Box<Compaction>),
     Inspect(Box<Inspection>),
-    Repair { name: Name, repair: Box<Repair>, tail: Option<Arc<dyn File>> },
+    Repair { name: FileName, repair: Box<Repair>, tail: Option<Arc<dyn File>> },
 }
 
-pub(crate) enum Outcome {
+pub(crate) enum Finished {
     Write(io::Result<Arc<dyn File>>),
     Checkpoint(Result<Option<Volume>, Error>),
     Delete(io::Result<()>),
@@ -46,27 +46,27 @@ impl Job {
     pub fn run(self) -> Done {
         let dir = &self.dir;
         Done(match self.work {
-            Work::Write(write) => Outcome::Write(write.run(dir)),
+            Work::Write(write) => Finished::Write(write.run(dir)),
             Work::Checkpoint { file, state, run, volume } => {
-                Outcome::Checkpoint(write_checkpoint(dir, file, &state, &run, volume))
+                Finished::Checkpoint(write_checkpoint(dir, file, &state, &run, volume))
             }
-            Work::Delete(names) => Outcome::Delete(delete(dir, &names)),
+            Work::Delete(names) => Finished::Delete(delete(dir, &names)),
             Work::Backfill(mut draft, content) => {
                 let result = draft.write(&dir.unsuspecting(), &content);
-                Outcome::Backfill(draft, result)
+                Finished::Backfill(draft, result)
             }
             Work::Compact(mut compaction) => {
                 let result = compaction.step(dir);
-                Outcome::Compact(compaction, result)
+                Finished::Compact(compaction, result)
             }
             Work::Inspect(mut inspection) => {
                 let mut tally = Tally::default();
                 let result = inspection.step(&dir.unsuspecting(), &mut tally);
-                Outcome::Inspect(inspection, tally, result)
+                Finished::Inspect(inspection, tally, result)
             }
             Work::Repair { name, mut repair, tail } => {
                 let result = repair.step(&dir.unsuspecting(), name, tail);
-                Outcome::Repair(repair, result)
+                Finished::Repair(repair, result)
             }
         })
     }
@@ -86,7 +86,7 @@ fn write_checkpoint(
     Ok(volume)
 }
 
-fn delete(dir: &Dir, names: &[Name]) -> io::Result<()> {
+fn delete(dir: &Dir, names: &[FileName]) -> io::Result<()> {
     // No sync: a file that a power loss brings back is found to be garbage again.
     names.iter().try_for_each(|name| dir.remove(*name))
 }

@@ -43,6 +43,8 @@
 //! atomic batch, and there is one recovery procedure. Runs are never merged, and a
 //! segment is rewritten only to repair it, or when a few groups hold it far past the retention.
 
+#![warn(missing_docs)]
+
 mod archive;
 mod aside;
 mod backfill;

@@ -31,6 +31,7 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    /// The group that it shows.
     pub fn group(&self) -> GroupId {
         self.entries.id
     }
@@ -79,6 +80,7 @@ impl Snapshot {
         })
     }
 
+    /// Reads one entry, and blocks while it does.
     pub fn entry(&self, index: u64) -> Result<Bytes, Error> {
         let entry = self.read_among(index..index.saturating_add(1), 0)?.pop();
         entry.ok_or(Error::NotKept { group: self.group(), index })

@@ -11,19 +11,21 @@ use crate::Message;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Token(pub u64);
 
+/// What a witness asks its host to do.
 #[derive(Debug)]
+#[allow(missing_docs, reason = "the variant explains its fields")]
 pub enum Effect {
     /// Send this, at once or not at all. It is never addressed to this node.
-    Send {
-        to: NodeId,
-        message: Message,
-    },
+    Send { to: NodeId, message: Message },
     /// Run this on any thread, and give the result to [`crate::Witness::handle_disk`].
     Disk(Job),
+    /// Act on this news.
     Event(Event),
 }
 
+/// What a witness tells its host.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Event {
     /// This published prefix has passed the gate, and the local copy holds it.
     Witnessed { shard: ShardId, ballot: Ballot, head: Head },

@@ -31,6 +31,8 @@
 //! Peers may crash, stall and lose or roll back their disks, but they do not lie: nothing here
 //! checks a signature.
 
+#![warn(missing_docs)]
+
 mod catch_up;
 mod context;
 mod event;

@@ -28,9 +28,11 @@ use crate::{Error, MAX_STATUS_BYTES, Token, View, catch_up};
 
 /// Who a witness is, and which fleet it belongs to.
 pub struct Setup {
+    /// This node's number.
     pub id: NodeId,
     /// Random, and different at every start of this node.
     pub start: u64,
+    /// The source of its timeouts and other random choices.
     pub seed: u64,
     /// The charter's number of shards.
     pub shards: u32,
@@ -250,6 +252,7 @@ impl Witness {
         self.cx.fleet.roster(version)
     }
 
+    /// Every node of whose write-off it has heard.
     pub fn written_off(&self) -> &BTreeSet<NodeId> {
         self.cx.fleet.written_off()
     }

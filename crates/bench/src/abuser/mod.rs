@@ -8,8 +8,8 @@ mod first_trespass;
 mod requests;
 mod sockets;
 
+use crate::clock::Clock;
 use crate::lane::Cues;
-use crate::session::Clock;
 use crate::target::{Target, ask};
 use crate::{Micros, SECOND};
 use anyhow::{Context, Result, bail};

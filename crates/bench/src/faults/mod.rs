@@ -20,8 +20,8 @@ pub use random::FaultKind;
 pub use script::Scripted;
 
 use crate::announcements::Announcements;
+use crate::clock::Clock;
 use crate::lane::Plan;
-use crate::session::Clock;
 use crate::target::{Target, describe_crash};
 use crate::{Micros, SECOND, micros, seconds};
 use anyhow::{Context, Result, ensure};

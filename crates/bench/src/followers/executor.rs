@@ -2,8 +2,8 @@
 
 use super::{Delivered, Followers};
 use crate::announcements::Announcement;
+use crate::clock::Clock;
 use crate::lane::{Plan, Recorder};
-use crate::session::Clock;
 use foldhash::HashMap;
 use futures_util::future::try_join_all;
 use quorate_check::Findings;

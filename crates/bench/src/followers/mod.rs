@@ -5,8 +5,8 @@
 
 mod executor;
 
+use crate::clock::Clock;
 use crate::lane::{Plan, Recorder};
-use crate::session::Clock;
 use crate::{Micros, SECOND};
 use anyhow::{Context, Result, bail};
 use quorate_check::Findings;

@@ -6,7 +6,7 @@
 //! An open that is turned away narrows only the opens' part of it, since the node is making room for votes.
 
 use super::Job;
-use crate::client::now_ms;
+use crate::clock::now_ms;
 use foldhash::HashMap;
 use quorate_protocol::{Request, ShardId, Unknown};
 use std::collections::BTreeMap;

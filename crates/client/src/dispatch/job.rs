@@ -1,7 +1,7 @@
 //! One request, from its submission to its last answer.
 
 use crate::Finished;
-use crate::bulk::Tray;
+use crate::tray::Tray;
 use quorate_protocol::{Answer, NodeId, Request, Response, ShardId, Unknown};
 use std::{sync::Arc, time::Duration};
 use tokio::{sync::oneshot, time::Instant};

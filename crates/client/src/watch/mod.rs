@@ -46,7 +46,7 @@ impl Position {
     }
 
     pub(crate) fn push_listed(&mut self, topic: Topic, cursor: Option<Cursor>) {
-        let now_ms = crate::client::now_ms();
+        let now_ms = crate::clock::now_ms();
         let memory = Memory::since(now_ms.saturating_sub(CLOCK_MARGIN_MS));
         self.0.push(Lane(topic, cursor.map_or(Start::Unlisted, Start::After), memory.into()));
     }

@@ -51,9 +51,13 @@ struct Manifest {
 /// What a command says of a backup.
 #[derive(Debug, Serialize)]
 pub struct BackupSummary {
+    /// The id of the network that it holds.
     pub network: Hash,
+    /// When it was made.
     pub taken_ms: Millis,
+    /// How many it holds.
     pub shards: usize,
+    /// The size of all its files.
     pub bytes: u64,
     /// What was copied and checked this time.
     pub new_bytes: u64,

@@ -7,6 +7,7 @@ use serde::Serialize;
 /// Why they may not.
 #[derive(Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case", tag = "obstacle")]
+#[allow(missing_docs, reason = "each names its shard")]
 pub enum Obstacle {
     /// Rotations would stop, for want of a majority of sure witnesses.
     FewWitnesses,

@@ -6,7 +6,7 @@ pub(crate) mod readiness;
 mod reads;
 
 use crate::host::{Caller, Host, Pending};
-use crate::router::Shards;
+use crate::shard::Shards;
 use crate::stop::unless_damaged;
 use crate::{Stop, format, map};
 use bytes::Bytes;

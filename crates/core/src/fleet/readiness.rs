@@ -10,8 +10,7 @@
 
 use crate::frame::Message;
 use crate::host::Host;
-use crate::router::Shards;
-use crate::shard::{Group, Shard};
+use crate::shard::{Group, Shard, Shards};
 use quorate_protocol::ledger::Placement;
 use quorate_protocol::{NodeId, ShardId};
 use std::collections::BTreeSet;

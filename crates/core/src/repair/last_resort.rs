@@ -9,8 +9,7 @@ use super::errand::Verdict;
 use super::{Place, Repairs};
 use crate::Stop;
 use crate::host::Host;
-use crate::router::Shards;
-use crate::shard::{Group, Replay, Shard};
+use crate::shard::{Group, Replay, Shard, Shards};
 use crate::stop::unless_damaged;
 use quorate_store::Want;
 

@@ -3,7 +3,7 @@
 use super::{Place, Prefix, RepairMessage, Repairs};
 use crate::frame::Message;
 use crate::host::Host;
-use crate::router::Shards;
+use crate::shard::Shards;
 use crate::{Job, Stop};
 use quorate_consensus::Role;
 use quorate_protocol::NodeId;
@@ -15,7 +15,7 @@ const MAX_LOANS: usize = 64;
 
 /// Which question a supply answers.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Reply {
+pub(crate) struct LoanTag {
     pub place: Place,
     pub want: Want,
     /// Whether the lender holds all that counts: it leads the shard, or is a sure witness of it.
@@ -69,45 +69,45 @@ impl Repairs {
                 && (1..store.first_index(id)).contains(&want.entries().start)
                 && store.is_whole(id)
                 && store.health().damaged == 0;
-            let reply = Reply { place, want, is_current, has_trimmed };
+            let tag = LoanTag { place, want, is_current, has_trimmed };
             match loan {
-                Some(loan) if is_history => self.long_loans.push_back((to, reply, loan)),
-                None if may_have_it => send(host, to, reply, Supply::Later),
+                Some(loan) if is_history => self.long_loans.push_back((to, tag, loan)),
+                None if may_have_it => send(host, to, tag, Supply::Later),
                 Some(loan) => {
                     self.loans_out += 1;
-                    host.outbox.output.jobs.push(Job::of_loan(to, reply, loan));
+                    host.outbox.output.jobs.push(Job::of_loan(to, tag, loan));
                 }
-                None => send(host, to, reply, Supply::Absent),
+                None => send(host, to, tag, Supply::Absent),
             }
         }
         Ok(())
     }
 
     pub(super) fn start_long_loan(&mut self, host: &mut Host) {
-        if let Some((to, reply, loan)) =
+        if let Some((to, tag, loan)) =
             self.long_loans.pop_front_if(|_| host.disk.slack.begin_read())
         {
             self.loans_out += 1;
-            host.outbox.output.jobs.push(Job::of_loan(to, reply, loan));
+            host.outbox.output.jobs.push(Job::of_loan(to, tag, loan));
         }
     }
 
-    pub fn handle_loan(&mut self, host: &mut Host, to: NodeId, reply: Reply, supply: Supply) {
+    pub fn handle_loan(&mut self, host: &mut Host, to: NodeId, tag: LoanTag, supply: Supply) {
         self.loans_out -= 1;
-        if let Want::History(_) = reply.want {
+        if let Want::History(_) = tag.want {
             host.disk.slack.finish_read(supply.size());
         }
-        let store = match reply.place {
+        let store = match tag.place {
             Place::Log(_) => &host.disk.store,
             Place::Ledger(_) => host.witness.store(),
         };
         // The loan itself may have found the damage, which this node may yet mend alone.
         if !(matches!(supply, Supply::Damaged) && store.is_inspecting()) {
-            send(host, to, reply, supply);
+            send(host, to, tag, supply);
         }
     }
 }
 
-fn send(host: &mut Host, to: NodeId, reply: Reply, supply: Supply) {
-    host.outbox.send(to, Message::Repair(Box::new(RepairMessage::Lend(reply, supply))));
+fn send(host: &mut Host, to: NodeId, tag: LoanTag, supply: Supply) {
+    host.outbox.send(to, Message::Repair(Box::new(RepairMessage::Lend(tag, supply))));
 }

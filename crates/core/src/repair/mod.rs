@@ -12,12 +12,11 @@ mod replays;
 
 use crate::frame::Message;
 use crate::host::Host;
-use crate::router::Shards;
-use crate::shard::{Group, Shard};
+use crate::shard::{Group, Shard, Shards};
 use crate::{Stop, stop::unless_damaged};
 use backfill::Backfills;
 use errand::Errand;
-pub(crate) use lend::Reply;
+pub(crate) use lend::LoanTag;
 use quorate_consensus::Position;
 use quorate_protocol::ledger::Head;
 use quorate_protocol::{NodeId, ShardId};
@@ -55,7 +54,7 @@ pub(crate) enum RepairMessage {
         want: Want,
         prefix: Option<Prefix>,
     },
-    Lend(Reply, Supply),
+    Lend(LoanTag, Supply),
 }
 
 #[derive(Default)]
@@ -67,7 +66,7 @@ pub(crate) struct Repairs {
     asks: Vec<(NodeId, Place, Want, Option<Prefix>)>,
     loans_out: usize,
     /// Loans of history, which wait for the disk to have slack.
-    long_loans: VecDeque<(NodeId, Reply, Loan)>,
+    long_loans: VecDeque<(NodeId, LoanTag, Loan)>,
     backfills: Backfills,
     /// Replicas that cannot start until a checkpoint or an entry after it is repaired.
     closed: BTreeSet<Group>,
@@ -92,10 +91,10 @@ impl Repairs {
                 self.asks.push((from, place, want, prefix))
             }
             RepairMessage::Lend(
-                Reply { place: Place::Log(group), want: want @ Want::History(_), .. },
+                LoanTag { place: Place::Log(group), want: want @ Want::History(_), .. },
                 supply,
             ) => self.backfills.handle_supply(host, from, group, want, supply),
-            RepairMessage::Lend(Reply { place, want, is_current, has_trimmed }, supply) => {
+            RepairMessage::Lend(LoanTag { place, want, is_current, has_trimmed }, supply) => {
                 let key = (place, want);
                 let Some(errand) = self.errands.get_mut(&key) else { return };
                 let denies = is_current && matches!(supply, Supply::Absent);

@@ -9,7 +9,7 @@ use super::Group;
 use super::log::{self, Log};
 use crate::fleet::readiness;
 use crate::host::Host;
-use crate::router::Shards;
+use crate::shard::Shards;
 use crate::{Stop, format};
 use quorate_consensus::{Entry, Index, Payload};
 use quorate_protocol::fleet::{Charter, Roster};
@@ -22,9 +22,12 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
 /// A node's files at one moment. None is deleted while this lives.
-pub struct Pinned {
+pub struct PinnedFiles {
+    /// The files of the shards' store.
     pub log: FileSet,
+    /// Those of the witness's.
     pub witness: FileSet,
+    /// One for each shard that this node holds whole.
     pub cuts: Vec<Cut>,
 }
 
@@ -32,12 +35,15 @@ pub struct Pinned {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Cut {
+    /// The shard's number.
     pub shard: ShardId,
+    /// How many times it has been rebuilt.
     pub lineage: u32,
+    /// The last entry that was applied.
     pub index: Index,
 }
 
-impl Pinned {
+impl PinnedFiles {
     pub(crate) fn new(host: &Host, shards: &Shards) -> Self {
         let cut = |it: &super::Shard| {
             let Group { shard, lineage } = it.group();
@@ -52,6 +58,7 @@ impl Pinned {
 }
 
 impl Cut {
+    /// The shard's id in the store.
     pub fn group(self) -> GroupId {
         Group { shard: self.shard, lineage: self.lineage }.id()
     }
@@ -88,10 +95,12 @@ impl BackedUp {
         Ok(Self { cut, replay })
     }
 
+    /// The end of the shard's ledger at the cut.
     pub fn ledger_head(&self) -> Head {
         self.replay.reached().0.ledger().head()
     }
 
+    /// The committee's live epoch at the cut.
     pub fn epoch(&self, committee: Name) -> Option<Arc<Epoch>> {
         self.replay.reached().0.live_epoch(committee).cloned()
     }

@@ -57,18 +57,18 @@ enum Wanted {
 
 /// A read on its way to the reader lane.
 pub(crate) struct Fetch {
-    receipt: Receipt,
+    tag: FetchTag,
     snapshot: Snapshot,
     wanted: Wanted,
 }
 
 /// A read on its way back.
 pub(crate) struct Fetched {
-    pub receipt: Receipt,
+    pub tag: FetchTag,
     found: Result<Option<Found>, Stop>,
 }
 
-pub(crate) struct Receipt {
+pub(crate) struct FetchTag {
     pub group: Group,
     pub instance: u64,
     edition: u64,
@@ -87,7 +87,7 @@ impl Fetch {
             Wanted::Entries(indexes) => read_entries(&self.snapshot, indexes),
             Wanted::Checkpoint => read_checkpoint(&self.snapshot),
         };
-        Fetched { receipt: self.receipt, found: unless_damaged(found).map(Option::flatten) }
+        Fetched { tag: self.tag, found: unless_damaged(found).map(Option::flatten) }
     }
 }
 
@@ -149,17 +149,17 @@ impl ReadAhead {
             return soon;
         }
         (self.is_reading, self.turns) = (true, self.turns + 1);
-        let receipt = Receipt { group, instance, edition: self.edition, is_paced };
-        let fetch = Fetch { receipt, snapshot: host.disk.store.snapshot(group.id()), wanted };
+        let tag = FetchTag { group, instance, edition: self.edition, is_paced };
+        let fetch = Fetch { tag, snapshot: host.disk.store.snapshot(group.id()), wanted };
         host.outbox.output.jobs.push(Job::of_fetch(fetch));
         next_turn
     }
 
-    pub fn finish(&mut self, now: u64, Fetched { receipt, found }: Fetched) -> Result<(), Stop> {
+    pub fn finish(&mut self, now: u64, Fetched { tag, found }: Fetched) -> Result<(), Stop> {
         (self.is_reading, self.read_at) = (false, now);
         let ready = self.ready.get_mut();
         match found? {
-            _ if receipt.edition != self.edition => {}
+            _ if tag.edition != self.edition => {}
             Some(Found::Entries(entries)) => {
                 ready.entries.extend(entries.into_iter().map(|entry| (entry.index, entry)))
             }

@@ -2,7 +2,7 @@
 
 use super::Group;
 use crate::host::Host;
-use crate::router::Shards;
+use crate::shard::Shards;
 use crate::stop::unless_damaged;
 use crate::{Stop, format};
 use quorate_consensus::{Claims, Entry, HardState, Index, Position, Restored, Write};

@@ -11,7 +11,6 @@ use crate::Stop;
 use crate::disk::{Job, Lane, LogDisk};
 use crate::frame::Message;
 use crate::host::Host;
-use crate::router::Shards;
 use crate::stop::unless_damaged;
 use crate::waits::Stopwatch;
 use archive::LookedUp;
@@ -21,6 +20,7 @@ use history::{Fetched, POLL_MS, ReadAhead, Stored};
 use log::Log;
 pub(crate) use log::{holds, position_reaching};
 use quorate_consensus::{Entry, Membership, Payload, Write};
+use quorate_protocol::ShardId;
 use quorate_protocol::ledger::Placement;
 use quorate_protocol::reply::ReplicaReport;
 pub(crate) use quorate_shard::Group;
@@ -30,11 +30,12 @@ use quorate_store::RecoveredGroup;
 use quorate_witness::{Event, Token};
 use rand::Rng;
 pub(crate) use replay::Replay;
+use std::collections::BTreeMap;
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 
 /// What comes back from the reader lane.
-pub(crate) enum ReadOutcome {
+pub(crate) enum FinishedRead {
     Lookup(LookedUp),
     Fetch(Fetched),
 }
@@ -42,22 +43,22 @@ pub(crate) enum ReadOutcome {
 pub(crate) fn finish_read(
     host: &mut Host,
     shards: &mut Shards,
-    outcome: ReadOutcome,
+    outcome: FinishedRead,
 ) -> Result<(), Stop> {
     let (group, instance) = match &outcome {
-        ReadOutcome::Lookup(it) => (it.group, it.instance),
-        ReadOutcome::Fetch(it) => (it.receipt.group, it.receipt.instance),
+        FinishedRead::Lookup(it) => (it.group, it.instance),
+        FinishedRead::Fetch(it) => (it.tag.group, it.tag.instance),
     };
     let mut shard = shards.get_mut(&group.shard).filter(|shard| shard.instance == instance);
     shard.iter_mut().for_each(|shard| shard.deadline = 0);
-    if let ReadOutcome::Lookup(LookedUp { paced_bytes: Some(bytes), .. }) = outcome {
+    if let FinishedRead::Lookup(LookedUp { paced_bytes: Some(bytes), .. }) = outcome {
         host.disk.slack.count_copied(bytes);
     }
     match (outcome, shard) {
-        (ReadOutcome::Lookup(it), Some(shard)) => shard.replica.handle_read(it.done?),
-        (ReadOutcome::Lookup(it), None) => host.returned.push(it.done?.into_pending()),
-        (ReadOutcome::Fetch(fetched), shard) => {
-            if fetched.receipt.is_paced {
+        (FinishedRead::Lookup(it), Some(shard)) => shard.replica.handle_read(it.done?),
+        (FinishedRead::Lookup(it), None) => host.returned.push(it.done?.into_pending()),
+        (FinishedRead::Fetch(fetched), shard) => {
+            if fetched.tag.is_paced {
                 host.disk.slack.finish_read(fetched.size());
             }
             shard.map(|shard| shard.ahead.finish(host.clock(), fetched)).transpose()?;
@@ -72,6 +73,8 @@ pub(crate) fn take_stock(host: &mut Host, shards: &Shards) {
     host.disk.spare_bytes_per_leader = host.settings.tuning.spare_log_bytes / leaders.max(1);
     host.is_catching_up = shards.values().any(|shard| shard.is_catching_up(host.id()));
 }
+
+pub(crate) type Shards = BTreeMap<ShardId, Shard>;
 
 pub(crate) struct Shard {
     replica: Replica,

@@ -19,8 +19,8 @@ mod slab;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use crate::challenge::{Transcript, challenges};
-use crate::engine::{Engine, Shape, Table};
+use crate::challenge::challenges;
+use crate::engine::{Bytes, Engine, Equation, Shape, Table, Transcript};
 use crate::key::Encoded;
 use crate::{PublicKey, Signature};
 use base::Base;
@@ -38,11 +38,9 @@ const WIDE_SHARE: usize = 16;
 /// Tables are idle if less than one part in so many is used.
 const IDLE_SHARE: usize = 4;
 
-/// A point or a scalar as RFC 8032 encodes it.
-pub(crate) type Bytes = [u8; 32];
-
 /// The claim that `key` signed `message`.
 #[derive(Clone, Copy)]
+#[allow(missing_docs, reason = "the three inputs of a verification")]
 pub struct Claim<'a> {
     pub key: &'a PublicKey,
     pub message: &'a [u8],
@@ -73,6 +71,7 @@ impl BulkVerifier {
         Self::on(Engine::chosen(), cache_bytes)
     }
 
+    /// A verifier on this engine, whose tables for keys stay within `cache_bytes`.
     pub fn on(engine: Engine, cache_bytes: usize) -> Self {
         let cache = RwLock::new(empty_cache(cache_bytes));
         let (signatures, is_load_heavy) = Default::default();
@@ -225,15 +224,6 @@ impl BulkVerifier {
 
 fn empty_cache(bytes: usize) -> Cache {
     Cache::new(bytes - bytes / WIDE_SHARE, bytes / WIDE_SHARE)
-}
-
-/// Asks for `[s]B - [k]A`. Both scalars are [`is_short`].
-pub(crate) struct Equation<'a> {
-    pub s: Bytes,
-    pub k: Bytes,
-    /// Both are of A.
-    pub narrow: Table<'a>,
-    pub wide: Option<Table<'a>>,
 }
 
 /// R and S.

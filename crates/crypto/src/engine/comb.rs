@@ -15,7 +15,7 @@ use super::lanes::{Lanes, MAX_LANES, Mask, Word, bits_from, in_lane};
 use super::point::{Point, Row};
 use super::prefetch;
 use super::table::{Shape, Table};
-use crate::bulk::{Bytes, Equation};
+use crate::engine::{Bytes, Equation};
 
 /// How many additions ahead rows are fetched from memory.
 const STEPS_AHEAD: usize = 4;

@@ -1,6 +1,6 @@
 //! What the arithmetic asks of a CPU's registers: a 64-bit word in each of several lanes.
 
-use crate::bulk::Bytes;
+use crate::engine::Bytes;
 use std::ops::{Add, BitAnd, BitOr, BitXor, Shl, Shr, Sub};
 
 pub const MAX_LANES: usize = 8;

@@ -20,14 +20,14 @@ mod comb;
 mod field;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
+mod inputs;
 mod point;
 mod portable;
 mod sha512;
 mod table;
 
-use crate::bulk::{Bytes, Equation};
-use crate::challenge::Transcript;
 use field::Field;
+pub(crate) use inputs::{Bytes, Equation, Transcript};
 pub(crate) use point::Row;
 use std::sync::LazyLock;
 pub(crate) use table::{Shape, Table};

@@ -5,7 +5,7 @@
 
 use super::field::{D, Field, HALF, Loose, ONE, SQRT_MINUS_ONE, Tight, Words};
 use super::lanes::{MAX_LANES, Mask, Word, in_lane};
-use crate::bulk::Bytes;
+use crate::engine::Bytes;
 
 /// x = E/G and y = H/F: the result of an addition or a doubling before its last products, of which
 /// the next step computes only those it needs.

@@ -4,7 +4,7 @@
 
 use super::field::{Field, LIMB, carry_51, limbs_of_51_bits};
 use super::lanes::{Lanes, MAX_LANES, Mask, Word};
-use crate::bulk::Bytes;
+use crate::engine::Bytes;
 
 #[derive(Clone, Copy)]
 pub struct Portable;

@@ -1,8 +1,7 @@
 //! SHA-512 (FIPS 180-4) of one transcript in each lane.
 
 use super::lanes::{Lanes, MAX_LANES, Word};
-use crate::bulk::Bytes;
-use crate::challenge::Transcript;
+use crate::engine::{Bytes, Transcript};
 
 const BLOCK_BYTES: usize = 128;
 type Block = [Bytes; 4];

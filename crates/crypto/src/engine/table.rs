@@ -3,7 +3,7 @@
 use super::field::Field;
 use super::lanes::Mask;
 use super::point::{Point, Row};
-use crate::bulk::Bytes;
+use crate::engine::Bytes;
 
 /// A multiplication costs an addition for each column of each comb, and a doubling between columns.
 #[derive(Clone, Copy, PartialEq, Eq)]

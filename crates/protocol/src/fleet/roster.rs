@@ -13,9 +13,11 @@ use std::collections::{BTreeMap, BTreeSet};
 pub const MAX_NODES: usize = 10_000;
 const MAX_LABEL_BYTES: usize = 255;
 
+/// One entry of the roster.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Node {
+    /// Never reused.
     pub id: NodeId,
     /// Authenticates the node to its peers and signs its receipts.
     pub key: PublicKey,
@@ -23,10 +25,12 @@ pub struct Node {
     pub peer_address: String,
     /// `host:port` for clients, serving both gRPC and HTTP.
     pub client_address: String,
+    /// Its failure zone. A shard's replicas are spread over zones.
     pub zone: String,
 }
 
 impl Node {
+    /// The host of its peer address. Nodes that share it are taken to fail together.
     pub fn machine(&self) -> &str {
         self.peer_address.rsplit_once(':').map_or("", |(host, _)| host)
     }
@@ -62,7 +66,9 @@ impl Node {
     }
 }
 
+/// Why a charter or an order is not valid.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says it")]
 pub enum FleetError {
     #[error("a shard has 1, 3 or 5 replicas, not {0}")]
     Replicas(u32),
@@ -207,6 +213,7 @@ impl Roster {
         Ok(())
     }
 
+    /// How many orders have changed it since the founding.
     pub fn version(&self) -> u64 {
         self.changes.len() as u64
     }
@@ -216,6 +223,7 @@ impl Roster {
         self.retention_ms
     }
 
+    /// Those of the last order that set any, or else the charter's.
     pub fn limits(&self, charter: &Charter) -> Limits {
         self.limits.unwrap_or(charter.limits)
     }
@@ -225,6 +233,7 @@ impl Roster {
         self.changes.iter().fold(network, super::history::hash_after)
     }
 
+    /// Those that are written off too, until they are removed.
     pub fn nodes(&self) -> &[Node] {
         &self.nodes
     }
@@ -234,6 +243,7 @@ impl Roster {
         self.nodes.binary_search_by_key(&id, |node| node.id).ok()
     }
 
+    /// None if it was removed, or has not joined.
     pub fn node(&self, id: NodeId) -> Option<&Node> {
         self.position(id).map(|at| &self.nodes[at])
     }

@@ -4,7 +4,7 @@
 //! fifty. Signatures and payloads follow them unparsed, until someone asks for a certificate.
 
 use super::ended::OutcomeNumber;
-use super::votes::Mark;
+use super::votes::SeatVote;
 use super::{Clocks, Command, Serial, Slot};
 use quorate_crypto::Signature;
 use quorate_protocol::{EpochNumber, Id, Millis, Nonce, Open, Seat, Signed};
@@ -33,7 +33,7 @@ pub(super) struct Batch {
 #[derive(Debug, Clone, Copy)]
 pub(super) struct VoteEffect {
     pub decision: Serial,
-    pub mark: Mark,
+    pub seat_vote: SeatVote,
     pub weight: u16,
 }
 

@@ -9,7 +9,7 @@ use super::lookup::ArchiveReader;
 use super::stored::Logged;
 use super::streams::Recent;
 use super::v1::{BatchV1, CommandV1};
-use super::votes::{MARK_BITS, Mark};
+use super::votes::{SEAT_VOTE_BITS, SeatVote};
 use super::{LogIndex, Serial};
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -54,8 +54,8 @@ enum Content {
     },
 }
 
-fn vote_key(decision: Serial, mark: Mark) -> u64 {
-    decision.0 << MARK_BITS | u64::from(mark.pack())
+fn vote_key(decision: Serial, seat_vote: SeatVote) -> u64 {
+    decision.0 << SEAT_VOTE_BITS | u64::from(seat_vote.pack())
 }
 
 impl Entry {
@@ -66,7 +66,7 @@ impl Entry {
                 let mut places = Vec::from_iter(batch.places_of_opens());
                 places.sort_by_key(|(id, _)| *id);
                 let count = batch.votes.len();
-                let keys = batch.votes.into_iter().map(|it| vote_key(it.decision, it.mark));
+                let keys = batch.votes.into_iter().map(|it| vote_key(it.decision, it.seat_vote));
                 // Of a vote that stands twice, the first counted.
                 let votes = HashMap::from_iter(keys.zip(0..count as u32).rev());
                 let mut opens = data.slice_ref(evidence);
@@ -105,16 +105,18 @@ impl Entry {
         }
     }
 
-    fn signature_of(&self, decision: Serial, mark: Mark) -> Option<Signature> {
+    fn signature_of(&self, decision: Serial, seat_vote: SeatVote) -> Option<Signature> {
         match &self.content {
             Content::V1(batch) => batch.commands.iter().find_map(|command| match command {
-                CommandV1::Vote(it, signature) if (it.decision, it.mark) == (decision, mark) => {
+                CommandV1::Vote(it, signature)
+                    if (it.decision, it.seat_vote) == (decision, seat_vote) =>
+                {
                     Some(*signature)
                 }
                 _ => None,
             }),
             Content::V2 { votes, signatures, .. } => {
-                let nth = votes.get(&vote_key(decision, mark))?;
+                let nth = votes.get(&vote_key(decision, seat_vote))?;
                 signatures.as_chunks().0.get(*nth as usize).copied().map(Signature)
             }
         }
@@ -177,12 +179,13 @@ impl Evidence {
         let open = self.open_of(decision, captured, archive)?;
         let (mut approvals, mut rejections, mut withdrawal) = (Vec::new(), Vec::new(), None);
         approvals.reserve_exact(captured.members().len().min(decision.approvals as usize));
-        for (mark, offset) in decision.votes.iter() {
-            let find = |entry: &Entry| entry.signature_of(decision.serial, mark);
+        for (seat_vote, offset) in decision.votes.iter() {
+            let find = |entry: &Entry| entry.signature_of(decision.serial, seat_vote);
             let signature =
                 self.search(decision.opened_at.saturating_add(offset), archive, find)?;
-            let by = Endorsement { key: captured.members()[usize::from(mark.seat)].key, signature };
-            match mark.choice {
+            let by =
+                Endorsement { key: captured.members()[usize::from(seat_vote.seat)].key, signature };
+            match seat_vote.choice {
                 Choice::Approve => approvals.push(by),
                 Choice::Reject => rejections.push(by),
                 Choice::Withdraw => withdrawal = Some(by),

@@ -170,8 +170,8 @@ impl ShardState {
         }
         for decision in &mut decisions {
             let committee = saved.committees.get(decision.slot.0 as usize);
-            let pinned = committee.and_then(|committee| committee.find(decision.epoch));
-            decision.ledger_position = pinned.map_or(0, |pinned| pinned.ledger_position);
+            let kept = committee.and_then(|committee| committee.find(decision.epoch));
+            decision.ledger_position = kept.map_or(0, |kept| kept.ledger_position);
         }
         Row::decode_all(&ended)?;
         let mut unarchived = Ended::after(archived);

@@ -12,7 +12,7 @@ use std::sync::Arc;
 #[repr(C, align(64))]
 pub(super) struct Committee {
     /// Oldest first; the last is live. Empty only if the founding was lost before anyone heard of it.
-    pub epochs: Vec<Pinned>,
+    pub epochs: Vec<KeptEpoch>,
     /// Roughly the bytes that its opens have logged. Like `usage`, this is not stored.
     pub logged: Rate,
     pub usage: Usage,
@@ -22,7 +22,7 @@ pub(super) struct Committee {
 }
 
 #[derive(Clone)]
-pub(super) struct Pinned {
+pub(super) struct KeptEpoch {
     pub epoch: Arc<Epoch>,
     /// These two are copied from the epoch, so that a follower opens a decision without visiting it.
     pub number: EpochNumber,
@@ -37,7 +37,7 @@ pub(super) struct Pinned {
     pub long_ids: Vec<u64>,
 }
 
-impl Pinned {
+impl KeptEpoch {
     pub fn new(epoch: Arc<Epoch>, ledger_position: u64) -> Self {
         let (number, quorum, open) =
             (epoch.number(), epoch.quorum(), vec![0; epoch.members().len()]);
@@ -50,19 +50,19 @@ impl Committee {
         !self.epochs.is_empty()
     }
 
-    pub fn live(&self) -> &Pinned {
+    pub fn live(&self) -> &KeptEpoch {
         self.epochs.last().expect("a committee with a name is founded")
     }
 
-    pub fn find(&self, number: EpochNumber) -> Option<&Pinned> {
+    pub fn find(&self, number: EpochNumber) -> Option<&KeptEpoch> {
         Some(&self.epochs[self.place_of(number)?])
     }
 
-    pub fn pinned(&self, number: EpochNumber) -> &Pinned {
+    pub fn kept_epoch(&self, number: EpochNumber) -> &KeptEpoch {
         self.find(number).expect("a decision pins its epoch")
     }
 
-    pub fn pinned_mut(&mut self, number: EpochNumber) -> &mut Pinned {
+    pub fn kept_epoch_mut(&mut self, number: EpochNumber) -> &mut KeptEpoch {
         let place = self.place_of(number).expect("a decision pins its epoch");
         &mut self.epochs[place]
     }
@@ -70,19 +70,19 @@ impl Committee {
     fn place_of(&self, number: EpochNumber) -> Option<usize> {
         let live =
             self.epochs.len().checked_sub(1).filter(|live| self.epochs[*live].number == number);
-        live.or_else(|| self.epochs.binary_search_by_key(&number, |pinned| pinned.number).ok())
+        live.or_else(|| self.epochs.binary_search_by_key(&number, |kept| kept.number).ok())
     }
 
     pub fn epochs(&self) -> impl Iterator<Item = &Arc<Epoch>> {
-        self.epochs.iter().map(|pinned| &pinned.epoch)
+        self.epochs.iter().map(|kept| &kept.epoch)
     }
 
     /// Forgets its decisions and proposals, and the epochs past `position` of the ledger.
     pub fn rewind(&mut self, position: u64) {
-        self.epochs.retain(|pinned| pinned.ledger_position <= position);
-        for pinned in &mut self.epochs {
-            pinned.holders = 0;
-            pinned.open.fill(0);
+        self.epochs.retain(|kept| kept.ledger_position <= position);
+        for kept in &mut self.epochs {
+            kept.holders = 0;
+            kept.open.fill(0);
         }
         self.rivals.clear();
     }
@@ -93,7 +93,7 @@ impl ShardState {
     pub(super) fn activate(&mut self, slot: Slot, epoch: Arc<Epoch>, ledger_position: u64) {
         self.seating.add(slot, &epoch);
         self.charge_epochs(slot, |it| {
-            it.committee_mut(slot).epochs.push(Pinned::new(epoch, ledger_position))
+            it.committee_mut(slot).epochs.push(KeptEpoch::new(epoch, ledger_position))
         });
         self.free_unheld_epochs(slot);
     }
@@ -102,7 +102,7 @@ impl ShardState {
         self.charge_epochs(slot, |Self { saved, events, .. }| {
             let epochs = &mut saved.committees[slot.0 as usize].epochs;
             let before_live = ..epochs.len().saturating_sub(1);
-            for freed in epochs.extract_if(before_live, |pinned| pinned.holders == 0) {
+            for freed in epochs.extract_if(before_live, |kept| kept.holders == 0) {
                 events.keep_epoch(slot, freed.epoch, saved.events);
             }
         });

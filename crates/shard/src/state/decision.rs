@@ -4,7 +4,7 @@ use super::batch::{OpenEffect, VoteEffect};
 use super::retention::Horizon;
 use super::share::Holder;
 use super::slab::Place;
-use super::votes::{Mark, Votes};
+use super::votes::{SeatVote, Votes};
 use super::{Clocks, Draft, Gated, LogIndex, Novelty, Serial, ShardState, Slot};
 use quorate_protocol::reply::{Cast, DecisionView, Opened, Outcome, Tally};
 use quorate_protocol::stored::Unreadable;
@@ -50,7 +50,7 @@ impl Decision {
 
     /// For one that was read from the disk.
     pub fn check_seats(&self, captured: &Epoch) -> Result<(), Unreadable> {
-        let mut seats = self.votes.iter().map(|(mark, _)| mark.seat).chain([self.opener]);
+        let mut seats = self.votes.iter().map(|(seat_vote, _)| seat_vote.seat).chain([self.opener]);
         let fits = seats.all(|seat| usize::from(seat) < captured.members().len());
         fits.then_some(())
             .ok_or(Unreadable::Inconsistent("a decision names a seat that its epoch lacks"))
@@ -58,7 +58,7 @@ impl Decision {
 
     pub fn view(&self, captured: &Epoch) -> DecisionView {
         let member = |seat: Seat| &captured.members()[usize::from(seat)];
-        let cast = |(Mark { seat, choice }, _)| Cast {
+        let cast = |(SeatVote { seat, choice }, _)| Cast {
             voter: member(seat).name,
             key: member(seat).key,
             choice,
@@ -82,10 +82,14 @@ impl Decision {
             return Err(Refusal::WrongEpoch { epoch: self.epoch });
         }
         let weight = captured.members()[usize::from(seat)].weight;
-        Ok((seat, self.check_mark(Mark { seat, choice: vote.choice }, weight)?))
+        Ok((seat, self.check_seat_vote(SeatVote { seat, choice: vote.choice }, weight)?))
     }
 
-    pub fn check_mark(&self, Mark { seat, choice }: Mark, weight: u16) -> Result<Novelty, Refusal> {
+    pub fn check_seat_vote(
+        &self,
+        SeatVote { seat, choice }: SeatVote,
+        weight: u16,
+    ) -> Result<Novelty, Refusal> {
         let withdrawing = choice == Choice::Withdraw;
         if withdrawing && seat != self.opener {
             return Err(Refusal::NotTheAuthor);
@@ -111,7 +115,7 @@ impl ShardState {
     }
 
     pub(super) fn captured_by(&self, decision: &Decision) -> &Epoch {
-        &self.committee(decision.slot).pinned(decision.epoch).epoch
+        &self.committee(decision.slot).kept_epoch(decision.epoch).epoch
     }
 
     /// The effect of `open`, if it would open a new decision.
@@ -168,7 +172,7 @@ impl ShardState {
         let OpenEffect { id, slot, epoch, opener, deadline_ms, payload_bytes } = *effect;
         // A rotation that came first may have removed the opener.
         let is_seated = self.saved.committees.get(slot.0 as usize).is_some_and(|committee| {
-            let is_live = |live: &super::Pinned| live.number == epoch;
+            let is_live = |live: &super::KeptEpoch| live.number == epoch;
             committee.epochs.last().is_some_and(|it| is_live(it) && it.open.len() > opener.into())
         });
         if !is_seated
@@ -178,19 +182,19 @@ impl ShardState {
         {
             return false;
         }
-        let pinned = self.saved.committees[slot.0 as usize].pinned_mut(epoch);
-        pinned.holders += 1;
-        pinned.open[usize::from(opener)] += 1;
+        let kept = self.saved.committees[slot.0 as usize].kept_epoch_mut(epoch);
+        kept.holders += 1;
+        kept.open[usize::from(opener)] += 1;
         let serial = self.decisions.next_serial();
         self.decisions.push(Decision {
             approvals: 0,
             rejections: 0,
-            quorum: pinned.quorum,
+            quorum: kept.quorum,
             outcome: Outcome::Open,
             opener,
             slot,
             epoch,
-            ledger_position: pinned.ledger_position,
+            ledger_position: kept.ledger_position,
             opened_at: index,
             votes: Votes::new(),
             serial,
@@ -217,22 +221,25 @@ impl ShardState {
             return false;
         };
         let Ok((seat, Novelty::New)) = decision.check_vote(captured, vote) else { return false };
-        let (mark, weight) =
-            (Mark { seat, choice: vote.choice }, captured.members()[usize::from(seat)].weight);
-        draft.push_vote(VoteEffect { decision: decision.serial, mark, weight }, &vote.signature);
+        let (seat_vote, weight) =
+            (SeatVote { seat, choice: vote.choice }, captured.members()[usize::from(seat)].weight);
+        draft.push_vote(
+            VoteEffect { decision: decision.serial, seat_vote, weight },
+            &vote.signature,
+        );
         true
     }
 
     /// If the vote counts, returns the tally and the ledger position that it reveals.
     pub(super) fn apply_vote(&mut self, index: LogIndex, vote: VoteEffect) -> Option<(Tally, u64)> {
-        let VoteEffect { decision, mark, weight } = vote;
+        let VoteEffect { decision, seat_vote, weight } = vote;
         let place = self.decisions.find(decision)?;
         let decision = &mut self.decisions[place];
-        if !matches!(decision.check_mark(mark, weight), Ok(Novelty::New)) {
+        if !matches!(decision.check_seat_vote(seat_vote, weight), Ok(Novelty::New)) {
             return None;
         }
-        decision.votes.push(mark, index - decision.opened_at);
-        match mark.choice {
+        decision.votes.push(seat_vote, index - decision.opened_at);
+        match seat_vote.choice {
             Choice::Approve => decision.approvals += Weight::from(weight),
             Choice::Reject => decision.rejections += Weight::from(weight),
             Choice::Withdraw => return Some(self.end_decision(place, Outcome::Withdrawn)),
@@ -255,7 +262,7 @@ impl ShardState {
         let (tally, reveals) = (decision.tally(), decision.ledger_position.max(gate));
         self.deadlines.count_ending();
         self.outcome_counts.count(outcome);
-        self.committee_mut(slot).pinned_mut(epoch).open[usize::from(opener)] -= 1;
+        self.committee_mut(slot).kept_epoch_mut(epoch).open[usize::from(opener)] -= 1;
         self.announce_decision(slot, epoch, id, outcome);
         if reveals <= self.saved.ledger.witnessed().length && !self.is_v1() {
             self.release(place);
@@ -288,9 +295,9 @@ impl ShardState {
 
     pub(super) fn drop_decision(&mut self, place: Place) -> Decision {
         let decision = self.decisions.remove(place);
-        let pinned = self.committee_mut(decision.slot).pinned_mut(decision.epoch);
-        pinned.holders -= 1;
-        let seats = pinned.open.len();
+        let kept = self.committee_mut(decision.slot).kept_epoch_mut(decision.epoch);
+        kept.holders -= 1;
+        let seats = kept.open.len();
         self.refund_decision(decision.slot, seats);
         decision
     }

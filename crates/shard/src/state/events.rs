@@ -143,8 +143,8 @@ impl ShardState {
 
     /// An epoch that is live, or that a decision holds or a kept event names.
     pub(super) fn epoch(&self, slot: Slot, number: EpochNumber) -> Option<&Arc<Epoch>> {
-        let pinned = self.committee(slot).find(number).map(|pinned| &pinned.epoch);
-        pinned.or_else(|| self.events.freed_epochs.get(&(slot, number)).map(|(_, epoch)| epoch))
+        let kept = self.committee(slot).find(number).map(|kept| &kept.epoch);
+        kept.or_else(|| self.events.freed_epochs.get(&(slot, number)).map(|(_, epoch)| epoch))
     }
 
     /// The cursor of the newest event.

@@ -5,7 +5,7 @@ use quorate_protocol::ledger::{Ballot, EntryId, Head, Placement, Record};
 use quorate_protocol::{Link, NodeId};
 use std::{collections::VecDeque, sync::Arc};
 
-/// See the [module's documentation](self).
+/// A shard's own copy of its ledger, and how much of it the fleet has witnessed.
 #[derive(Clone)]
 pub struct Ledger {
     pub(super) ballot: Ballot,

@@ -4,7 +4,7 @@ use super::decision::Decision;
 use super::ended::Block;
 use super::listing::order;
 use super::lookup::{ArchiveReader, Item, Lookup, ReadAhead};
-use super::votes::Mark;
+use super::votes::SeatVote;
 use super::{Novelty, ProposalState, ShardState, Slot};
 use quorate_protocol::reply::{Gap, GapCause, Items, Outcome};
 use quorate_protocol::{
@@ -87,7 +87,7 @@ impl Window {
                     page.decisions.push(view);
                 }
                 Listed::Proposal(proposal) => {
-                    seats += proposal.next().members().len() + proposal.ballots.casts().len();
+                    seats += proposal.next().members().len() + proposal.votes.casts().len();
                     page.proposals.push(proposal.view());
                 }
             }
@@ -133,8 +133,8 @@ impl ShardState {
                 let captured = self.captured_by(decision);
                 captured.seat_of(key).is_some_and(|seat| {
                     let weight = captured.members()[usize::from(seat)].weight;
-                    let approval = Mark { seat, choice: Choice::Approve };
-                    decision.check_mark(approval, weight) == Ok(Novelty::New)
+                    let approval = SeatVote { seat, choice: Choice::Approve };
+                    decision.check_seat_vote(approval, weight) == Ok(Novelty::New)
                 })
             }
         };
@@ -146,7 +146,7 @@ impl ShardState {
         items.extend(decisions.into_iter().filter(is_listed).map(Listed::Decision));
         items.retain(|item| horizon.is_none_or(|last| order(item.id()) <= order(&last)));
         let mut page = window.page(items.into_iter(), self.cursor(), Vec::new(), |decision| {
-            Ok(self.committee(decision.slot).pinned(decision.epoch).epoch.clone())
+            Ok(self.committee(decision.slot).kept_epoch(decision.epoch).epoch.clone())
         })?;
         page.next = page.next.or(horizon);
         Ok(Reply::Items(page))

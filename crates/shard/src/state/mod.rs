@@ -17,7 +17,6 @@
 
 mod answer;
 mod arena;
-mod ballots;
 mod batch;
 mod certificate;
 mod checkpoint;
@@ -37,6 +36,7 @@ mod listing;
 mod lists;
 mod lookup;
 mod proposal;
+mod proposal_votes;
 mod rate;
 mod recovery;
 mod restore;
@@ -69,7 +69,7 @@ pub use stored::{FORMAT, commands_in};
 
 use arena::Arena;
 use batch::Batch;
-use committee::{Committee, Pinned};
+use committee::{Committee, KeptEpoch};
 use deadlines::Deadlines;
 use ended::Ended;
 use endings::Endings;

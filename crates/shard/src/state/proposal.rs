@@ -1,6 +1,6 @@
 //! Proposals, from submission to activation.
 
-use super::ballots::Ballots;
+use super::proposal_votes::ProposalVotes;
 use super::share::Holder;
 use super::time_lock::Timer;
 use super::{Clocks, Command, Novelty, Serial, ShardState, Slot};
@@ -23,7 +23,7 @@ pub(super) struct ProposalState {
     pub outcome: Outcome,
     pub parent: Arc<Epoch>,
     pub proposal: Signed<Proposal>,
-    pub ballots: Ballots,
+    pub votes: ProposalVotes,
     /// How long it has to wait once it is approved.
     pub delay_ms: Option<Millis>,
     /// Present once that wait has begun.
@@ -36,13 +36,13 @@ impl ProposalState {
         slot: Slot,
         parent: Arc<Epoch>,
         proposal: Signed<Proposal>,
-        votes: impl IntoIterator<Item = (Choice, Endorsement)>,
+        signed: impl IntoIterator<Item = (Choice, Endorsement)>,
     ) -> Self {
         let succession = Succession::of(&parent, &proposal.body);
-        let (mut ballots, delay_ms) = (Ballots::new(succession), succession.delay_ms());
-        votes.into_iter().for_each(|(choice, by)| ballots.count(succession, choice, by));
+        let (mut votes, delay_ms) = (ProposalVotes::new(succession), succession.delay_ms());
+        signed.into_iter().for_each(|(choice, by)| votes.count(succession, choice, by));
         let (id, outcome) = (proposal.body.id(), Outcome::Open);
-        Self { id, slot, outcome, parent, proposal, ballots, delay_ms, timer: None }
+        Self { id, slot, outcome, parent, proposal, votes, delay_ms, timer: None }
     }
 
     /// The proposal that made `link`, with as much of its votes as that shows.
@@ -84,15 +84,15 @@ impl ProposalState {
             recovery: succession.is_recovery(),
             delay_ms,
             approved_ms: self.timer.map(|timer| timer.approved_ms),
-            veto_weight: self.ballots.veto_weight,
+            veto_weight: self.votes.veto_weight,
             veto_needed: succession.veto_threshold(),
         });
         ProposalView {
             id: self.id,
             proposal: self.proposal.clone(),
             outcome: self.outcome,
-            tally: self.ballots.tally,
-            votes: self.ballots.casts().to_vec(),
+            tally: self.votes.tally,
+            votes: self.votes.casts().to_vec(),
             lock,
         }
     }
@@ -129,7 +129,7 @@ impl ProposalState {
         if !may_cast {
             return Err(Refusal::NotAVoter { epoch: self.parent.number() });
         }
-        let earlier = self.ballots.choices_of(key);
+        let earlier = self.votes.choices_of(key);
         if earlier.contains(&choice) {
             return Ok(Novelty::Counted);
         }
@@ -150,9 +150,9 @@ impl ProposalState {
     fn link(&self) -> Link {
         let wait = self.timer.map(|Timer { approved_ms, .. }| Wait {
             approved_ms,
-            vetoes: self.ballots.endorsements(Choice::Veto),
+            vetoes: self.votes.endorsements(Choice::Veto),
         });
-        let approvals = self.ballots.endorsements(Choice::Approve);
+        let approvals = self.votes.endorsements(Choice::Approve);
         Link::Rotation { proposal: self.proposal.clone(), approvals, wait, activated_ms: None }
     }
 }
@@ -162,7 +162,7 @@ impl ShardState {
         self.saved
             .proposals
             .get(self.proposal_serials.get(id)?)
-            .filter(|rotation| rotation.parent.committee() == committee)
+            .filter(|state| state.parent.committee() == committee)
     }
 
     pub(super) fn proposal_mut(&mut self, serial: Serial) -> &mut ProposalState {
@@ -258,11 +258,11 @@ impl ShardState {
         let serial = self.saved.next_proposal;
         self.saved.next_proposal.0 += 1;
         let parent = self.committee(slot).live().epoch.clone();
-        let rotation = ProposalState::new(slot, parent, proposal, []);
+        let state = ProposalState::new(slot, parent, proposal, []);
         self.committee_mut(slot).rivals.push(serial);
-        self.proposal_serials.insert(rotation.id, serial);
-        self.deadlines.insert(rotation.deadline_ms(), serial);
-        self.saved.proposals.insert(serial, rotation);
+        self.proposal_serials.insert(state.id, serial);
+        self.deadlines.insert(state.deadline_ms(), serial);
+        self.saved.proposals.insert(serial, state);
         self.note_size(serial);
         self.announce_proposal(serial);
     }
@@ -270,22 +270,22 @@ impl ShardState {
     /// It must have passed [`Self::drop_forged_votes`].
     pub(super) fn apply_proposal_vote(&mut self, vote: &Vote) {
         let Some(&serial) = self.proposal_serials.get(&vote.id) else { return };
-        let Some(rotation) = self.saved.proposals.get(&serial) else { return };
-        if rotation.check_vote(vote) != Ok(Novelty::New) {
+        let Some(state) = self.saved.proposals.get(&serial) else { return };
+        if state.check_vote(vote) != Ok(Novelty::New) {
             return;
         }
         self.note_size(serial);
-        let ProposalState { parent, proposal, ballots, delay_ms, timer, .. } =
+        let ProposalState { parent, proposal, votes, delay_ms, timer, .. } =
             self.proposal_mut(serial);
         let succession = Succession::of(parent, &proposal.body);
-        ballots.count(succession, vote.choice, vote.endorsement());
+        votes.count(succession, vote.choice, vote.endorsement());
         match vote.choice {
-            Choice::Approve if ballots.tally.passes() && delay_ms.is_none() => self.execute(serial),
-            Choice::Approve if ballots.tally.passes() && timer.is_none() => self.begin_wait(serial),
-            Choice::Reject if !ballots.best_tally.passes() => {
+            Choice::Approve if votes.tally.passes() && delay_ms.is_none() => self.execute(serial),
+            Choice::Approve if votes.tally.passes() && timer.is_none() => self.begin_wait(serial),
+            Choice::Reject if !votes.best_tally.passes() => {
                 self.end_proposal(serial, Outcome::Rejected)
             }
-            Choice::Veto if ballots.veto_weight >= succession.veto_threshold() => {
+            Choice::Veto if votes.veto_weight >= succession.veto_threshold() => {
                 self.end_proposal(serial, Outcome::Vetoed)
             }
             Choice::Withdraw => self.end_proposal(serial, Outcome::Withdrawn),
@@ -296,9 +296,9 @@ impl ShardState {
     /// One step: the epoch changes and every rival goes stale. Open decisions are left alone, since
     /// each is judged by the epoch that it captured.
     pub(super) fn execute(&mut self, serial: Serial) {
-        let rotation = &self.saved.proposals[&serial];
-        let (slot, now) = (rotation.slot, self.saved.time_ms);
-        self.extend_chain(slot, Arc::new(rotation.link()));
+        let state = &self.saved.proposals[&serial];
+        let (slot, now) = (state.slot, self.saved.time_ms);
+        self.extend_chain(slot, Arc::new(state.link()));
         self.committee_mut(slot).rotations.record(now);
         self.end_proposal(serial, Outcome::Executed);
         for rival in std::mem::take(&mut self.committee_mut(slot).rivals) {
@@ -342,18 +342,18 @@ impl ShardState {
     pub(super) fn end_proposal(&mut self, serial: Serial, outcome: Outcome) {
         self.gate_proposal(serial, outcome);
         let outcome = self.saved.recovery.verdict(serial, outcome);
-        let rotation = self.proposal_mut(serial);
-        assert_eq!(rotation.outcome, Outcome::Open, "outcomes are final");
-        rotation.outcome = outcome;
+        let state = self.proposal_mut(serial);
+        assert_eq!(state.outcome, Outcome::Open, "outcomes are final");
+        state.outcome = outcome;
         self.deadlines.count_ending();
         self.outcome_counts.count(outcome);
         self.announce_proposal(serial);
     }
 
     fn announce_proposal(&mut self, serial: Serial) {
-        let rotation = &self.saved.proposals[&serial];
+        let state = &self.saved.proposals[&serial];
         let change =
-            Change::Item { subject: Subject::Proposal, id: rotation.id, outcome: rotation.outcome };
-        self.announce(rotation.parent.clone(), Some(rotation.next().clone()), change);
+            Change::Item { subject: Subject::Proposal, id: state.id, outcome: state.outcome };
+        self.announce(state.parent.clone(), Some(state.next().clone()), change);
     }
 }

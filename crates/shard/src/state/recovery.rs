@@ -12,7 +12,7 @@
 //! interrupted. `journal/rollbacks.md` has the argument, and the schedule that needs each rule.
 
 use super::arena::Arena;
-use super::committee::Pinned;
+use super::committee::KeptEpoch;
 use super::decision::Decision;
 use super::ended::Ended;
 use super::ids::Spent;
@@ -220,7 +220,7 @@ impl ShardState {
         for epoch in found {
             let Ok(slot) = self.slot_of(epoch.committee()) else { continue };
             let epochs = &mut self.committee_mut(slot).epochs;
-            let is_lost = |own: &Pinned| match epoch.number().checked_sub(own.number) {
+            let is_lost = |own: &KeptEpoch| match epoch.number().checked_sub(own.number) {
                 None => true,
                 Some(0) => epoch.hash() != own.epoch.hash(),
                 Some(1) => epoch.parent() != own.epoch.hash(),

@@ -178,7 +178,7 @@ impl ShardState {
         for slot in (0..self.saved.committees.len() as u32).map(Slot) {
             let committee = self.committee_mut(slot);
             committee.usage = Usage::default();
-            committee.epochs.iter_mut().for_each(|pinned| pinned.long_ids.clear());
+            committee.epochs.iter_mut().for_each(|kept| kept.long_ids.clear());
             let (live, old) = committee.count_epochs();
             let holders = committee.epochs.iter().map(|it| (u64::from(it.holders), it.open.len()));
             let count: u64 = holders.clone().map(|(count, _)| count).sum();

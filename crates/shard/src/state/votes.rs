@@ -10,23 +10,23 @@ use smallvec::SmallVec;
 const CHOICE_BITS: u32 = 2;
 const SEAT_BITS: u32 = 10;
 const _: () = assert!(MAX_MEMBERS <= 1 << SEAT_BITS);
-/// The bits of a packed [`Mark`].
-pub(super) const MARK_BITS: u32 = SEAT_BITS + CHOICE_BITS;
+/// The bits of a packed [`SeatVote`].
+pub(super) const SEAT_VOTE_BITS: u32 = SEAT_BITS + CHOICE_BITS;
 
 /// Who voted, and how.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) struct Mark {
+pub(super) struct SeatVote {
     pub seat: Seat,
     pub choice: Choice,
 }
 
-impl Mark {
+impl SeatVote {
     /// Under 128 for the first 32 seats, so that it takes one byte.
     pub fn pack(self) -> u16 {
         self.seat << CHOICE_BITS | self.choice as u16
     }
 
-    /// Reads the lowest [`MARK_BITS`].
+    /// Reads the lowest [`SEAT_VOTE_BITS`].
     pub fn unpack(bits: u64) -> Self {
         let choice = match bits % (1 << CHOICE_BITS) {
             1 => Choice::Approve,
@@ -44,7 +44,7 @@ pub(super) struct Votes {
     filter: u64,
     /// How many entries after the open the last vote stands.
     last_offset: u64,
-    /// For each vote, its mark and how many entries it stands after the one before, as varints.
+    /// For each vote, its seat and choice and how many entries it stands after the one before, as varints.
     packed: SmallVec<[u8; 56]>,
 }
 
@@ -55,9 +55,10 @@ impl Votes {
 
     pub fn from_bytes(bytes: &[u8]) -> Self {
         let mut votes = Self { packed: SmallVec::from_slice(bytes), ..Self::new() };
-        (votes.filter, votes.last_offset) = votes
-            .iter()
-            .fold((0, 0), |(filter, _), (mark, offset)| (filter | bit_of(mark.seat), offset));
+        (votes.filter, votes.last_offset) =
+            votes.iter().fold((0, 0), |(filter, _), (seat_vote, offset)| {
+                (filter | bit_of(seat_vote.seat), offset)
+            });
         votes
     }
 
@@ -66,10 +67,10 @@ impl Votes {
     }
 
     /// `offset` is the number of entries since the open.
-    pub fn push(&mut self, mark: Mark, offset: LogIndex) {
-        self.filter |= bit_of(mark.seat);
+    pub fn push(&mut self, seat_vote: SeatVote, offset: LogIndex) {
+        self.filter |= bit_of(seat_vote.seat);
         let gap = offset.wrapping_sub(std::mem::replace(&mut self.last_offset, offset));
-        self.push_varint(mark.pack().into());
+        self.push_varint(seat_vote.pack().into());
         self.push_varint(gap);
     }
 
@@ -83,12 +84,12 @@ impl Votes {
     }
 
     /// In the order they were counted, each with the number of entries since the open.
-    pub fn iter(&self) -> impl Iterator<Item = (Mark, LogIndex)> {
+    pub fn iter(&self) -> impl Iterator<Item = (SeatVote, LogIndex)> {
         let (mut rest, mut offset) = (&self.packed[..], 0u64);
         std::iter::from_fn(move || {
-            let ((mark, gap), after) = postcard::take_from_bytes::<(u16, u64)>(rest).ok()?;
+            let ((seat_vote, gap), after) = postcard::take_from_bytes::<(u16, u64)>(rest).ok()?;
             (rest, offset) = (after, offset.wrapping_add(gap));
-            Some((Mark::unpack(mark.into()), offset))
+            Some((SeatVote::unpack(seat_vote.into()), offset))
         })
     }
 
@@ -97,8 +98,9 @@ impl Votes {
         if self.filter & bit_of(seat) == 0 {
             return None;
         }
-        let is_it = |it: &Mark| it.seat == seat && (it.choice == Choice::Withdraw) == withdrawal;
-        self.iter().map(|(mark, _)| mark).find(is_it).map(|mark| mark.choice)
+        let is_it =
+            |it: &SeatVote| it.seat == seat && (it.choice == Choice::Withdraw) == withdrawal;
+        self.iter().map(|(seat_vote, _)| seat_vote).find(is_it).map(|seat_vote| seat_vote.choice)
     }
 }
 

@@ -54,7 +54,7 @@ impl ShardState {
         self.warm_committees(signers.iter().map(|(slot, ..)| *slot));
         let epoch_of = |&(slot, number, key): &(Slot, Option<EpochNumber>, _)| {
             let committee = self.committee(slot);
-            (&*number.map_or(committee.live(), |number| committee.pinned(number)).epoch, key)
+            (&*number.map_or(committee.live(), |number| committee.kept_epoch(number)).epoch, key)
         };
         let epochs: Few<_> = signers.iter().map(epoch_of).inspect(|it| prefetch(it.0)).collect();
         epochs.iter().for_each(|(epoch, _)| prefetch(epoch.seat_tags()));
@@ -74,7 +74,7 @@ impl ShardState {
         // Only an ending goes on to the id and the committee.
         let may_end = |(decision, vote): &(&Decision, &VoteEffect)| {
             decision.approvals + Weight::from(vote.weight) >= decision.quorum.threshold
-                || vote.mark.choice != Choice::Approve
+                || vote.seat_vote.choice != Choice::Approve
         };
         let ending = found.filter(may_end).map(|(decision, _)| decision);
         let ending: Few<_> = ending.inspect(|decision| prefetch(&decision.id)).collect();
@@ -88,8 +88,8 @@ impl ShardState {
     ) {
         self.warm_committees(openers.clone().map(|(slot, ..)| slot));
         for (slot, number, seat) in openers {
-            let pinned = self.saved.committees.get(slot.0 as usize).and_then(|it| it.find(number));
-            pinned.and_then(|it| it.open.get(usize::from(seat))).inspect(|count| prefetch(*count));
+            let kept = self.saved.committees.get(slot.0 as usize).and_then(|it| it.find(number));
+            kept.and_then(|it| it.open.get(usize::from(seat))).inspect(|count| prefetch(*count));
         }
     }
 

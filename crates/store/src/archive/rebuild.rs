@@ -6,7 +6,7 @@
 
 use super::volume::{Closing, add_run, close_volume, read_directory, read_fences, walk_runs};
 use super::{KEY_BYTES, Key, Run, Stamps, Volume};
-use crate::files::{Dir, Name, OpenFile};
+use crate::files::{Dir, FileName, OpenFile};
 use crate::{Error, unless_damaged};
 
 pub struct Rebuild {
@@ -54,7 +54,7 @@ impl Rebuild {
 
     /// Writes one more run, and says whether the new volume is finished. A failure changes nothing here.
     pub fn step(&mut self, dir: &Dir) -> Result<bool, Error> {
-        let old = unless_damaged(dir.open(Name::Volume(self.old.number)))?;
+        let old = unless_damaged(dir.open(FileName::Volume(self.old.number)))?;
         if self.runs.is_none() {
             let (runs, is_all) = list_runs(old.as_ref(), &self.old)?;
             self.gaps.extend((!is_all).then(|| Gap::whole(&self.old.stamps)));

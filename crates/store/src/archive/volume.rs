@@ -13,7 +13,7 @@ use super::block::{self, BlockWriter};
 use super::{Key, Run, Search, Stamps, stamp};
 use crate::Error;
 use crate::files::{
-    Dir, FRAME_HEADER_BYTES, Name, OpenFile, PREAMBLE_BYTES, encode, pieces, preamble,
+    Dir, FRAME_HEADER_BYTES, FileName, OpenFile, PREAMBLE_BYTES, encode, pieces, preamble,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::ControlFlow;
@@ -92,7 +92,7 @@ pub(super) fn add_run(
     let size = FRAME_HEADER_BYTES + fences.size() as u64 + blocks_size;
     let header = RunHeader { stamps, size };
 
-    let name = Name::Volume(volume.number);
+    let name = FileName::Volume(volume.number);
     let (file, mut buffer) = match volume.size {
         0 => (OpenFile { dir: dir.clone(), name, file: dir.create(name)? }, preamble()),
         _ => (dir.open(name)?, Vec::new()),
@@ -122,7 +122,7 @@ pub(super) fn add_run(
 
 /// Ends a volume with its directory, full or not.
 pub fn close_volume(dir: &Dir, volume: &Volume) -> Result<Volume, Error> {
-    let (file, mut frame) = (dir.open(Name::Volume(volume.number))?, Vec::new());
+    let (file, mut frame) = (dir.open(FileName::Volume(volume.number))?, Vec::new());
     file.name.put_frame(&mut frame, volume.size, &encode(&read_directory(&file, volume)?));
     file.overwrite(volume.size, &frame)?;
     let (size, directory_offset) = (volume.size + frame.len() as u64, Some(volume.size));
@@ -190,7 +190,7 @@ pub fn read_runs(
     after: u64,
     visit: &mut impl FnMut(u64, &Run) -> ControlFlow<()>,
 ) -> Result<ControlFlow<()>, Error> {
-    let (file, mut offset) = (dir.open(Name::Volume(volume.number))?, PREAMBLE_BYTES);
+    let (file, mut offset) = (dir.open(FileName::Volume(volume.number))?, PREAMBLE_BYTES);
     while offset < volume.directory_offset.unwrap_or(volume.size) {
         let (frame, fences_offset) = file.frame(offset)?;
         let header: RunHeader = file.parse(offset, &frame)?;
@@ -216,7 +216,7 @@ pub fn search_volume(dir: &Dir, volume: &Volume, search: &mut Search) -> Result<
     if !search.may_want(&volume.stamps) {
         return Ok(());
     }
-    let file = dir.open(Name::Volume(volume.number))?;
+    let file = dir.open(FileName::Volume(volume.number))?;
     for (stamps, fences_offset) in read_directory(&file, volume)? {
         if search.may_want(&stamps) {
             search_run(&file, fences_offset, search)?;

@@ -4,7 +4,7 @@ use super::{Content, CopiedSegment, Cursor, FIRST_COPIED_SEGMENT, Original, Sour
 use crate::archive::close_volume;
 use crate::catalog::{CheckpointFile, Extent};
 use crate::files::{
-    Dir, FRAME_HEADER_BYTES, Name, PREAMBLE_BYTES, checksum, pieces, u32_at, u64_at,
+    Dir, FRAME_HEADER_BYTES, FileName, PREAMBLE_BYTES, checksum, pieces, u32_at, u64_at,
 };
 use crate::log::{Location, encode_empty_head, encode_seal};
 use crate::{Error, File, GroupId};
@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub struct Draft {
-    pub name: Name,
+    pub name: FileName,
     group: GroupId,
     file: Option<Arc<dyn File>>,
     size: u64,
@@ -30,11 +30,13 @@ impl Draft {
     pub fn begin(group: GroupId, number: u64, content: &Content, until: u64) -> Option<Self> {
         let (name, kind) = match content {
             Content::Frames { source, offset: 0, .. } => match source.file {
-                Original::Volume { .. } => (Name::Volume(number), Kind::Frames(source.clone())),
-                Original::Checkpoint(_) => (Name::Checkpoint(number), Kind::Frames(source.clone())),
+                Original::Volume { .. } => (FileName::Volume(number), Kind::Frames(source.clone())),
+                Original::Checkpoint(_) => {
+                    (FileName::Checkpoint(number), Kind::Frames(source.clone()))
+                }
             },
             Content::Entries { from, .. } | Content::Hole(from) if *from < until => (
-                Name::Segment(FIRST_COPIED_SEGMENT + number),
+                FileName::Segment(FIRST_COPIED_SEGMENT + number),
                 Kind::Segment { indexes: *from..until, locations: Vec::new() },
             ),
             _ => return None,
@@ -143,7 +145,7 @@ impl Draft {
 }
 
 /// Checks frames that lay at `offset` of the source, and gives them the checksums of their new file.
-fn reframe(bytes: &[u8], offset: u64, source: &Source, name: Name) -> Option<Vec<u8>> {
+fn reframe(bytes: &[u8], offset: u64, source: &Source, name: FileName) -> Option<Vec<u8>> {
     let (preamble, mut rest) =
         bytes.split_at_checked(PREAMBLE_BYTES.saturating_sub(offset) as usize)?;
     let mut reframed = Vec::with_capacity(bytes.len());

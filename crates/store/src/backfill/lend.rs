@@ -2,7 +2,7 @@
 
 use super::{Content, Cursor, Lack, Original, Piece, Source, Step};
 use crate::catalog::Group;
-use crate::files::{Name, PREAMBLE_BYTES};
+use crate::files::{FileName, PREAMBLE_BYTES};
 use crate::{Error, Snapshot, Supply, checkpoint, unless_damaged};
 use std::ops::Range;
 
@@ -17,10 +17,10 @@ pub enum Loanable {
 }
 
 impl Original {
-    pub(super) fn name(&self) -> Name {
+    pub(super) fn name(&self) -> FileName {
         match self {
-            Self::Volume { volume, .. } => Name::Volume(volume.number),
-            Self::Checkpoint(file) => Name::Checkpoint(file.number),
+            Self::Volume { volume, .. } => FileName::Volume(volume.number),
+            Self::Checkpoint(file) => FileName::Checkpoint(file.number),
         }
     }
 

@@ -14,6 +14,7 @@ use std::{fs, ops::Range, path::Path, sync::mpsc, thread};
 const WINDOW_BYTES: usize = 1 << 20;
 const BUFFERS: usize = 4;
 
+/// Reads one file, a large window at a time.
 pub struct BulkReader {
     file: fs::File,
     position: u64,
@@ -23,15 +24,18 @@ pub struct BulkReader {
 }
 
 impl BulkReader {
+    /// Uses the page cache only where the file system allows nothing else.
     pub fn open(path: &Path) -> io::Result<Self> {
         let file = open_direct(path, OFlags::RDONLY)?.map_or_else(|| fs::File::open(path), Ok)?;
         Ok(Self { file, position: 0, buffer: vec![0; WINDOW_BYTES + BLOCK], window: 0..0 })
     }
 
+    /// The file's length.
     pub fn size(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
     }
 
+    /// Later reads go on from where this one ends.
     pub fn read_exact_at(&mut self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.position = offset;
         self.read_exact(buffer)

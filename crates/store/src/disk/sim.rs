@@ -29,7 +29,9 @@ pub struct SimImage {
 /// What a power loss does to changes that were not synced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unsynced {
+    /// All of it is lost.
     Drop,
+    /// All of it survives.
     Keep,
     /// Each sector, file size and directory change survives or not on its own.
     Tear,

@@ -8,7 +8,7 @@
 //! hashed once, and an entry can later be verified without the rest of its batch.
 
 use crate::catalog::Change;
-use crate::files::{Name, OpenFile, checksum, encode, u32_at, u64_at};
+use crate::files::{FileName, OpenFile, checksum, encode, u32_at, u64_at};
 use crate::{Error, GroupId, MAX_ENTRY_BYTES, correct, unless_damaged};
 use serde::{Deserialize, Serialize};
 
@@ -94,7 +94,7 @@ impl Batch {
     pub fn close(&mut self, changes: &Changes) {
         let header = header(self.segment, self.offset, self.entry_bytes() as u64);
         self.bytes[..HEADER_BYTES].copy_from_slice(&header);
-        Name::Segment(self.segment).put_frame(&mut self.bytes, self.offset, &encode(changes));
+        FileName::Segment(self.segment).put_frame(&mut self.bytes, self.offset, &encode(changes));
     }
 }
 

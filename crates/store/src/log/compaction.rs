@@ -2,7 +2,7 @@
 
 use super::Rewrite;
 use super::sealed::Sealed;
-use crate::files::{Dir, Name};
+use crate::files::{Dir, FileName};
 use crate::{Error, GroupId};
 use std::ops::Range;
 
@@ -25,7 +25,7 @@ impl Compaction {
 
     /// Does a little work, and says whether that was the last.
     pub fn step(&mut self, dir: &Dir) -> Result<bool, Error> {
-        let name = Name::Segment(self.segment);
+        let name = FileName::Segment(self.segment);
         match &mut self.rewrite {
             None => {
                 self.rewrite = self.plan(&Sealed::open(dir.open(name)?)?)?;

@@ -6,7 +6,7 @@ use super::Location;
 use super::sealed::SealedCache;
 use crate::backfill::CopiedSegment;
 use crate::catalog::{Extent, Span};
-use crate::files::{Name, OpenFile};
+use crate::files::{FileName, OpenFile};
 use crate::{Error, GroupId, unless_damaged};
 use bytes::Bytes;
 use std::ops::Range;
@@ -52,7 +52,7 @@ impl Entries {
         let later = self.spans.partition_point(|span| span.first_index <= index);
         let span = self.spans[..later].last().ok_or_else(|| {
             let problem = format_args!("no segment holds entry {index}");
-            self.sealed.dir.unreadable(Name::Segment(tail), problem)
+            self.sealed.dir.unreadable(FileName::Segment(tail), problem)
         })?;
         let end = self.spans.get(later).map_or(end, |next| end.min(next.first_index));
         Ok((self.sealed.find(span, tail.saturating_sub(1), self.id, index)?, end))

@@ -7,7 +7,7 @@ use super::batch::{self, Spoilt};
 use super::recover::{head_or_rebuild, read_head};
 use super::sealed::{Sealed, encode_seal};
 use crate::catalog::Catalog;
-use crate::files::{Name, OpenFile, PREAMBLE_BYTES, u64_at};
+use crate::files::{FileName, OpenFile, PREAMBLE_BYTES, u64_at};
 use crate::repair::{STEP_BYTES, Tally};
 use crate::{Error, GroupId, unless_damaged};
 
@@ -124,7 +124,7 @@ fn check_seal(
             .into_iter()
             .any(|it| found[it.clone()] == seal[it])
     });
-    let next_head = || read_head(&file.dir.open(Name::Segment(segment + 1))?);
+    let next_head = || read_head(&file.dir.open(FileName::Segment(segment + 1))?);
     if !ends_here && next_head()?.catalog.groups != catalog.groups {
         return Err(file.damaged(format_args!("the batch at offset {end} is corrupt")));
     }

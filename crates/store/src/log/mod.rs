@@ -27,7 +27,7 @@ pub use sealed::encode_seal;
 pub use write::{Write, encode_empty_head};
 
 use crate::catalog::{Catalog, Change, Extent, Group, Groups};
-use crate::files::{Dir, Name, OpenFile};
+use crate::files::{Dir, FileName, OpenFile};
 use crate::{Error, File, GroupId, Options};
 use batch::{Batch, Changes};
 use bytes::Bytes;
@@ -109,7 +109,7 @@ impl Log {
     }
 
     /// The segment that has no seal on disk, its file, and where its durable batches end.
-    pub fn tail(&self) -> Option<(Name, Arc<dyn File>, u64)> {
+    pub fn tail(&self) -> Option<(FileName, Arc<dyn File>, u64)> {
         let next = self.writing.as_ref().map_or(&self.staged, |write| &write.batch);
         self.tail.as_ref().map(|tail| (tail.name, tail.file.clone(), next.offset))
     }
@@ -190,7 +190,7 @@ impl Log {
     }
 
     pub fn finish_write(&mut self, file: Arc<dyn File>) {
-        let name = Name::Segment(self.staged.segment);
+        let name = FileName::Segment(self.staged.segment);
         self.tail = Some(OpenFile { dir: self.dir.clone(), name, file });
         self.durable += 1;
         let buffer = self.writing.take().and_then(Arc::into_inner).map(|write| write.batch.bytes);

@@ -12,7 +12,7 @@ use super::sealed::Sealed;
 use super::write::encode_head;
 use crate::backfill::FIRST_COPIED_SEGMENT;
 use crate::catalog::{Catalog, Change, Groups, decode_groups};
-use crate::files::{Dir, Name, OpenFile, PREAMBLE_BYTES};
+use crate::files::{Dir, FileName, OpenFile, PREAMBLE_BYTES};
 use crate::{Error, unless_damaged};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -30,15 +30,15 @@ pub struct Tail {
     pub is_cut_short: bool,
     pub corrected: u64,
     /// Segments that need a closer look.
-    pub suspects: Vec<Name>,
+    pub suspects: Vec<FileName>,
     /// A successor whose creation may not have finished.
-    abandoned: Option<Name>,
+    abandoned: Option<FileName>,
 }
 
 /// Replays the tail segment, or returns `None` if the store is new.
-pub fn find_tail(dir: &Dir, names: &BTreeSet<Name>) -> Result<Option<Tail>, Error> {
-    let Some(&newest) = names.range(..Name::Segment(FIRST_COPIED_SEGMENT)).next_back() else {
-        return match names.iter().find(|name| **name != Name::Draft(0)) {
+pub fn find_tail(dir: &Dir, names: &BTreeSet<FileName>) -> Result<Option<Tail>, Error> {
+    let Some(&newest) = names.range(..FileName::Segment(FIRST_COPIED_SEGMENT)).next_back() else {
+        return match names.iter().find(|name| **name != FileName::Draft(0)) {
             Some(orphan) => Err(dir.damaged(*orphan, "the log that it belongs to is missing")),
             None => Ok(None),
         };
@@ -49,7 +49,7 @@ pub fn find_tail(dir: &Dir, names: &BTreeSet<Name>) -> Result<Option<Tail>, Erro
     tail.corrected += u64::from(in_preamble) + u64::from(in_head);
     // A segment is sealed only once it has a successor.
     tail.is_cut_short |= Sealed::open(tail.file.clone()).is_ok();
-    let previous = newest.number().checked_sub(1).map(Name::Segment);
+    let previous = newest.number().checked_sub(1).map(FileName::Segment);
     let is_unused = tail.last_batch.is_empty() && !tail.is_cut_short;
     let Some(previous) = previous.filter(|name| is_unused && names.contains(name)) else {
         return Ok(Some(tail));
@@ -65,12 +65,12 @@ pub fn find_tail(dir: &Dir, names: &BTreeSet<Name>) -> Result<Option<Tail>, Erro
 }
 
 /// The catalog at the start of a segment, and the offset of the first batch.
-pub struct Head {
+pub struct SegmentHead {
     pub catalog: Catalog,
     pub end: u64,
 }
 
-pub fn read_head(file: &OpenFile) -> Result<Head, Error> {
+pub fn read_head(file: &OpenFile) -> Result<SegmentHead, Error> {
     let (payload, end) = file.frame(PREAMBLE_BYTES)?;
     if payload.is_empty() {
         return Err(file.damaged("it was rewritten, and has no batches"));
@@ -78,16 +78,16 @@ pub fn read_head(file: &OpenFile) -> Result<Head, Error> {
     let groups =
         decode_groups(&payload).map_err(|why| file.unreadable(format!("its catalog: {why}")))?;
     let catalog = Catalog::new(groups, file.name.number()).map_err(|rule| file.unreadable(rule))?;
-    Ok(Head { catalog, end })
+    Ok(SegmentHead { catalog, end })
 }
 
 /// Reads the head, and says whether it first had to be corrected or derived from the segment before.
-pub fn head_or_rebuild(file: &OpenFile) -> Result<(Head, bool), Error> {
+pub fn head_or_rebuild(file: &OpenFile) -> Result<(SegmentHead, bool), Error> {
     if let Some(frame) = unless_damaged(file.frame_or_correct(PREAMBLE_BYTES))? {
         return Ok((read_head(file)?, frame.was_corrected));
     }
     let segment = file.name.number();
-    let groups = match segment.checked_sub(1).map(Name::Segment) {
+    let groups = match segment.checked_sub(1).map(FileName::Segment) {
         None => Groups::new(),
         Some(previous) => {
             let previous = replay_named(&file.dir, previous)?;
@@ -101,12 +101,12 @@ pub fn head_or_rebuild(file: &OpenFile) -> Result<(Head, bool), Error> {
     Ok((read_head(file)?, true))
 }
 
-fn replay_named(dir: &Dir, segment: Name) -> Result<Tail, Error> {
+fn replay_named(dir: &Dir, segment: FileName) -> Result<Tail, Error> {
     let file = dir.open(segment)?;
     replay(file.clone(), read_head(&file)?)
 }
 
-fn replay(file: OpenFile, Head { catalog, end }: Head) -> Result<Tail, Error> {
+fn replay(file: OpenFile, SegmentHead { catalog, end }: SegmentHead) -> Result<Tail, Error> {
     let mut tail = Tail {
         file,
         catalog,

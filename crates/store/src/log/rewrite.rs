@@ -10,7 +10,7 @@
 use super::sealed::{Sealed, encode_seal};
 use super::{Location, encode_empty_head};
 use crate::catalog::{Extent, Extents};
-use crate::files::{Dir, Name};
+use crate::files::{Dir, FileName};
 use crate::repair::STEP_BYTES;
 use crate::{Error, GroupId, unless_damaged};
 use bytes::Bytes;
@@ -87,7 +87,7 @@ impl Rewrite {
 
     /// Adds some entries of one group to the new file. A failure changes nothing here.
     pub fn copy(&mut self, dir: &Dir) -> Result<(), Error> {
-        let (name, draft) = (Name::Segment(self.segment), Name::Draft(self.segment));
+        let (name, draft) = (FileName::Segment(self.segment), FileName::Draft(self.segment));
         if self.size == 0 {
             let head = encode_empty_head(self.segment);
             dir.create(draft)?.write_at(0, &head)?;
@@ -121,7 +121,7 @@ impl Rewrite {
 
     /// Seals the new file, and puts it in place of the old one.
     pub fn install(&self, dir: &Dir) -> Result<(), Error> {
-        let (name, draft) = (Name::Segment(self.segment), Name::Draft(self.segment));
+        let (name, draft) = (FileName::Segment(self.segment), FileName::Draft(self.segment));
         let extent = |part: &Part| Extent {
             first_index: part.first_index,
             locations: part.written.clone().into(),

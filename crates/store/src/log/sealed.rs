@@ -9,7 +9,7 @@
 
 use super::Location;
 use crate::catalog::{Extents, Span};
-use crate::files::{Dir, Name, OpenFile, encode, u32_at, u64_at};
+use crate::files::{Dir, FileName, OpenFile, encode, u32_at, u64_at};
 use crate::{Error, GroupId, unless_damaged};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
@@ -47,7 +47,7 @@ pub fn encode_seal(segment: u64, start: u64, extents: &Extents) -> Vec<u8> {
         }
     }
     let directory_offset = start + seal.len() as u64;
-    Name::Segment(segment).put_frame(&mut seal, start, &encode(&directory));
+    FileName::Segment(segment).put_frame(&mut seal, start, &encode(&directory));
     seal.extend(directory_offset.to_le_bytes());
     seal
 }
@@ -119,7 +119,7 @@ impl SealedCache {
     }
 
     pub fn get(&self, segment: u64) -> Result<Arc<Sealed>, Error> {
-        let name = Name::Segment(segment);
+        let name = FileName::Segment(segment);
         let known = self.recent().iter().find(|sealed| sealed.file.name == name).cloned();
         let sealed = match known {
             Some(sealed) => sealed,
@@ -170,7 +170,7 @@ impl SealedCache {
         }
         match damaged {
             Some(segment) if !self.indexes(low, group)?.is_some_and(|it| it.contains(&index)) => {
-                Err(self.dir.damaged(Name::Segment(segment), "its seal cannot be read"))
+                Err(self.dir.damaged(FileName::Segment(segment), "its seal cannot be read"))
             }
             _ => Ok(low),
         }

@@ -2,7 +2,7 @@
 
 use super::{Batch, sealed::encode_seal};
 use crate::catalog::{Extents, Groups, encode_groups};
-use crate::files::{Dir, Name, preamble};
+use crate::files::{Dir, FileName, preamble};
 use crate::{File, aside, checkpoint};
 use bytes::Bytes;
 use std::{io, ops::Range, sync::Arc};
@@ -10,14 +10,14 @@ use std::{io, ops::Range, sync::Arc};
 /// The start of a segment: the preamble, and a frame with the catalog's groups.
 pub fn encode_head(segment: u64, groups: &Groups) -> Vec<u8> {
     let mut head = preamble();
-    Name::Segment(segment).put_frame(&mut head, 0, &encode_groups(groups));
+    FileName::Segment(segment).put_frame(&mut head, 0, &encode_groups(groups));
     head
 }
 
 /// The start of a segment that has no batches, because it was rewritten or copied from a peer.
 pub fn encode_empty_head(segment: u64) -> Vec<u8> {
     let mut head = preamble();
-    Name::Segment(segment).put_frame(&mut head, 0, &[]);
+    FileName::Segment(segment).put_frame(&mut head, 0, &[]);
     head
 }
 
@@ -59,7 +59,7 @@ impl Write {
             None => create_segment(dir, segment, &encode_head(segment, &Groups::new()))?,
         };
         if let Some(to) = &self.aside {
-            aside::keep(dir, &*tail, Name::Segment(segment), offset, to)?;
+            aside::keep(dir, &*tail, FileName::Segment(segment), offset, to)?;
         }
         for (number, state) in &self.bases {
             checkpoint::write(dir, *number, state)?;
@@ -88,7 +88,7 @@ impl Write {
 
 /// A segment gets its name only once its head is durable, so a bad head is always damage.
 fn create_segment(dir: &Dir, segment: u64, head: &[u8]) -> io::Result<Arc<dyn File>> {
-    let (draft, name) = (Name::Draft(segment), Name::Segment(segment));
+    let (draft, name) = (FileName::Draft(segment), FileName::Segment(segment));
     let file = dir.create(draft)?;
     file.append(0, head)?;
     file.sync()?;

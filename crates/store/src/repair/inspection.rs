@@ -1,13 +1,13 @@
 //! The check of one whole file, a step at a time.
 
 use super::{STEP_BYTES, Tally};
-use crate::files::{Dir, Name, OpenFile, PREAMBLE_BYTES};
+use crate::files::{Dir, FileName, OpenFile, PREAMBLE_BYTES};
 use crate::log::{Spoilt, Walk};
 use crate::{Error, File, unless_damaged};
 use std::sync::Arc;
 
 pub struct Inspection {
-    pub name: Name,
+    pub name: FileName,
     /// The tail is read and corrected through the handle that appends to it.
     tail: Option<(Arc<dyn File>, u64)>,
     progress: Progress,
@@ -36,11 +36,11 @@ pub enum Finding {
 
 impl Inspection {
     /// `tail` gives the file and the end of its durable batches, if the segment has no seal yet.
-    pub fn of_segment(name: Name, tail: Option<(Arc<dyn File>, u64)>) -> Self {
+    pub fn of_segment(name: FileName, tail: Option<(Arc<dyn File>, u64)>) -> Self {
         Self { name, tail, progress: Progress::Segment(Walk::default()), has_started: false }
     }
 
-    pub fn of_frames(name: Name, end: u64) -> Self {
+    pub fn of_frames(name: FileName, end: u64) -> Self {
         let progress = Progress::Frames { offset: PREAMBLE_BYTES, end };
         Self { name, tail: None, progress, has_started: false }
     }

@@ -3,7 +3,7 @@
 use super::{Lost, Supply, Want};
 use crate::archive::{Rebuild, Volume};
 use crate::catalog::CheckpointFile;
-use crate::files::{Dir, Name};
+use crate::files::{Dir, FileName};
 use crate::log::{Rewrite, Spoilt};
 use crate::{Error, File, GroupId, Run, checkpoint};
 use bytes::Bytes;
@@ -143,12 +143,12 @@ impl Repair {
     }
 
     /// The file that it is writing in place of `name`, which is garbage if it is called off.
-    pub fn draft(&self, name: Name) -> Option<Name> {
+    pub fn draft(&self, name: FileName) -> Option<FileName> {
         match self {
             Self::Entries(_) => None,
-            Self::Segment { .. } => Some(Name::Draft(name.number())),
-            Self::Checkpoint(repair) => Some(Name::Checkpoint(repair.spare_number)),
-            Self::Volume { rebuild, .. } => Some(Name::Volume(rebuild.new.number)),
+            Self::Segment { .. } => Some(FileName::Draft(name.number())),
+            Self::Checkpoint(repair) => Some(FileName::Checkpoint(repair.spare_number)),
+            Self::Volume { rebuild, .. } => Some(FileName::Volume(rebuild.new.number)),
         }
     }
 
@@ -225,7 +225,7 @@ impl Repair {
     pub fn step(
         &mut self,
         dir: &Dir,
-        name: Name,
+        name: FileName,
         tail: Option<Arc<dyn File>>,
     ) -> Result<Option<Repaired>, Error> {
         match self {

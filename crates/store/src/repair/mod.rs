@@ -32,6 +32,7 @@ pub struct Health {
     pub damaged: u32,
     /// Records corrected or written anew, and files replaced.
     pub repaired: u64,
+    /// What the scrubber has read since the store was opened.
     pub scrubbed_bytes: u64,
     /// Passes that the scrubber has finished.
     pub scrub_passes: u64,

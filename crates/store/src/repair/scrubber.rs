@@ -1,6 +1,6 @@
 //! Which file the scrubber reads next, and when.
 
-use crate::files::Name;
+use crate::files::FileName;
 use std::collections::{BTreeSet, VecDeque};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -12,6 +12,7 @@ const CATCH_UP_MS: u64 = 100;
 /// How hard the scrubber works.
 #[derive(Clone, Copy, Debug)]
 pub struct Scrub {
+    /// The most that it reads.
     pub bytes_per_s: u64,
     /// Passes start at least this far apart.
     pub every_ms: u64,
@@ -26,7 +27,7 @@ impl Default for Scrub {
 #[derive(Default)]
 pub struct Scrubber {
     /// The files of this pass that it has not finished.
-    left: VecDeque<Name>,
+    left: VecDeque<FileName>,
     next_pass_ms: u64,
     next_job_ms: u64,
     pub passes: u64,
@@ -40,7 +41,7 @@ impl Scrubber {
 
     /// The pass starts at a place that depends on the files and the time, so that a node which
     /// restarts often still reaches them all.
-    pub fn start_pass(&mut self, now_ms: u64, pace: Scrub, files: BTreeSet<Name>) {
+    pub fn start_pass(&mut self, now_ms: u64, pace: Scrub, files: BTreeSet<FileName>) {
         self.next_pass_ms = now_ms.saturating_add(pace.every_ms);
         self.passes += u64::from(files.is_empty());
         let salt = files.iter().fold(now_ms, |sum, name| sum.wrapping_add(name.number()));
@@ -49,7 +50,7 @@ impl Scrubber {
     }
 
     /// The file to work on, if it is time.
-    pub fn due(&self, now_ms: u64) -> Option<Name> {
+    pub fn due(&self, now_ms: u64) -> Option<FileName> {
         self.left.front().copied().filter(|_| self.is_due(now_ms))
     }
 

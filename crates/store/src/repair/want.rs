@@ -16,22 +16,15 @@ const PAGE_BYTES: usize = 4 * STEP_BYTES as usize;
 
 /// Something that a group lacks.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Want {
     /// One entry, whose checksum is still known.
-    Entry {
-        index: u64,
-        checksum: u32,
-    },
+    Entry { index: u64, checksum: u32 },
     /// Entries of which nothing is known any more.
-    Entries {
-        from: u64,
-        until: u64,
-    },
+    Entries { from: u64, until: u64 },
     /// One chunk of the checkpoint at `index`.
-    Checkpoint {
-        index: u64,
-        chunk: u64,
-    },
+    Checkpoint { index: u64, chunk: u64 },
+    /// Records of the archive.
     Records(Lost),
     /// The next piece of the history before a base.
     History(Box<Lack>),
@@ -42,6 +35,7 @@ pub enum Want {
 pub struct Lost {
     /// They were archived by the checkpoints at `after + 1..=through`.
     pub after: u64,
+    /// The last of those checkpoints.
     pub through: u64,
     /// The first entry of the log that wants them. A store trimmed further may lack some.
     pub(crate) first_index: u64,
@@ -52,23 +46,17 @@ pub struct Lost {
 
 /// The answer to a [`Want`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Supply {
     /// At least one, from the first that was wanted.
     Entries(Vec<Bytes>),
     /// `edition` tells apart the encodings that different releases give one state.
-    Chunk {
-        edition: u64,
-        size: u64,
-        bytes: Bytes,
-    },
+    Chunk { edition: u64, size: u64, bytes: Bytes },
     /// A whole checkpoint that the caller has computed again.
     State(Bytes),
     /// All records below the key `next`, or all, in an archive that reaches the index `as_of`.
-    Records {
-        records: Bytes,
-        next: Option<Vec<u8>>,
-        as_of: u64,
-    },
+    Records { records: Bytes, next: Option<Vec<u8>>, as_of: u64 },
+    /// A piece of a group's older history.
     History(Box<Piece>),
     /// The store may have it soon, or once the asker's log is longer.
     Later,
@@ -135,6 +123,7 @@ impl Lost {
         Self { after, through, first_index, stamps: gap.stamps.clone(), low, high }
     }
 
+    /// Whether a record with this key may be among them.
     pub fn includes(&self, key: &Key) -> bool {
         (&self.low[..]..=&self.high[..]).contains(&&key[..])
             && self.stamps.overlap(stamp(key), stamp(key))

@@ -1,7 +1,7 @@
 //! Reading and checking a copy of a store, without changing it.
 
 use super::{Options, Store};
-use crate::files::{Dir, Name};
+use crate::files::{Dir, FileName};
 use crate::repair::{Finding, Inspection, Tally};
 use crate::{BulkReader, Disk, Error, File};
 use std::collections::BTreeMap;
@@ -14,6 +14,7 @@ const DAMAGE: &str = "it is missing, cut short or altered";
 
 /// Files that lie anywhere, by the paths under which a store knows them.
 pub struct ReadOnlyDisk {
+    /// Where each file really is.
     pub places: Arc<BTreeMap<String, PathBuf>>,
     /// A file that is being read from end to end, with its path.
     in_bulk: Option<(String, Arc<dyn File>)>,
@@ -25,6 +26,7 @@ enum ReadOnlyFile {
 }
 
 impl ReadOnlyDisk {
+    /// Opens nothing yet.
     pub fn new(places: BTreeMap<String, PathBuf>) -> Self {
         Self { places: places.into(), in_bulk: None }
     }
@@ -53,7 +55,7 @@ impl Store {
         if let Some(name) = suspect.or(tail.filter(|_| found.torn_bytes > 0)) {
             return Err(dir.damaged(name, DAMAGE));
         }
-        let names = dir.disk.list(&dir.path)?.into_iter().filter_map(|name| Name::parse(&name));
+        let names = dir.disk.list(&dir.path)?.into_iter().filter_map(|name| FileName::parse(&name));
         let names = names.filter(|name| wanted(&dir.path_of(*name)));
         let check =
             |inspection| CopyCheck { places: disk.places.clone(), dir: dir.clone(), inspection };
@@ -63,6 +65,7 @@ impl Store {
 }
 
 impl CopyCheck {
+    /// Reads the whole file, and checks every record.
     pub fn run(self) -> Result<(), Error> {
         let Self { places, dir, mut inspection } = self;
         let path = dir.path_of(inspection.name);

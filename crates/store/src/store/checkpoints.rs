@@ -8,7 +8,7 @@ use super::{Background, Store};
 use crate::archive::Volume;
 use crate::backfill::FIRST_COPIED_SEGMENT;
 use crate::catalog::{Change, CheckpointFile, Group};
-use crate::files::Name;
+use crate::files::FileName;
 use crate::job::Work;
 use crate::{Error, GroupId, Key, Run, unless_damaged};
 use bytes::Bytes;
@@ -22,7 +22,9 @@ const UNDATED: u64 = u64::MAX;
 /// The checkpoint that stands for the entries before [`Store::first_index`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Base {
+    /// The last entry that it covers.
     pub index: u64,
+    /// In bytes.
     pub size: u64,
 }
 
@@ -46,7 +48,7 @@ impl Queued {
 }
 
 /// Where the checkpoint being written goes.
-pub(super) struct Placement {
+pub(super) struct Destination {
     group: GroupId,
     number: u64,
     keep: usize,
@@ -215,25 +217,28 @@ impl Store {
         let kept_index = group.checkpoints[..keep].last().map_or(0, |kept| kept.index);
         let open_volume =
             group.volumes.last().filter(|v| v.has_room() && v.last_index > kept_index);
-        let open_volume = open_volume.filter(|v| !self.is_suspect(Name::Volume(v.number)));
+        let open_volume = open_volume.filter(|v| !self.is_suspect(FileName::Volume(v.number)));
         let volume = match open_volume.cloned() {
             _ if run.is_empty() => None,
             Some(volume) => Some(volume),
             None => Some(Volume::new(self.new_file_number())),
         };
         let new_volume = volume.as_ref().filter(|v| v.size == 0).map(|v| v.number);
-        let placement = Placement { group: id, number: file.number, keep, new_volume };
-        Some((Background::Checkpointing(placement), Work::Checkpoint { file, state, run, volume }))
+        let destination = Destination { group: id, number: file.number, keep, new_volume };
+        Some((
+            Background::Checkpointing(destination),
+            Work::Checkpoint { file, state, run, volume },
+        ))
     }
 
     pub(super) fn finish_checkpoint(
         &mut self,
         result: Result<Option<Volume>, Error>,
     ) -> Result<(), Error> {
-        let Some(Background::Checkpointing(placement)) = self.background.take() else {
+        let Some(Background::Checkpointing(destination)) = self.background.take() else {
             panic!("the job is another store's");
         };
-        let Placement { group, number, keep, new_volume } = placement;
+        let Destination { group, number, keep, new_volume } = destination;
         let wanted = self.queued.front().filter(|queued| queued.file.number == number);
         match (result, wanted.map(|queued| queued.file)) {
             (Ok(volume), Some(new)) => {
@@ -243,8 +248,8 @@ impl Store {
             }
             // It did not fit, or its group was dropped or replaced meanwhile. Give the space back.
             (result, _) => {
-                self.garbage.discard([Name::Checkpoint(number)]);
-                self.garbage.discard(new_volume.map(Name::Volume));
+                self.garbage.discard([FileName::Checkpoint(number)]);
+                self.garbage.discard(new_volume.map(FileName::Volume));
                 // A damaged volume is now a suspect, so the next try starts a new one.
                 unless_damaged(result).map(drop)
             }

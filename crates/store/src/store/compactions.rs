@@ -7,7 +7,7 @@
 
 use super::{Background, Store};
 use crate::catalog::Group;
-use crate::files::Name;
+use crate::files::FileName;
 use crate::garbage::Fence;
 use crate::job::Work;
 use crate::log::Compaction;
@@ -39,9 +39,9 @@ impl Compactions {
     }
 
     /// Takes files that one group has let go, and another still needs.
-    pub fn note_shared(&mut self, segments: Vec<Name>) {
+    pub fn note_shared(&mut self, segments: Vec<FileName>) {
         if !self.held_back.is_empty() {
-            self.candidates.extend(segments.into_iter().map(Name::number));
+            self.candidates.extend(segments.into_iter().map(FileName::number));
         }
     }
 }
@@ -79,7 +79,7 @@ impl Store {
                 needing.map(|(id, _)| (*id, self.log.kept_in(segment, *id))).collect();
             if !kept.is_empty()
                 && kept.iter().all(|(id, _)| self.compactions.held_back.contains(id))
-                && !self.is_suspect(Name::Segment(segment))
+                && !self.is_suspect(FileName::Segment(segment))
             {
                 return Some(Compaction::new(segment, kept));
             }
@@ -101,7 +101,7 @@ impl Store {
             Ok(false) => self.compactions.under_way = Some((compaction, fence)),
             Ok(true) => {
                 self.log.close_sealed_segments();
-                self.repairs.forget_progress_in(Name::Segment(compaction.segment));
+                self.repairs.forget_progress_in(FileName::Segment(compaction.segment));
             }
             Err(error) => {
                 self.end_compaction(&compaction);
@@ -116,14 +116,14 @@ impl Store {
     }
 
     /// A repair of the same segment would use the same draft.
-    pub(super) fn call_off_compaction_of(&mut self, name: Name) {
-        let is_it = |(it, _): &mut (Compaction, _)| Name::Segment(it.segment) == name;
+    pub(super) fn call_off_compaction_of(&mut self, name: FileName) {
+        let is_it = |(it, _): &mut (Compaction, _)| FileName::Segment(it.segment) == name;
         if let Some((compaction, _)) = self.compactions.under_way.take_if(is_it) {
             self.end_compaction(&compaction);
         }
     }
 
     fn end_compaction(&mut self, compaction: &Compaction) {
-        self.garbage.discard([Name::Draft(compaction.segment)]);
+        self.garbage.discard([FileName::Draft(compaction.segment)]);
     }
 }

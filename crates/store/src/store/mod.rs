@@ -13,14 +13,14 @@ pub use checkpoints::Base;
 pub use open::{Checkpoint, Recovered, RecoveredGroup};
 
 use crate::catalog::{Change, CheckpointFile, Group};
-use crate::files::{Dir, Name};
+use crate::files::{Dir, FileName};
 use crate::garbage::{Fence, Garbage};
-use crate::job::{Outcome, Work};
+use crate::job::{Finished, Work};
 use crate::log::Log;
 use crate::{Done, Error, FileSet, GroupId, Job, Scrub, Snapshot, aside};
 use backfills::Backfill;
 use bytes::Bytes;
-use checkpoints::{Placement, Queued};
+use checkpoints::{Destination, Queued};
 use compactions::Compactions;
 use repairs::{Mending, Repairs};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -34,6 +34,7 @@ pub struct Options {
     pub segment_entries: usize,
     /// Writes the log through the page cache, for a caller that reads new entries and cannot wait.
     pub is_cached: bool,
+    /// How fast and how often the scrubber reads.
     pub scrub: Scrub,
     /// How far back the caller will [`Store::trim`], if at all. With a retention, checkpoints a
     /// sixteenth of it apart are kept as future bases. Without, only the newest is.
@@ -79,7 +80,7 @@ pub struct Store {
 /// What the background lane is doing.
 enum Background {
     Deleting,
-    Checkpointing(Placement),
+    Checkpointing(Destination),
     Backfilling(GroupId),
     Compacting(Fence),
     Mending(Mending),
@@ -254,7 +255,7 @@ impl Store {
                 .or_else(|| self.place_compaction())
                 .or_else(|| self.place_scrub())?
         } else {
-            if names.iter().any(|name| matches!(name, Name::Segment(_))) {
+            if names.iter().any(|name| matches!(name, FileName::Segment(_))) {
                 self.log.close_sealed_segments();
             }
             (Background::Deleting, Work::Delete(names))
@@ -272,18 +273,18 @@ impl Store {
             return Err(Error::Io(std::io::Error::other("an earlier write failed")));
         }
         let result = match done.0 {
-            Outcome::Write(result) => {
+            Finished::Write(result) => {
                 assert!(std::mem::take(&mut self.write_lane_busy), "the job is another store's");
                 result.map(|tail| self.log.finish_write(tail)).map_err(Error::from)
             }
-            Outcome::Checkpoint(result) => self.finish_checkpoint(result),
-            Outcome::Backfill(draft, result) => self.finish_backfill(*draft, result),
-            Outcome::Compact(compaction, result) => self.finish_compaction(*compaction, result),
-            Outcome::Inspect(inspection, tally, result) => {
+            Finished::Checkpoint(result) => self.finish_checkpoint(result),
+            Finished::Backfill(draft, result) => self.finish_backfill(*draft, result),
+            Finished::Compact(compaction, result) => self.finish_compaction(*compaction, result),
+            Finished::Inspect(inspection, tally, result) => {
                 self.finish_inspection(*inspection, tally, result)
             }
-            Outcome::Repair(repair, result) => self.finish_repair(*repair, result),
-            Outcome::Delete(result) => {
+            Finished::Repair(repair, result) => self.finish_repair(*repair, result),
+            Finished::Delete(result) => {
                 self.background = None;
                 result.map_err(Error::from)
             }

@@ -3,7 +3,7 @@
 use super::{Options, Repairs, Store};
 use crate::backfill::FIRST_COPIED_SEGMENT;
 use crate::catalog::{CheckpointFile, Group};
-use crate::files::{Dir, Name, OpenFile};
+use crate::files::{Dir, FileName, OpenFile};
 use crate::garbage::Garbage;
 use crate::log::{Log, find_tail};
 use crate::{Disk, Error, GroupId, aside, checkpoint, unless_damaged};
@@ -14,6 +14,7 @@ use std::sync::Arc;
 /// What [`Store::open`] found. All of it is durable.
 #[derive(Debug, Default)]
 pub struct Recovered {
+    /// What was found of each group.
     pub groups: BTreeMap<GroupId, RecoveredGroup>,
     /// The groups whose newest checkpoint is damaged. Ask [`Store::recover`] once it is repaired.
     pub awaiting_repair: Vec<GroupId>,
@@ -30,6 +31,7 @@ pub struct RecoveredGroup {
     pub state: Vec<u8>,
     /// The newest checkpoint. The archive holds the runs up to it and no later ones.
     pub checkpoint: Option<Checkpoint>,
+    /// The oldest entry that is kept.
     pub first_index: u64,
     /// With no entries this is `first_index - 1`.
     pub last_index: u64,
@@ -38,7 +40,9 @@ pub struct RecoveredGroup {
 /// The caller's state after it applied the entry at `index`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checkpoint {
+    /// The last entry that it covers.
     pub index: u64,
+    /// The state, as the caller encoded it.
     pub bytes: Bytes,
 }
 
@@ -53,7 +57,7 @@ impl Store {
         options: Options,
     ) -> Result<(Self, Recovered), Error> {
         let mut names: BTreeSet<_> =
-            disk.list(dir)?.iter().filter_map(|n| Name::parse(n)).collect();
+            disk.list(dir)?.iter().filter_map(|n| FileName::parse(n)).collect();
         let dir = Dir::new(disk, dir.into());
         let mut tail = find_tail(&dir.unsuspecting(), &names)?;
         let mut recovered = Recovered::default();
@@ -81,7 +85,7 @@ impl Store {
             names.extend(&needed);
             // The next rollover uses these two names again, perhaps before a deletion could run.
             let next = tail.file.name.number() + 1;
-            needed.extend([Name::Segment(next), Name::Draft(next)]);
+            needed.extend([FileName::Segment(next), FileName::Draft(next)]);
             garbage.discard(names.difference(&needed).copied());
         }
         let store = Self {

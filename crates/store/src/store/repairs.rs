@@ -6,7 +6,7 @@
 use super::{Background, Store};
 use crate::archive::Rebuild;
 use crate::catalog::Change;
-use crate::files::Name;
+use crate::files::FileName;
 use crate::job::Work;
 use crate::log::{Rewrite, Spoilt};
 use crate::repair::{CheckpointRepair, Finding, Inspection, Repair, Repaired, Scrubber, Tally};
@@ -25,8 +25,8 @@ pub(super) struct Repairs {
     /// The inspection of a suspect, which goes at full speed.
     urgent: Option<Inspection>,
     /// A tail that is past correcting. It is rewritten once it is sealed.
-    wrecked_tail: Option<Name>,
-    open: BTreeMap<Name, Repair>,
+    wrecked_tail: Option<FileName>,
+    open: BTreeMap<FileName, Repair>,
     /// Groups that the caller no longer reads.
     abandoned: BTreeSet<GroupId>,
     retry_ms: u64,
@@ -43,7 +43,7 @@ impl Repairs {
     }
 
     /// The file has been replaced, so its inspection must start again.
-    pub fn forget_progress_in(&mut self, name: Name) {
+    pub fn forget_progress_in(&mut self, name: FileName) {
         self.scrubbing.take_if(|it| it.name == name);
     }
 }
@@ -52,7 +52,7 @@ impl Repairs {
 pub(super) enum Mending {
     Scrubbing,
     Inspecting,
-    Repairing { name: Name, wants: Vec<(GroupId, Want)>, count: usize, supplies: Vec<Held> },
+    Repairing { name: FileName, wants: Vec<(GroupId, Want)>, count: usize, supplies: Vec<Held> },
 }
 
 /// A supply that came while its repair was on the lane.
@@ -75,6 +75,7 @@ impl Store {
         self.options.scrub.bytes_per_s = bytes_per_s;
     }
 
+    /// Damage, repairs and the scrubber's progress.
     pub fn health(&self) -> Health {
         let Repairs { scrubber, open, wrecked_tail, repaired, .. } = &self.repairs;
         let on_lane = match &self.background {
@@ -151,13 +152,13 @@ impl Store {
         self.prune_repairs();
     }
 
-    pub(super) fn is_suspect(&self, name: Name) -> bool {
+    pub(super) fn is_suspect(&self, name: FileName) -> bool {
         self.is_under_repair(name)
             || self.dir.suspects().contains(&name)
             || self.repairs.urgent.as_ref().is_some_and(|it| it.name == name)
     }
 
-    fn is_under_repair(&self, name: Name) -> bool {
+    fn is_under_repair(&self, name: FileName) -> bool {
         self.repairs.open.contains_key(&name)
             || self.repairs.wrecked_tail == Some(name)
             || matches!(&self.background,
@@ -167,7 +168,7 @@ impl Store {
     /// The next step of a repair, or of a suspect's inspection.
     pub(super) fn place_repair(&mut self) -> Option<(Background, Work)> {
         let tail = self.log.tail();
-        let is_tail = |name: Name| tail.as_ref().is_some_and(|(it, ..)| *it == name);
+        let is_tail = |name: FileName| tail.as_ref().is_some_and(|(it, ..)| *it == name);
         if let Some(sealed) = self.repairs.wrecked_tail.take_if(|name| !is_tail(*name)) {
             self.dir.suspects().insert(sealed);
         }
@@ -207,27 +208,27 @@ impl Store {
     }
 
     /// Nothing, if the file is not needed, is not yet written, or is being replaced.
-    pub(super) fn inspection(&self, name: Name) -> Option<Inspection> {
+    pub(super) fn inspection(&self, name: FileName) -> Option<Inspection> {
         if self.repairs.open.get(&name).is_some_and(|repair| repair.draft(name).is_some()) {
             return None;
         }
         let catalog = &self.log.catalog;
         match name {
-            Name::Segment(number) => match self.log.tail()? {
+            FileName::Segment(number) => match self.log.tail()? {
                 (tail, file, end) if tail == name => {
                     Some(Inspection::of_segment(name, Some((file, end))))
                 }
                 _ => catalog.needs_segment(number).then(|| Inspection::of_segment(name, None)),
             },
-            Name::Checkpoint(number) => {
+            FileName::Checkpoint(number) => {
                 let (_, file) = catalog.checkpoint(number)?;
                 let is_written = self.log.unwritten_base(number).is_none();
                 is_written.then(|| Inspection::of_frames(name, checkpoint::file_size(file.size)))
             }
-            Name::Volume(number) => {
+            FileName::Volume(number) => {
                 Some(Inspection::of_frames(name, catalog.volume(number)?.2.size))
             }
-            Name::Draft(_) => None,
+            FileName::Draft(_) => None,
         }
     }
 
@@ -272,7 +273,7 @@ impl Store {
         Ok(())
     }
 
-    fn plan_repair(&mut self, name: Name, finding: Finding) -> Result<Option<Repair>, Error> {
+    fn plan_repair(&mut self, name: FileName, finding: Finding) -> Result<Option<Repair>, Error> {
         let (catalog, number) = (&self.log.catalog, name.number());
         Ok(match (finding, name) {
             (Finding::Nothing, _) => None,
@@ -292,7 +293,7 @@ impl Store {
                 let rewrite = Rewrite::new(number, self.log.ranges_in(number)?.into_iter());
                 Some(Repair::Segment { rewrite, after: self.staged() })
             }
-            (Finding::Frame(offset), Name::Checkpoint(_)) => {
+            (Finding::Frame(offset), FileName::Checkpoint(_)) => {
                 let owner = catalog.checkpoint(number).expect("only a needed file is repaired");
                 let stored = self.dir.open(name).and_then(|file| file.stored_checksum(offset));
                 let (chunk, checksum) = (checkpoint::chunk_at(offset), unless_damaged(stored)?);
@@ -372,19 +373,19 @@ impl Store {
         Ok(())
     }
 
-    fn stage_replacement(&mut self, group: GroupId, name: Name, change: Change) {
+    fn stage_replacement(&mut self, group: GroupId, name: FileName, change: Change) {
         // The tail may have format 1, whose readers would take this change for damage.
         self.log.roll_over();
         self.stage(group, change);
         self.note_replaced(name);
     }
 
-    fn note_replaced(&mut self, name: Name) {
+    fn note_replaced(&mut self, name: FileName) {
         self.repairs.repaired += 1;
         self.repairs.forget_progress_in(name);
     }
 
-    fn call_off(&mut self, name: Name, repair: &Repair) {
+    fn call_off(&mut self, name: FileName, repair: &Repair) {
         self.garbage.discard(repair.draft(name));
         self.dir.suspects().insert(name);
     }
@@ -396,7 +397,7 @@ impl Store {
         }
         let (log, staged) = (&self.log, self.staged());
         let Repairs { open, abandoned, .. } = &mut self.repairs;
-        let is_wanted = |name: Name, repair: &mut Repair| match repair {
+        let is_wanted = |name: FileName, repair: &mut Repair| match repair {
             Repair::Entries(entries) => {
                 entries.retain(|(it, _)| {
                     !abandoned.contains(&it.group)

@@ -14,10 +14,12 @@ use crate::message::Offer;
 pub struct StoredLedgers(Ledgers);
 
 impl StoredLedgers {
+    /// Opens a witness's store, without running a witness on it.
     pub fn open(disk: Arc<dyn Disk>, shards: u32) -> Result<Self, Error> {
         Ledgers::open(disk, shards).map(Self)
     }
 
+    /// Whether the shard's ledger here reaches `head`.
     pub fn holds(&self, shard: ShardId, head: Head) -> Result<bool, Error> {
         self.0.holds(shard, head)
     }

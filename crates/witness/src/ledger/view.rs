@@ -24,6 +24,7 @@ pub struct View<'a> {
 }
 
 impl<'a> View<'a> {
+    /// The end of what it shows.
     pub fn head(&self) -> Head {
         self.head
     }
@@ -64,6 +65,7 @@ impl<'a> View<'a> {
         Ok(Some(Entry::read_link(self.store, self.shard, place.position)?.0.epoch().clone()))
     }
 
+    /// The link that made this epoch, if the view reaches it.
     pub fn link(&self, committee: &Name, number: EpochNumber) -> Result<Option<Arc<Link>>, Error> {
         Ok(self.links(committee, number, number)?.pop())
     }
@@ -98,6 +100,7 @@ impl<'a> View<'a> {
         self.directory.placements(self.head.length).next()
     }
 
+    /// The shard's latest, as far as the view reaches.
     pub fn generation(&self) -> Generation {
         self.generations().next_back().unwrap_or(0)
     }

@@ -24,6 +24,7 @@ const FULL_DISK_RETRY_MS: u64 = 250;
 const READER_POSITION: u32 = 0;
 
 impl Witness {
+    /// Takes a message from another node's witness.
     pub fn handle_message(
         &mut self,
         now: u64,

@@ -41,7 +41,7 @@ fn superseded_by(world: &World, node: NodeId) -> Option<&Placement> {
 /// N is still in the relay when its shard loses it, and the sweep sees N-1. Then N lands everywhere.
 /// If that counted, N would be reported while the shard went on from N-1.
 #[test]
-fn row_09_a_link_that_lands_after_the_sweep_is_never_reported() {
+fn a_link_that_lands_after_the_sweep_is_never_reported() {
     let mut world = five_nodes();
     let parent = world.shards[0].head();
     world.set_links(|from, to| if from == 0 || to == 0 { Link::Held } else { Link::Open });
@@ -66,7 +66,7 @@ fn row_09_a_link_that_lands_after_the_sweep_is_never_reported() {
 /// A witness acknowledges N and loses its disk. Its old acknowledgement later completes the gate.
 /// If it caught up only to what had passed the gate, a majority without N would be sure.
 #[test]
-fn row_10_catch_up_includes_links_still_at_the_gate() {
+fn catch_up_includes_links_still_at_the_gate() {
     let mut world = five_nodes();
     let [relay, leader, witness, ..] = relay_first(&world);
     world.elect(0, leader);
@@ -85,7 +85,7 @@ fn row_10_catch_up_includes_links_still_at_the_gate() {
 
 /// The same, but the wiped witness can reach only witnesses that never had N.
 #[test]
-fn row_10_other_witnesses_cannot_make_a_witness_sure() {
+fn other_witnesses_cannot_make_a_witness_sure() {
     let mut world = five_nodes();
     world.isolate([0, 1, 2]);
     let head = world.rotate_and_wait(0);
@@ -104,7 +104,7 @@ fn row_10_other_witnesses_cannot_make_a_witness_sure() {
 /// N is on nodes 0, 1 and 2. Then 3 and 4, which never had it, restart, and 2 is rolled back. Those
 /// three are a majority, and all that they know is N-1.
 #[test]
-fn row_11_a_sweep_does_not_settle_for_half_the_roster() {
+fn a_sweep_does_not_settle_for_half_the_roster() {
     let mut world = five_nodes();
     let backup = world.hosts[2].disk.snapshot();
     world.isolate([0, 1, 2]);
@@ -127,7 +127,7 @@ fn row_11_a_sweep_does_not_settle_for_half_the_roster() {
 /// Three quarters are no substitute for a sure majority while the faults are still a minority.
 /// Here 7 of 15 lose their disks, and the one other node that has N is cut off.
 #[test]
-fn row_11_three_quarters_count_only_past_a_minority() {
+fn three_quarters_count_only_past_a_minority() {
     let mut world = World::founded(1, 15, 1);
     let voters = world.shards[0].placement.voters.clone();
     let others = world.nodes().filter(|node| !voters.contains(node));
@@ -151,7 +151,7 @@ fn row_11_three_quarters_count_only_past_a_minority() {
 /// from deciding among themselves, which is why write-offs must be true. But they never count as
 /// witnesses again, and the old lineage can neither extend the ledger nor take it back.
 #[test]
-fn row_12_written_off_replicas_neither_witness_nor_return() {
+fn written_off_replicas_neither_witness_nor_return() {
     let mut world = five_nodes();
     let old = world.shards[0].placement.clone();
     world.isolate([0, 1]);
@@ -181,7 +181,7 @@ fn row_12_written_off_replicas_neither_witness_nor_return() {
 /// The shard moves to a new roster while its old leader and most old witnesses are cut off. If the
 /// move counted in the new roster alone, the old one would go on as a second majority.
 #[test]
-fn row_13_a_new_roster_needs_a_majority_of_the_old() {
+fn a_new_roster_needs_a_majority_of_the_old() {
     let mut world = five_nodes();
     let newcomers: Vec<_> = (0..5).map(|_| world.add_host()).collect();
     newcomers.iter().for_each(|&node| world.start(node));
@@ -203,7 +203,7 @@ fn row_13_a_new_roster_needs_a_majority_of_the_old() {
 
 /// A reader that knows only the old roster must follow the ledger to the new one.
 #[test]
-fn row_13_a_sweep_of_the_old_roster_goes_on_to_the_new() {
+fn a_sweep_of_the_old_roster_goes_on_to_the_new() {
     let mut world = five_nodes();
     let newcomers: Vec<_> = (0..5).map(|_| world.add_host()).collect();
     newcomers.iter().for_each(|&node| world.start(node));
@@ -232,7 +232,7 @@ fn row_13_a_sweep_of_the_old_roster_goes_on_to_the_new() {
 /// The fleet committee's own shard is lost with 7 of 15 nodes. The orders that repair it cannot go
 /// through that shard, so they spread and are kept without it.
 #[test]
-fn row_14_the_fleet_shard_is_rebuilt_by_detached_orders() {
+fn the_fleet_shard_is_rebuilt_by_detached_orders() {
     let mut world = World::founded(1, 15, 1);
     let head = world.rotate_and_wait(0);
     let voters = world.shards[0].placement.voters.clone();

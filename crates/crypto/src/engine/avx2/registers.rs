@@ -3,7 +3,7 @@
 //! Only [`Avx2::detect`] makes an [`Avx2`], and only an [`Avx2`] makes a [`Ymm`]. So a function that
 //! holds either runs on a CPU that has the instructions.
 
-use crate::bulk::Bytes;
+use crate::engine::Bytes;
 use crate::engine::lanes::{Lanes, MAX_LANES, Mask, Word};
 use std::arch::x86_64::*;
 use std::mem::transmute;

@@ -5,7 +5,7 @@
 use super::{Image, Row};
 use crate::state::batch::VoteEffect;
 use crate::state::v1::{BatchV1, CommandV1};
-use crate::state::votes::{MARK_BITS, Mark, Votes};
+use crate::state::votes::{SEAT_VOTE_BITS, SeatVote, Votes};
 use crate::state::{self, Serial, Slot, committee, decision, proposal, rate};
 use quorate_crypto::Signature;
 use quorate_protocol::ledger::{Ballot, Head, Placement, Record};
@@ -69,9 +69,10 @@ pub(super) fn decode_batch(bytes: &[u8]) -> Result<BatchV1, Unreadable> {
     use {CommandV1::Other, state::Command as Now};
     let Batch { time_ms, checkpoint, commands } = postcard::from_bytes(bytes)?;
     let commands = commands.into_iter().map(|command| match command {
-        Command::Vote { decision, seat, weight, choice, signature } => {
-            CommandV1::Vote(VoteEffect { decision, mark: Mark { seat, choice }, weight }, signature)
-        }
+        Command::Vote { decision, seat, weight, choice, signature } => CommandV1::Vote(
+            VoteEffect { decision, seat_vote: SeatVote { seat, choice }, weight },
+            signature,
+        ),
         Command::Open(open) => CommandV1::Open(open),
         Command::Propose(proposal) => Other(Now::Propose(proposal)),
         Command::VoteOnProposal(vote) => Other(Now::VoteOnProposal(vote)),
@@ -207,7 +208,7 @@ struct Rate {
 #[serde(remote = "committee::Committee")]
 struct Committee {
     #[serde(with = "V1")]
-    epochs: Vec<committee::Pinned>,
+    epochs: Vec<committee::KeptEpoch>,
     rivals: Vec<Serial>,
     #[serde(with = "V1")]
     rotations: rate::Rate,
@@ -234,7 +235,7 @@ struct ProposalState {
 impl Write<1> for proposal::ProposalState {
     fn write<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let Self { id, slot, outcome, .. } = *self;
-        let votes = self.ballots.signed().collect();
+        let votes = self.votes.signed().collect();
         let (parent, proposal) = (self.parent.clone(), self.proposal.clone());
         ProposalState { id, slot, outcome, parent, proposal, votes }.serialize(to)
     }
@@ -257,7 +258,7 @@ impl Read<1> for proposal::ProposalState {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Pinned {
+struct KeptEpoch {
     #[serde(with = "V1")]
     epoch: Arc<Epoch>,
     ledger_position: u64,
@@ -265,17 +266,17 @@ struct Pinned {
     open: Vec<u32>,
 }
 
-impl<const N: u8> Write<N> for committee::Pinned {
+impl<const N: u8> Write<N> for committee::KeptEpoch {
     fn write<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let Self { epoch, ledger_position, holders, open, number: _, quorum: _, long_ids: _ } =
             self.clone();
-        Pinned { epoch, ledger_position, holders, open }.serialize(to)
+        KeptEpoch { epoch, ledger_position, holders, open }.serialize(to)
     }
 }
 
-impl<const N: u8> Read<N> for committee::Pinned {
+impl<const N: u8> Read<N> for committee::KeptEpoch {
     fn read<'de, D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let Pinned { epoch, ledger_position, holders, open } = Pinned::deserialize(from)?;
+        let KeptEpoch { epoch, ledger_position, holders, open } = KeptEpoch::deserialize(from)?;
         Ok(Self { holders, open, ..Self::new(epoch, ledger_position) })
     }
 }
@@ -285,7 +286,7 @@ struct Decision<'a> {
     serial: Serial,
     opened_at: u64,
     _voter_filter: u64,
-    /// Seven bytes each. From the lowest bit: the mark, and the entries since the open.
+    /// Seven bytes each. From the lowest bit: the seat and choice, and the entries since the open.
     #[serde(with = "serde_bytes")]
     votes: &'a [u8],
     approvals: u32,
@@ -307,7 +308,7 @@ impl From<Decision<'_>> for decision::Decision {
         let mut votes = Votes::new();
         for &[a, b, c, d, e, f, g] in old.votes.as_chunks().0 {
             let bits = u64::from_le_bytes([a, b, c, d, e, f, g, 0]);
-            votes.push(Mark::unpack(bits), bits >> MARK_BITS);
+            votes.push(SeatVote::unpack(bits), bits >> SEAT_VOTE_BITS);
         }
         Self {
             approvals: old.approvals,

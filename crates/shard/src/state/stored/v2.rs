@@ -3,7 +3,7 @@
 use super::Image;
 use crate::state::batch::{OpenEffect, VoteEffect};
 use crate::state::ids::Spent;
-use crate::state::votes::{MARK_BITS, Mark};
+use crate::state::votes::{SEAT_VOTE_BITS, SeatVote};
 use crate::state::{self, Serial, Slot, committee, proposal, rate, retention, time_lock};
 use quorate_protocol::ledger::{Ballot, EntryId, Head, Placement, Record};
 use quorate_protocol::stored::{Read, Unreadable, V1, V2, Write, layouts};
@@ -66,7 +66,7 @@ struct Batch {
     checkpoint: Option<u64>,
     /// The highest serial that a vote names.
     newest: u64,
-    /// How far before that its decision opened; and its mark, under its weight less one.
+    /// How far before that its decision opened; and its seat and choice, under its weight less one.
     votes: Vec<(u64, u32)>,
     opens: Vec<Open>,
     #[serde(with = "V2")]
@@ -85,10 +85,10 @@ struct Open {
 
 pub(super) fn encode_batch(batch: &state::Batch, to: &mut Vec<u8>) {
     let newest = batch.votes.iter().map(|vote| vote.decision.0).max().unwrap_or(0);
-    let vote = |&VoteEffect { decision, mark, weight }| {
+    let vote = |&VoteEffect { decision, seat_vote, weight }| {
         (
             newest - decision.0,
-            u32::from(weight.wrapping_sub(1)) << MARK_BITS | u32::from(mark.pack()),
+            u32::from(weight.wrapping_sub(1)) << SEAT_VOTE_BITS | u32::from(seat_vote.pack()),
         )
     };
     let open = |&OpenEffect { id, slot, epoch, opener, deadline_ms, payload_bytes }| {
@@ -115,8 +115,8 @@ pub(super) fn decode_batch(bytes: &[u8]) -> Result<(state::Batch, &[u8]), Unread
     let settled_ms = clocks.reached_ms.saturating_sub(settled_before_reached_ms);
     let vote = |(before, bits): (u64, u32)| VoteEffect {
         decision: Serial(newest.wrapping_sub(before)),
-        mark: Mark::unpack(bits.into()),
-        weight: ((bits >> MARK_BITS) as u16).wrapping_add(1),
+        seat_vote: SeatVote::unpack(bits.into()),
+        weight: ((bits >> SEAT_VOTE_BITS) as u16).wrapping_add(1),
     };
     let open = |Open { id, slot, epoch, opener, deadline_after_submit_by_ms, payload_bytes }| {
         let deadline_ms = id.submit_by_ms().wrapping_add(deadline_after_submit_by_ms);

@@ -5,7 +5,7 @@
 
 use super::PAGE_BYTES;
 use crate::state::decision::Decision;
-use crate::state::votes::Mark;
+use crate::state::votes::SeatVote;
 use crate::state::{Answering, Novelty, ProposalState, Serial, ShardState, Slot};
 use foldhash::HashSet;
 use quorate_crypto::PublicKey;
@@ -100,7 +100,7 @@ impl ShardState {
     }
 
     fn invitation(&self, decision: &Decision, to: Vec<PublicKey>) -> Line {
-        let captured = || self.committee(decision.slot).pinned(decision.epoch).epoch.clone();
+        let captured = || self.committee(decision.slot).kept_epoch(decision.epoch).epoch.clone();
         let what = match self.streams.recent.invitation(decision.serial, &decision.id) {
             Some(invitation) => What::Invited(invitation, decision.ledger_position),
             None => What::Decision(Box::new(decision.clone()), captured()),
@@ -214,10 +214,10 @@ impl Standing<'_> {
         for decision in decisions {
             let members = state.captured_by(decision).members();
             let awaited = (0..).zip(members).filter(|(seat, it)| {
-                let mark = Mark { seat: *seat, choice: Choice::Approve };
+                let seat_vote = SeatVote { seat: *seat, choice: Choice::Approve };
                 decision.outcome == Outcome::Open
                     && self.keys.contains(&it.key)
-                    && decision.check_mark(mark, it.weight) == Ok(Novelty::New)
+                    && decision.check_seat_vote(seat_vote, it.weight) == Ok(Novelty::New)
             });
             let to = Vec::from_iter(awaited.map(|(_, member)| member.key));
             let line = (!to.is_empty()).then(|| state.invitation(decision, to));

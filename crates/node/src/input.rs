@@ -1,7 +1,7 @@
 //! The one queue into the core.
 //!
 //! It has no bound of its own, because each sender has one: the server limits unanswered requests,
-//! frames hold a share of a fixed budget of bytes, and the replica limits its disk jobs.
+//! frames hold a share of a fixed budget of bytes, and the core limits its disk jobs.
 
 use quorate_core::{Done, Frame, Ticket};
 use quorate_protocol::{NodeId, Verified};
@@ -22,7 +22,7 @@ pub enum Input {
     },
     Done(Done),
     /// A backup wants the files as they are now.
-    Pin(tokio::sync::oneshot::Sender<quorate_core::Pinned>),
+    Pin(tokio::sync::oneshot::Sender<quorate_core::PinnedFiles>),
     /// A planned stop has begun.
     HandOver,
     /// The last client has been answered.
@@ -30,7 +30,7 @@ pub enum Input {
 }
 
 #[derive(Default)]
-pub struct Inbox {
+pub struct InputQueue {
     state: Mutex<State>,
 }
 
@@ -40,7 +40,7 @@ struct State {
     waiter: Option<Waker>,
 }
 
-impl Inbox {
+impl InputQueue {
     pub fn push(&self, input: Input) {
         let mut state = self.lock();
         state.inputs.push(input);
@@ -72,7 +72,7 @@ impl Inbox {
         self.state.lock().expect("no holder panics")
     }
 
-    /// Forgets the finished jobs of a replica that is gone.
+    /// Forgets the finished jobs of a core that is gone.
     pub fn drop_finished_jobs(&self) {
         self.lock().inputs.retain(|input| !matches!(input, Input::Done(_)));
     }

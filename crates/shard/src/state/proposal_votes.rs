@@ -5,7 +5,7 @@ use quorate_protocol::reply::Cast;
 use quorate_protocol::{Choice, Endorsement, JointTally, Succession, Weight};
 
 #[derive(Clone)]
-pub(super) struct Ballots {
+pub(super) struct ProposalVotes {
     casts: Vec<Cast>,
     /// One for each of `casts`. Unlike a decision's they are kept, since they go into the link.
     signatures: Vec<Signature>,
@@ -15,7 +15,7 @@ pub(super) struct Ballots {
     pub veto_weight: Weight,
 }
 
-impl Ballots {
+impl ProposalVotes {
     pub fn new(succession: Succession<'_>) -> Self {
         let tally = succession.tally([]);
         Self {

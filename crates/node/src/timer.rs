@@ -8,13 +8,13 @@ use std::io;
 use std::time::{Duration, Instant};
 use tokio::net::unix::pipe::Receiver;
 
-pub struct Alarm {
+pub struct Timer {
     /// A timerfd, which becomes readable as a pipe does.
     timer: Receiver,
     set_for: Option<Instant>,
 }
 
-impl Alarm {
+impl Timer {
     pub fn new() -> io::Result<Self> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;

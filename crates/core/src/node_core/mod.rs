@@ -1,25 +1,27 @@
 //! The loop of a node: inputs in, one step, outputs out.
 
+mod hosting;
+mod peers;
+
 use crate::balance::Balance;
 use crate::beat::Beat;
-use crate::disk::{LOG_DIR, LogDisk, Outcome};
+use crate::disk::{Finished, LOG_DIR, LogDisk};
 use crate::fleet::{self, Fleet};
-use crate::frame::{Call, Message};
+use crate::frame::Message;
 use crate::host::{Host, Origin, Pending};
 use crate::map::AllowedPeers;
 use crate::pace::RelayPace;
 use crate::repair::Repairs;
 use crate::rewind::{GREET_EVERY_MS, Rewinds};
-use crate::router::{Router, Shards};
-use crate::shard::{self, Group, Shard};
+use crate::router::Router;
+use crate::shard::{self, Group, Shard, Shards};
 use crate::spacing::Spacing;
 use crate::spread::{self, Spread};
 use crate::stop::unless_damaged;
-use crate::{Done, Frame, Job, Lane, Metrics, Now, Output, Settings, Stop, Ticket};
+use crate::{Done, Job, Lane, Metrics, Now, Output, Settings, Stop, Ticket};
 use quorate_crypto::BulkVerifier;
-use quorate_protocol::ledger::Placement;
-use quorate_protocol::{Name, NodeId, Refusal, Route, ShardId, Verified};
-use quorate_shard::{Alarm, Load};
+use quorate_protocol::{Name, Refusal, Route, Verified};
+use quorate_shard::Load;
 use quorate_store::{Disk, Options, Scrub, Store, quarantine};
 use quorate_witness::{Effect, Event, Setup, Witness};
 use rand::rngs::SmallRng;
@@ -112,7 +114,7 @@ impl Core {
             heal_after_ms: tuning.heal_after_ms,
             consensus: tuning.consensus.clone(),
         };
-        let mut replica = Self {
+        let mut core = Self {
             router: Router::new(rng.random()),
             rewinds: Rewinds::new(start),
             spread: None,
@@ -158,21 +160,22 @@ impl Core {
         if let Some(copy) = &recovered.set_aside {
             tracing::error!(copy, "the end of the log is past repair; starting without it");
         }
-        replica.host.disk.store.set_retention(replica.host.witness.roster().retention_ms());
+        core.host.disk.store.set_retention(core.host.witness.roster().retention_ms());
         // Later lineages have higher ids. What a rebuild left behind stays on disk, unopened.
-        let groups = replica.host.disk.store.groups().map(Group::from_id);
+        let groups = core.host.disk.store.groups().map(Group::from_id);
         for (shard, group) in BTreeMap::from_iter(groups.map(|group| (group.shard, group))) {
             let found = recovered.groups.get(&group.id());
-            let opened = found.map(|it| Shard::open(&mut replica.host, group, Some(it)));
+            let opened = found.map(|it| Shard::open(&mut core.host, group, Some(it)));
             match unless_damaged(opened.transpose())?.flatten() {
-                Some(opened) => drop(replica.shards.insert(shard, opened)),
-                None => replica.repairs.open_later(group),
+                Some(opened) => drop(core.shards.insert(shard, opened)),
+                None => core.repairs.open_later(group),
             }
         }
-        replica.obey_orders()?;
-        Ok(replica)
+        core.obey_orders()?;
+        Ok(core)
     }
 
+    /// Takes a client's request. A later step gives its one response, under `ticket`.
     pub fn handle_request(&mut self, now: Now, ticket: Ticket, request: Verified) {
         self.handle(now, |this| {
             this.dispatch(Pending::new(this.host.clock(), Origin::Client(ticket), request));
@@ -180,60 +183,8 @@ impl Core {
         });
     }
 
-    pub fn handle_frame(&mut self, now: Now, from: NodeId, frame: Frame) {
-        self.handle(now, |this| {
-            // A machine that comes back quickly may never have closed its connections.
-            if this.rewinds.has_restarted(from, frame.numbering) {
-                this.lose_peer(from);
-            }
-            if !this.rewinds.check(from, frame.numbering)? {
-                // The echo in this frame tells a restored node what has happened to it.
-                this.host.outbox.send(from, Message::Pong);
-                return Ok(());
-            }
-            if this.rewinds.shows_loss(from, frame.numbering) {
-                this.router.handle_loss(from);
-            }
-            this.host.peers.hear(this.host.clock(), from, frame.vitals, frame.postmark);
-            this.host.witness.heard_from(from);
-            this.beat.hear(now.monotonic_us(), from, frame.pulse, frame.brings_entries());
-            frame.messages.into_iter().try_for_each(|message| this.handle_message(from, message))
-        });
-    }
-
-    /// Reports that a connection to `node` closed, or could not be made. It `is_gone` if its machine
-    /// said that nothing listens there. Only waits depend on that being true.
-    pub fn handle_peer_down(&mut self, now: Now, node: NodeId, is_gone: bool) {
-        self.handle(now, |this| {
-            if is_gone {
-                this.host.peers.note_gone(this.host.clock(), node);
-            }
-            this.lose_peer(node);
-            Ok(())
-        });
-    }
-
-    fn lose_peer(&mut self, node: NodeId) {
-        let Self { host, shards, router, .. } = self;
-        host.peers.close(host.clock(), node);
-        host.witness.peer_down(node);
-        shards.values_mut().for_each(|shard| shard.handle_peer_down(host.clock(), node));
-        router.handle_peer_down(host, node);
-    }
-
-    fn watch_peers(&mut self) {
-        for (node, alarm) in self.host.peers.watch(self.host.clock()) {
-            match alarm {
-                Alarm::Ping => self.host.outbox.send(node, Message::Ping),
-                Alarm::Silent => {
-                    tracing::info!(node, "a busy peer has fallen silent");
-                    self.lose_peer(node);
-                }
-            }
-        }
-    }
-
-    pub fn handle_done(&mut self, now: Now, Done { outcome, lane, took_us }: Done) {
+    /// Takes the result of a [`Job`].
+    pub fn handle_done(&mut self, now: Now, Done { finished, lane, took_us }: Done) {
         self.jobs_out -= 1;
         if lane == Lane::Log {
             self.beat.finish_sync(now.monotonic_us());
@@ -241,13 +192,13 @@ impl Core {
             self.host.fitness.finish_sync(now.monotonic_ms);
         }
         self.handle(now, |Self { host, shards, repairs, .. }| {
-            match outcome {
-                Outcome::Witness(done) => host.witness.handle_disk(host.clock(), done)?,
-                Outcome::Log(lane, done) => host.disk.finish(host.clock(), lane, done)?,
-                Outcome::Read(done) => shard::finish_read(host, shards, *done)?,
-                Outcome::Replayed(step) => repairs.handle_replayed(host, *step)?,
-                Outcome::Loan(to, reply, supply) => repairs.handle_loan(host, to, reply, supply),
-                Outcome::Encoded(encoded) => {
+            match finished {
+                Finished::Witness(done) => host.witness.handle_disk(host.clock(), done)?,
+                Finished::Log(lane, done) => host.disk.finish(host.clock(), lane, done)?,
+                Finished::Read(done) => shard::finish_read(host, shards, *done)?,
+                Finished::Replayed(step) => repairs.handle_replayed(host, *step)?,
+                Finished::Loan(to, reply, supply) => repairs.handle_loan(host, to, reply, supply),
+                Finished::Encoded(encoded) => {
                     if let Some(shard) = shards.get_mut(&encoded.group.shard) {
                         shard.handle_encoded(host, encoded)?;
                     }
@@ -309,113 +260,6 @@ impl Core {
             ),
             Route::AnyNode => fleet.accept(host, shards, None, pending),
         }
-    }
-
-    fn handle_message(&mut self, from: NodeId, message: Message) -> Result<(), Stop> {
-        let now = self.host.clock();
-        match message {
-            Message::Call { from, to, hops, id, call } if to != self.host.id() => {
-                self.host.relay(from, to, hops, id, call)
-            }
-            Message::Call { from, id, call, .. } => match call {
-                Call::Request(request) => {
-                    self.dispatch(Pending::new(now, Origin::Peer { node: from, id }, request))
-                }
-                Call::Answers(answer, others) => {
-                    for id in [id].into_iter().chain(others) {
-                        self.router.handle_answer(&mut self.host, from, id, answer.clone());
-                    }
-                }
-                Call::Answer(answer) => self.router.handle_answer(&mut self.host, from, id, answer),
-                Call::Declined { leader, why, in_doubt } => {
-                    self.router.handle_declined(&self.host, from, id, leader, why, in_doubt)
-                }
-                Call::Probe(shard) => {
-                    if let Some(local) = self.shards.get(&shard).filter(|it| it.accepts()) {
-                        self.host.call(from, id, Call::Serving(shard, local.raft().term()));
-                    }
-                }
-                Call::Serving(shard, term) => {
-                    self.router.handle_serving(&self.host, from, shard, term)
-                }
-            },
-            Message::Consensus { group, message } => {
-                if let Some(shard) = self.host_group(group)? {
-                    shard.handle_message(now, from, message);
-                    if shard.raft().is_contradicted() {
-                        tracing::error!(
-                            shard = group.shard,
-                            "the shard lost what this replica holds; copying it anew"
-                        );
-                        self.close(group.shard)?;
-                        self.host.disk.store.set_aside(group.id())?;
-                        self.host.disk.store.drop_group(group.id());
-                        self.host_group(group)?;
-                    }
-                }
-            }
-            Message::Witness(message) => self.relay_pace.push(from, *message),
-            Message::StateHash { group, hash } => {
-                if let Some(shard) =
-                    self.shards.get_mut(&group.shard).filter(|shard| shard.group() == group)
-                {
-                    shard.handle_state_hash(&self.host.context(), from, hash)?;
-                }
-            }
-            Message::Ping => self.host.outbox.send(from, Message::Pong),
-            Message::Pong => {}
-            Message::Repair(message) => self.repairs.handle_message(&mut self.host, from, *message),
-        }
-        Ok(())
-    }
-
-    /// This node's replica of `group`, started empty if need be, unless the shard was rebuilt since.
-    fn host_group(&mut self, group: Group) -> Result<Option<&mut Shard>, Stop> {
-        let hosted = self.shards.get(&group.shard).map(|shard| shard.group());
-        if hosted != Some(group) {
-            if group.shard >= self.host.settings.charter.shards
-                || hosted.is_some_and(|hosted| hosted.lineage > group.lineage)
-                || self.host.witness.placement(group.shard).lineage > group.lineage
-                || self.host.disk.store.groups().any(|id| id == group.id())
-            {
-                return Ok(None);
-            }
-            self.close(group.shard)?;
-            self.shards.insert(group.shard, Shard::open(&mut self.host, group, None)?);
-        }
-        Ok(self.shards.get_mut(&group.shard))
-    }
-
-    fn close(&mut self, shard: ShardId) -> Result<(), Stop> {
-        self.shards.remove(&shard).map_or(Ok(()), |closed| closed.close(&mut self.host))
-    }
-
-    /// Starts, informs or closes the local replica, as the fleet's record of a shard's placement asks.
-    fn follow_placement(&mut self, shard: ShardId, placement: &Placement) -> Result<(), Stop> {
-        if self.shards.get(&shard).is_some_and(|local| local.group().lineage < placement.lineage) {
-            self.close(shard)?;
-        }
-        if let Some(local) = self.shards.get(&shard)
-            && unless_damaged(local.is_rival_of(&self.host, placement))? == Some(true)
-        {
-            self.host.disk.store.drop_group(local.group().id());
-            self.close(shard)?;
-        }
-        if placement.nodes().any(|node| node == self.host.id()) {
-            self.host_group(Group { shard, lineage: placement.lineage })?;
-        }
-        self.shards.entry(shard).and_modify(|local| local.handle_placement(placement));
-        self.map_changed = true;
-        Ok(())
-    }
-
-    fn obey_orders(&mut self) -> Result<(), Stop> {
-        if self.host.witness.written_off().contains(&self.host.id()) {
-            return Err(Stop::WrittenOff);
-        }
-        self.shards.values_mut().for_each(|shard| shard.handle_write_offs(&self.host.context()));
-        (0..self.host.settings.charter.shards)
-            .try_for_each(|shard| self.follow_placement(shard, &self.host.witness.placement(shard)))
     }
 
     /// Does all the work that is due.
@@ -531,7 +375,7 @@ impl Core {
     }
 
     fn tick(&mut self) -> Result<(), Stop> {
-        let Self { host, shards, router, fleet, repairs, .. } = self;
+        let Self { host, shards, repairs, .. } = self;
         host.fitness.tick(host.clock(), &host.peers);
         shard::take_stock(host, shards);
         repairs.tick(host, shards)?;
@@ -546,19 +390,8 @@ impl Core {
         let mut moves = shards.values().filter(is_copying).count();
         shards.values_mut().try_for_each(|shard| shard.tick(host, &mut moves))?;
         self.beat.set_restraint(self.balance.tick(host, shards));
-        for shard in Vec::from_iter(shards.keys().copied()) {
-            let local = &shards[&shard];
-            if !local.is_retired(host) {
-                if unless_damaged(local.is_of_a_lost_move(host))? != Some(true) {
-                    continue;
-                }
-                // It may hold the last copy of what its shard lost.
-                host.disk.store.set_aside(local.group().id())?;
-            }
-            let retired = shards.remove(&shard).expect("it was just found");
-            tracing::info!(shard, "the shard has left this node");
-            host.disk.store.drop_group(retired.group().id());
-        }
+        self.drop_retired()?;
+        let Self { host, shards, router, fleet, .. } = self;
         if self.housekeeping_at.is_multiple_of(GREET_EVERY_MS) {
             let groups = shards.values().filter_map(|shard| shard.raft().membership());
             let mut members = BTreeSet::from_iter(groups.flat_map(|group| group.members()));
@@ -609,10 +442,12 @@ impl Core {
             .min(self.spacing.next_deadline())
     }
 
-    pub fn pin_files(&self) -> crate::Pinned {
-        crate::Pinned::new(&self.host, &self.shards)
+    /// Keeps the present files on disk, for a backup to read.
+    pub fn pin_files(&self) -> crate::PinnedFiles {
+        crate::PinnedFiles::new(&self.host, &self.shards)
     }
 
+    /// Computes them afresh, so call it seldom.
     pub fn metrics(&self) -> Metrics {
         Metrics::of(&self.host, &self.shards, self.router.len())
     }

@@ -5,35 +5,25 @@
 //! not in socket buffers. One task checks them among the connections. Only a backlog calls in other
 //! threads, and then a single stream can use them all.
 
+mod queue;
+
 use crate::account::Account;
 use crate::credential::Grant;
 use crate::crew::{Crew, let_others_run, thread_cpu};
 use crate::fair::Turns;
-use crate::limits::{Class, effort, weight};
-use crate::pace::Pace;
+use crate::limits::{Class, weight};
 use crate::responder::Session;
 use crate::throttle::{self, Held, Throttle};
-use crate::{Backend, Options, Responder, ServerLimits, Ticket};
+use crate::{Backend, Options, Responder, ServerLimits};
+use queue::{Queue, SLICE_EFFORT, Slice, pop_with_effort};
 use quorate_crypto::BulkVerifier;
-use quorate_protocol::{Failure, NodeId, Prefixes, Refusal, Request, Response, Unknown, admit};
+use quorate_protocol::{Failure, NodeId, Refusal, Request, Response, Unknown, admit};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
-use std::{collections::VecDeque, future::poll_fn, ops::Range};
+use std::{future::poll_fn, ops::Range};
 use tokio::{task::spawn_blocking, time::sleep};
 
-/// One round of the bulk verifier: from 0.2 to 1.5 ms, by the CPU.
-const SLICE_EFFORT: usize = 128;
-/// A slice with this much effort would keep the connections' thread for too long.
-const HEAVY_EFFORT: usize = 8 * SLICE_EFFORT;
-/// A slice that starts with this many requests at hand gets room for all that it may take.
-const MANY: usize = 4;
-/// More work than this is a backlog, which would keep the loop from its peers.
-const BACKLOG: Duration = Duration::from_micros(1500);
-/// So is work that has waited this long.
-const OVERDUE: Duration = Duration::from_millis(10);
-/// A backlog calls a thread for each so much work.
-const WORK_PER_HELPER: Duration = Duration::from_micros(500);
 /// The weight of one slice in the estimate of what effort costs.
 const SMOOTHING: f32 = 1.0 / 16.0;
 
@@ -75,95 +65,6 @@ struct Queues {
     slice_time: Duration,
 }
 
-#[derive(Default)]
-struct Queue {
-    governance: VecDeque<Slice>,
-    others: VecDeque<Slice>,
-    /// What would hold up the crew: large requests, one to a slice, and those of a wasteful
-    /// credential, since a forgery spoils its batch.
-    heavy: VecDeque<Slice>,
-    is_wasteful: bool,
-    /// Which lane is asked first.
-    turn: usize,
-    pace: Pace,
-}
-
-/// Requests that are verified together.
-struct Slice {
-    tickets: Vec<Ticket>,
-    requests: Vec<Request>,
-    /// Those that are cut down to a scope, by their place in `requests`.
-    scopes: Vec<(usize, Prefixes)>,
-    effort: usize,
-    since: Instant,
-}
-
-impl Queue {
-    /// `more` is how many requests may follow this one.
-    fn push(
-        &mut self,
-        class: Class,
-        ticket: Ticket,
-        request: Request,
-        grant: &Grant,
-        now: Instant,
-        more: usize,
-    ) {
-        let effort = effort(&request);
-        let is_heavy = effort >= HEAVY_EFFORT;
-        let lane = match class {
-            _ if is_heavy => &mut self.heavy,
-            Class::Governance => &mut self.governance,
-            _ if self.is_wasteful => &mut self.heavy,
-            _ => &mut self.others,
-        };
-        if lane.back().is_none_or(|last| last.effort >= SLICE_EFFORT) {
-            let is_one_of_many = !is_heavy && class != Class::Governance && more >= MANY;
-            let room = if is_one_of_many { SLICE_EFFORT } else { 1 };
-            let (tickets, requests) = (Vec::with_capacity(room), Vec::with_capacity(room));
-            lane.push_back(Slice { tickets, requests, scopes: Vec::new(), effort: 0, since: now });
-        }
-        let slice = lane.back_mut().expect("there is a slice with room");
-        slice.effort += effort;
-        slice.scopes.extend(grant.scope_of(&request).map(|it| (slice.requests.len(), it.clone())));
-        slice.tickets.push(ticket);
-        slice.requests.push(request);
-    }
-
-    fn delay(&self, now: Instant) -> Duration {
-        let lane = if self.is_wasteful { &self.heavy } else { &self.others };
-        lane.front().map_or(Duration::ZERO, |oldest| now.duration_since(oldest.since))
-    }
-
-    fn len(&self) -> usize {
-        self.governance.len() + self.others.len()
-    }
-
-    /// None, unless there is a backlog.
-    fn helpers_wanted(&self, slice_time: Duration, now: Instant) -> usize {
-        let unfilled = self.others.back().map_or(0, |it| SLICE_EFFORT.saturating_sub(it.effort));
-        let slices = self.others.len() as f32 - unfilled as f32 / SLICE_EFFORT as f32;
-        let work = slice_time.mul_f32(slices.max(self.governance.len().saturating_sub(1) as f32));
-        let is_backlog =
-            work > BACKLOG || self.others.front().is_some_and(|it| now - it.since > OVERDUE);
-        let wanted = (work.div_duration_f32(WORK_PER_HELPER) as usize).min(self.len()).max(1);
-        if is_backlog { wanted } else { 0 }
-    }
-
-    /// The lanes take turns, so that a flood of proposals cannot stop every vote.
-    fn pop(&mut self) -> Option<(Slice, usize)> {
-        self.turn += 1;
-        let mut lanes = [&mut self.others, &mut self.governance];
-        lanes.rotate_left(self.turn % 2);
-        lanes.into_iter().find_map(pop_with_effort)
-    }
-}
-
-fn pop_with_effort(lane: &mut VecDeque<Slice>) -> Option<(Slice, usize)> {
-    let effort = lane.front()?.effort;
-    Some((lane.pop_front()?, effort))
-}
-
 impl Intake {
     pub fn new(options: &Options, backend: Arc<dyn Backend>, crew: Crew) -> Self {
         options.responder.limit_unread(options.limits.reply_bytes as usize);
@@ -200,26 +101,26 @@ impl Intake {
         queue.is_wasteful = grant.account.is_wasteful();
         let delay = queue.delay(now);
         let (backlog, commit_backlog) = (delay.max(self.crew.lag()), self.crew.commit_backlog(now));
-        session.with_desk(|desk| {
+        session.with_lock(|locked| {
             // A credential that is under its fair share is not to blame for slow commits.
-            let [own, all] = [desk.own_load(delay, &self.limits), desk.load(delay)];
+            let [own, all] = [locked.own_load(delay, &self.limits), locked.load(delay)];
             let blame = own.in_flight as f32 / all.in_flight.max(1) as f32;
             queue.pace.advance(now, backlog, commit_backlog.mul_f32(blame));
             for (more, (tag, decoded)) in (0..batch.len()).rev().zip(batch) {
                 let request = match decoded {
                     Ok(request) => request,
                     Err(refusal) => {
-                        desk.answer(tag, 1, self.refuse(refusal));
+                        locked.answer(tag, 1, self.refuse(refusal));
                         continue;
                     }
                 };
                 if let Err(failure) = grant.permit(&request) {
-                    desk.answer(tag, weight(&request), self.fail(failure));
+                    locked.answer(tag, weight(&request), self.fail(failure));
                     continue;
                 }
                 let class = Class::of(&request);
-                let fits = class.fits(desk.load(delay), &self.limits)
-                    || class.fits(desk.own_load(delay, &self.limits), &self.limits);
+                let fits = class.fits(locked.load(delay), &self.limits)
+                    || class.fits(locked.own_load(delay, &self.limits), &self.limits);
                 let taken = match class {
                     Class::NewWork if queue.pace.is_strained() && is_late(&request) => false,
                     Class::NewWork => queue.pace.admit(fits),
@@ -228,7 +129,7 @@ impl Intake {
                 };
                 if taken {
                     queue.pace.count(class == Class::Ordinary);
-                    let ticket = desk.issue(tag, weight(&request), class == Class::Waiting);
+                    let ticket = locked.issue(tag, weight(&request), class == Class::Waiting);
                     if throttle.lets_pass(grant, &request) {
                         queue.push(class, ticket, request, grant, now, more);
                     } else {
@@ -236,7 +137,7 @@ impl Intake {
                     }
                 } else {
                     self.counters.shed[class as usize].fetch_add(1, Relaxed);
-                    desk.answer(tag, weight(&request), self.fail(Unknown::Busy));
+                    locked.answer(tag, weight(&request), self.fail(Unknown::Busy));
                 }
             }
         });

@@ -10,17 +10,17 @@ use quorate_protocol::{Reply, Request};
 
 /// Further readers queue at the leader, where they take turns.
 const MAX_OUT: usize = 8;
-const SWEEP_MS: u64 = 1000;
+const REVIEW_MS: u64 = 1000;
 
 #[derive(Default)]
-pub(crate) struct Backlog {
+pub(crate) struct FollowerReads {
     out: usize,
-    sweep_at: u64,
-    /// A page has, since the last sweep.
+    review_at: u64,
+    /// A page has, since the last review.
     has_finished: bool,
 }
 
-impl Backlog {
+impl FollowerReads {
     /// Takes a request, or gives it back.
     pub fn offer(
         &mut self,
@@ -63,8 +63,8 @@ impl Backlog {
     /// While a page waits for the disk's slack, the cache that it needs looks unused.
     pub fn tick(&mut self, now: u64, shard: &Replicated) {
         let has_waited = self.out > 0 && !self.has_finished;
-        if now >= self.sweep_at && !has_waited && shard.state.sweep_cache() {
-            (self.sweep_at, self.has_finished) = (now + SWEEP_MS, false);
+        if now >= self.review_at && !has_waited && shard.state.sweep_cache() {
+            (self.review_at, self.has_finished) = (now + REVIEW_MS, false);
         }
     }
 }

@@ -1,0 +1,8 @@
+//! The time of day.
+
+use quorate_protocol::*;
+use std::time::SystemTime;
+
+pub(crate) fn now_ms() -> Millis {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as Millis
+}

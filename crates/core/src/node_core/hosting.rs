@@ -1,0 +1,82 @@
+//! Which replicas a node holds: it starts and drops them as the fleet's records say.
+
+use super::Core;
+use crate::Stop;
+use crate::shard::{Group, Shard};
+use crate::stop::unless_damaged;
+use quorate_protocol::ShardId;
+use quorate_protocol::ledger::Placement;
+
+impl Core {
+    /// This node's replica of `group`, started empty if need be, unless the shard was rebuilt since.
+    pub(super) fn host_group(&mut self, group: Group) -> Result<Option<&mut Shard>, Stop> {
+        let hosted = self.shards.get(&group.shard).map(|shard| shard.group());
+        if hosted != Some(group) {
+            if group.shard >= self.host.settings.charter.shards
+                || hosted.is_some_and(|hosted| hosted.lineage > group.lineage)
+                || self.host.witness.placement(group.shard).lineage > group.lineage
+                || self.host.disk.store.groups().any(|id| id == group.id())
+            {
+                return Ok(None);
+            }
+            self.close(group.shard)?;
+            self.shards.insert(group.shard, Shard::open(&mut self.host, group, None)?);
+        }
+        Ok(self.shards.get_mut(&group.shard))
+    }
+
+    pub(super) fn close(&mut self, shard: ShardId) -> Result<(), Stop> {
+        self.shards.remove(&shard).map_or(Ok(()), |closed| closed.close(&mut self.host))
+    }
+
+    /// Starts, informs or closes the local replica, as the fleet's record of a shard's placement asks.
+    pub(super) fn follow_placement(
+        &mut self,
+        shard: ShardId,
+        placement: &Placement,
+    ) -> Result<(), Stop> {
+        if self.shards.get(&shard).is_some_and(|local| local.group().lineage < placement.lineage) {
+            self.close(shard)?;
+        }
+        if let Some(local) = self.shards.get(&shard)
+            && unless_damaged(local.is_rival_of(&self.host, placement))? == Some(true)
+        {
+            self.host.disk.store.drop_group(local.group().id());
+            self.close(shard)?;
+        }
+        if placement.nodes().any(|node| node == self.host.id()) {
+            self.host_group(Group { shard, lineage: placement.lineage })?;
+        }
+        self.shards.entry(shard).and_modify(|local| local.handle_placement(placement));
+        self.map_changed = true;
+        Ok(())
+    }
+
+    pub(super) fn obey_orders(&mut self) -> Result<(), Stop> {
+        if self.host.witness.written_off().contains(&self.host.id()) {
+            return Err(Stop::WrittenOff);
+        }
+        self.shards.values_mut().for_each(|shard| shard.handle_write_offs(&self.host.context()));
+        (0..self.host.settings.charter.shards)
+            .try_for_each(|shard| self.follow_placement(shard, &self.host.witness.placement(shard)))
+    }
+
+    /// Drops the replicas of shards that have moved away.
+    pub(super) fn drop_retired(&mut self) -> Result<(), Stop> {
+        let Self { host, shards, .. } = self;
+        for shard in Vec::from_iter(shards.keys().copied()) {
+            let local = &shards[&shard];
+            if !local.is_retired(host) {
+                if unless_damaged(local.is_of_a_lost_move(host))? != Some(true) {
+                    continue;
+                }
+                // It may hold the last copy of what its shard lost.
+                host.disk.store.set_aside(local.group().id())?;
+            }
+            let retired = shards.remove(&shard).expect("it was just found");
+            tracing::info!(shard, "the shard has left this node");
+            host.disk.store.drop_group(retired.group().id());
+        }
+        Ok(())
+    }
+}

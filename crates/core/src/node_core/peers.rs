@@ -1,0 +1,122 @@
+//! What a node does with the frames of its peers, and with their silence.
+
+use super::Core;
+use crate::frame::{Call, Message};
+use crate::host::{Origin, Pending};
+use crate::{Frame, Now, Stop};
+use quorate_protocol::NodeId;
+use quorate_shard::Alarm;
+
+impl Core {
+    /// Takes a frame from a peer that the transport has authenticated.
+    pub fn handle_frame(&mut self, now: Now, from: NodeId, frame: Frame) {
+        self.handle(now, |this| {
+            // A machine that comes back quickly may never have closed its connections.
+            if this.rewinds.has_restarted(from, frame.numbering) {
+                this.lose_peer(from);
+            }
+            if !this.rewinds.check(from, frame.numbering)? {
+                // The echo in this frame tells a restored node what has happened to it.
+                this.host.outbox.send(from, Message::Pong);
+                return Ok(());
+            }
+            if this.rewinds.shows_loss(from, frame.numbering) {
+                this.router.handle_loss(from);
+            }
+            this.host.peers.hear(this.host.clock(), from, frame.vitals, frame.postmark);
+            this.host.witness.heard_from(from);
+            this.beat.hear(now.monotonic_us(), from, frame.pulse, frame.brings_entries());
+            frame.messages.into_iter().try_for_each(|message| this.handle_message(from, message))
+        });
+    }
+
+    /// Reports that a connection to `node` closed, or could not be made. It `is_gone` if its machine
+    /// said that nothing listens there. Only waits depend on that being true.
+    pub fn handle_peer_down(&mut self, now: Now, node: NodeId, is_gone: bool) {
+        self.handle(now, |this| {
+            if is_gone {
+                this.host.peers.note_gone(this.host.clock(), node);
+            }
+            this.lose_peer(node);
+            Ok(())
+        });
+    }
+
+    fn lose_peer(&mut self, node: NodeId) {
+        let Self { host, shards, router, .. } = self;
+        host.peers.close(host.clock(), node);
+        host.witness.peer_down(node);
+        shards.values_mut().for_each(|shard| shard.handle_peer_down(host.clock(), node));
+        router.handle_peer_down(host, node);
+    }
+
+    pub(super) fn watch_peers(&mut self) {
+        for (node, alarm) in self.host.peers.watch(self.host.clock()) {
+            match alarm {
+                Alarm::Ping => self.host.outbox.send(node, Message::Ping),
+                Alarm::Silent => {
+                    tracing::info!(node, "a busy peer has fallen silent");
+                    self.lose_peer(node);
+                }
+            }
+        }
+    }
+
+    fn handle_message(&mut self, from: NodeId, message: Message) -> Result<(), Stop> {
+        let now = self.host.clock();
+        match message {
+            Message::Call { from, to, hops, id, call } if to != self.host.id() => {
+                self.host.relay(from, to, hops, id, call)
+            }
+            Message::Call { from, id, call, .. } => match call {
+                Call::Request(request) => {
+                    self.dispatch(Pending::new(now, Origin::Peer { node: from, id }, request))
+                }
+                Call::Answers(answer, others) => {
+                    for id in [id].into_iter().chain(others) {
+                        self.router.handle_answer(&mut self.host, from, id, answer.clone());
+                    }
+                }
+                Call::Answer(answer) => self.router.handle_answer(&mut self.host, from, id, answer),
+                Call::Declined { leader, why, in_doubt } => {
+                    self.router.handle_declined(&self.host, from, id, leader, why, in_doubt)
+                }
+                Call::Probe(shard) => {
+                    if let Some(local) = self.shards.get(&shard).filter(|it| it.accepts()) {
+                        self.host.call(from, id, Call::Serving(shard, local.raft().term()));
+                    }
+                }
+                Call::Serving(shard, term) => {
+                    self.router.handle_serving(&self.host, from, shard, term)
+                }
+            },
+            Message::Consensus { group, message } => {
+                if let Some(shard) = self.host_group(group)? {
+                    shard.handle_message(now, from, message);
+                    if shard.raft().is_contradicted() {
+                        tracing::error!(
+                            shard = group.shard,
+                            "the shard lost what this replica holds; copying it anew"
+                        );
+                        self.close(group.shard)?;
+                        self.host.disk.store.set_aside(group.id())?;
+                        self.host.disk.store.drop_group(group.id());
+                        self.host_group(group)?;
+                    }
+                }
+            }
+            Message::Witness(message) => self.relay_pace.push(from, *message),
+            Message::StateHash { group, hash } => {
+                if let Some(shard) =
+                    self.shards.get_mut(&group.shard).filter(|shard| shard.group() == group)
+                {
+                    shard.handle_state_hash(&self.host.context(), from, hash)?;
+                }
+            }
+            Message::Ping => self.host.outbox.send(from, Message::Pong),
+            Message::Pong => {}
+            Message::Repair(message) => self.repairs.handle_message(&mut self.host, from, *message),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,111 @@
+//! One credential's requests that wait for their signatures to be checked, in slices.
+
+use crate::Ticket;
+use crate::credential::Grant;
+use crate::limits::{Class, effort};
+use crate::pace::Pace;
+use quorate_protocol::{Prefixes, Request};
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+/// One round of the bulk verifier: from 0.2 to 1.5 ms, by the CPU.
+pub(super) const SLICE_EFFORT: usize = 128;
+/// A slice with this much effort would keep the connections' thread for too long.
+const HEAVY_EFFORT: usize = 8 * SLICE_EFFORT;
+/// A slice that starts with this many requests at hand gets room for all that it may take.
+const MANY: usize = 4;
+/// More work than this is a backlog, which would keep the loop from its peers.
+const BACKLOG: Duration = Duration::from_micros(1500);
+/// So is work that has waited this long.
+const OVERDUE: Duration = Duration::from_millis(10);
+/// A backlog calls a thread for each so much work.
+const WORK_PER_HELPER: Duration = Duration::from_micros(500);
+
+#[derive(Default)]
+pub(super) struct Queue {
+    governance: VecDeque<Slice>,
+    others: VecDeque<Slice>,
+    /// What would hold up the crew: large requests, one to a slice, and those of a wasteful
+    /// credential, since a forgery spoils its batch.
+    pub heavy: VecDeque<Slice>,
+    pub is_wasteful: bool,
+    /// Which lane is asked first.
+    turn: usize,
+    pub pace: Pace,
+}
+
+/// Requests that are verified together.
+pub(super) struct Slice {
+    pub tickets: Vec<Ticket>,
+    pub requests: Vec<Request>,
+    /// Those that are cut down to a scope, by their place in `requests`.
+    pub scopes: Vec<(usize, Prefixes)>,
+    pub effort: usize,
+    pub since: Instant,
+}
+
+impl Queue {
+    /// `more` is how many requests may follow this one.
+    pub fn push(
+        &mut self,
+        class: Class,
+        ticket: Ticket,
+        request: Request,
+        grant: &Grant,
+        now: Instant,
+        more: usize,
+    ) {
+        let effort = effort(&request);
+        let is_heavy = effort >= HEAVY_EFFORT;
+        let lane = match class {
+            _ if is_heavy => &mut self.heavy,
+            Class::Governance => &mut self.governance,
+            _ if self.is_wasteful => &mut self.heavy,
+            _ => &mut self.others,
+        };
+        if lane.back().is_none_or(|last| last.effort >= SLICE_EFFORT) {
+            let is_one_of_many = !is_heavy && class != Class::Governance && more >= MANY;
+            let room = if is_one_of_many { SLICE_EFFORT } else { 1 };
+            let (tickets, requests) = (Vec::with_capacity(room), Vec::with_capacity(room));
+            lane.push_back(Slice { tickets, requests, scopes: Vec::new(), effort: 0, since: now });
+        }
+        let slice = lane.back_mut().expect("there is a slice with room");
+        slice.effort += effort;
+        slice.scopes.extend(grant.scope_of(&request).map(|it| (slice.requests.len(), it.clone())));
+        slice.tickets.push(ticket);
+        slice.requests.push(request);
+    }
+
+    pub fn delay(&self, now: Instant) -> Duration {
+        let lane = if self.is_wasteful { &self.heavy } else { &self.others };
+        lane.front().map_or(Duration::ZERO, |oldest| now.duration_since(oldest.since))
+    }
+
+    pub fn len(&self) -> usize {
+        self.governance.len() + self.others.len()
+    }
+
+    /// None, unless there is a backlog.
+    pub fn helpers_wanted(&self, slice_time: Duration, now: Instant) -> usize {
+        let unfilled = self.others.back().map_or(0, |it| SLICE_EFFORT.saturating_sub(it.effort));
+        let slices = self.others.len() as f32 - unfilled as f32 / SLICE_EFFORT as f32;
+        let work = slice_time.mul_f32(slices.max(self.governance.len().saturating_sub(1) as f32));
+        let is_backlog =
+            work > BACKLOG || self.others.front().is_some_and(|it| now - it.since > OVERDUE);
+        let wanted = (work.div_duration_f32(WORK_PER_HELPER) as usize).min(self.len()).max(1);
+        if is_backlog { wanted } else { 0 }
+    }
+
+    /// The lanes take turns, so that a flood of proposals cannot stop every vote.
+    pub fn pop(&mut self) -> Option<(Slice, usize)> {
+        self.turn += 1;
+        let mut lanes = [&mut self.others, &mut self.governance];
+        lanes.rotate_left(self.turn % 2);
+        lanes.into_iter().find_map(pop_with_effort)
+    }
+}
+
+pub(super) fn pop_with_effort(lane: &mut VecDeque<Slice>) -> Option<(Slice, usize)> {
+    let effort = lane.front()?.effort;
+    Some((lane.pop_front()?, effort))
+}
