@@ -79,3 +79,11 @@ the log narrows the group whatever the reason, so the model stands as it was. A 
 A machine that loses power is only silent, and is waited for as before. By the argument above it must be, until a stand-in replaces it or it is written off.
 
 If C and D are written off, the four have no quorum for ever. The election then includes E, and its first entry widens the group again.
+
+## Measured
+
+On five machines at the peak, one node was killed, and 15 s later two more were killed and started together. Reopening their stores took 0.8 s, and all twenty shards had a leader 1.1 s after the kill. In both
+runs the worst second of votes had a p99 of 2 s, and nobody had to act.
+
+The two restarted nodes lead nothing until they have caught up, so the other two took 9 and 11 shards, and the backlog with them. That showed a fault in the [pacing](overload.md#after-an-outage). With it mended,
+the node with 11 was busy without a break, and lost them all to an election 3.7 s later, which cost another 1.9 s. I did not find out why its followers gave up on it.

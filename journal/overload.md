@@ -16,30 +16,56 @@ The options were compared on a fluid model, which is now a test in `server/src/p
 Closing the door sooner was the wrong guess for the second time. The queue integrates an error that shows seconds late, so any sharp
 response swings. The rate has to move slowly, and sit just under capacity.
 
-The slow rate has a price. If a node's capacity returns while demand stays high, it holds opens back for 11.4 s in the unit test, where the first
-pacing took 6. Doubling the rate in 5 s in place of 10 brings that to 5.8 s, but raises the mean backlog in the model's four cases from
-2, 12, 12 and 17 ms to 4, 22, 21 and 26. Every vote waits in that backlog, so the 10 s stayed. Once demand falls, the pacing ends in 3 s.
+The slow rate has a price: if capacity returns while demand stays high, it held opens back for 11.4 s, where the first pacing took 6. Doubling the rate in 5 s in place of 10
+raised the mean backlog in the model's four cases from 2, 12, 12 and 17 ms to 4, 22, 21 and 26. So only the first climb is quick, as far as the rate that the node carried
+with ease before, and the test has its 6 s again. Once demand falls, the pacing ends in 3 s.
 
-The backlog is the longer of the wait for a signature check and the loop's lateness. A node that is full with no backlog is probably waiting
-out an outage, so that starts the pacing only after five seconds.
+A node that is full with no backlog is probably waiting out an outage, so that starts the pacing only after five seconds.
+
+### After an outage
+
+The recent average is the wrong guide there. After two restarts, one node led ten shards where it had led five, and its average held two seconds of nothing. It paced
+its opens for 17 s with time to spare, and up to 57,000 came too late. But it had just drained the votes of the outage, which showed what it can do. So the rate has a floor:
+its best second of votes, over the votes that an open has long caused.
+
+| Share of that which is trusted | The model's backlog of opens clears in |
+|---|---|
+| None | Over 27 s |
+| 0.7 | 8.2 s |
+| 0.8 | 6.0 s |
+| 0.9 | 4.7 s |
+
+It is 0.85. On five machines the same fault then cost 15 opens. The first version took the ratio from ten seconds of calm, with the start of the burst in it. Opens come before their
+votes, so the floor was too high, and the model's worst backlog went from 71 ms to 306. It now needs twenty seconds, and leaves bursts out.
+
+### Where the backlog is
+
+On one core it is the wait for a signature check, and all of the above was tuned there. Real machines hid it twice.
+
+With eight cores, signatures never queue. The loops fill, the followers' too, and votes took 1.2 s at 1.4 times the capacity. With two cores, the node read its sockets too slowly for any queue of
+its own to grow, and refused nothing for three seconds while clients waited. Both show in one place: commits take longer than the quickest recent one (`server/src/commits.rs`). That
+leaves out distance and disks. It counts only while the node is short of CPU by its own work, or every crowded machine would refuse opens.
 
 ## In the client
 
 Each `busy` narrowed the shard's one window, which votes share. So refusing opens, which is meant to make room for votes, held them in the
 client. Opens now have a limit of their own within the window.
 
+When there are more opens than room, the newest goes first, since the oldest has no time left for its votes. One that is past its submit-by time goes last, and a paced node does not count it.
+
 ## Measured
 
-Five nodes on one core, `peak.toml` cut to 400 committees, 45,000 opens a second offered, one 35 s run of each. The machine's load average
-was 60 to 100 and that core was not reserved, so these show a direction only. The client's two limits were still separate windows.
+Five 2-core machines, which carry about 50,000 decisions a second, were offered 110,000 (first row) or 125,000. Each cell has clients that drop a busy open, and then clients that retry it.
+Rates and rotations are from ten seconds in.
 
-| | Decisions a second | Vote, median | Rotation, median and p99 | Expired |
+| Commits count when | Decisions a second | Worst rotation, ms | Worst second of votes, ms | Expired |
 |---|---|---|---|---|
-| Before, refused opens dropped | 12,747 | 138 ms | 148 and 281 ms | 261 |
-| After | 10,916 | 72 ms | 103 and 766 ms | 230 |
-| Before, retried | 4,631 | 2,212 ms | 1,450 and 9,568 ms | 72,873 |
-| After | 5,609 | 113 ms | 123 and 3,391 ms | 3,297 |
+| The clients have left the loop | 45,400; 44,700 | 2,212; 2,392 | 16,384; 11,665 | 146,610; 108,944 |
+| Or the loop is idle under 10% of the time | 49,300; 43,200 | 594; 399 | 3,555; 4,981 | 514; 83,493 |
+| **Or under 20%**, two runs | 47,900 and 50,000; 48,700 and 49,000 | 346 and 348; 243 and 230 | 1,073 and 1,720; 3,244 and 2,720 | About 500; 108,000 |
 
-Two retrying runs at 13,000 a second got only 0.8 of the core (before) and 0.6 (after), and carried 8,018 and 1,669. With the final client, on a quieter
-machine, retrying runs carried 7,856 of 45,000 and 7,779 of 13,000, with rotations' p99 at 762 and 1,229 ms. So 90% of the best
-rate is not shown for clients that retry.
+The targets were 90% of the best rate, and rotations under 250 ms. Three of the last four runs kept 92 to 97% of their best ten seconds, and one 83%. Rotations miss, most of all in the first
+seconds (up to 676 ms). Opens are cheap, so several seconds' worth get in before their votes show, and a rotation shares its shard's log with those votes. A limit on how fast opens may rise
+would prevent that, and would refuse honest bursts too. Retrying clients open decisions that have little life left once the load ends, which is probably where most of theirs expire.
+
+Five 8-core machines kept 153,000 of a best 155,000 when offered 480,000, in one run. Five generators could not keep up with retries at that rate.

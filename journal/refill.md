@@ -61,8 +61,29 @@ way, since the state's own fingerprints prevent that.
 
 ## What was measured
 
-In the simulator, ten times the history left the time to vote within 200 ms. With five processes at 0.3 of the peak and 20 s of history, a
-wiped node was sure of all twenty shards 1.2 s after it started, and ready 6 s later. That machine was overloaded, so it shows nothing about waits.
+In the simulator, ten times the history left the time to vote within 200 ms. On five machines at the peak, a wiped node voted after 1.8 and 1.9 s with under 1 GB of
+history, and after 1.6, 2.3 and 3.3 s with 9 to 11.5 GB.
+
+The target for everybody else is a p99 of 40 ms in every second of the refill.
+
+| The copy yields to | Hosts | Median second | Worst second | Longest waiting read | Ready after |
+|---|---|---|---|---|---|
+| Nothing, and comes before the vote | | | 42,000 | | 40 s, with less history |
+| The log's writes | Quiet | | 39 | | 68 s |
+| The same | Crowded | 41 | 147 | 30 s | 109 s |
+| **The round trip to its peers too** | Crowded | 24 | 73 | 46 | 85 s |
+
+I had taken the disk for the only thing that a copy can fill. On crowded hosts the network filled first. Forwarded reads waited 350 ms, about what a link's queue of 16 MiB
+holds, and then some were lost. The copy has a window of 2 MiB, so it was the live log that queued, for the share of the network that the copy left it. Frames already measure the round trip,
+queues included, so the rate now falls when that rises by 10 ms. The copy got no slower. The 73 that is left is no worse than seconds before any fault, which reached 89.
+
+### A long absence needs room
+
+A node that came back after five minutes, under a retention, filled its 24.4 GB in 41 s, where its peers held 21.5. It then stayed full. A node trims only as it applies the entries that say so,
+and a segment goes only once every shard has trimmed past it. Leaders send at equal rates, so probably the quiet shards ran minutes ahead of the busy ones, which held the old segments.
+
+This is not mended. Sending the oldest entries first would need the leaders to agree on an order, and the follower may not drop its log to make room, for the reason at the top.
+The storage page says how much room to leave.
 
 ## How much is in doubt
 
