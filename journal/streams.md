@@ -21,6 +21,8 @@ next open is filtered out. So a page ends at any such rotation.
 A new stream's list of what waits is part of the same request, and is answered at the same place in the log as the news. With two requests, a decision
 could fall between them.
 
+Five nodes ask for each decision, and making it five times was 30% of a leader's step in one profile. So the shard keeps its last 512 invitations.
+
 An inbox has no cursor. What a signer needs is what is still open, and the shard knows that. Endings are not sent, which halves the notices.
 
 ## Where payloads and signatures come from
@@ -51,23 +53,78 @@ A rollback gives outcome numbers out again, so a bare number would skip approval
 The count is taken at the election by every replica, not at the adoption: the recovery itself ends decisions, and they would hide a loss of as many.
 A salvage skips one number, so that a reader who is at the very end also meets a hole.
 
+An outcome that waits for the witnesses is reported when the gate opens, but numbered only when that fact has been logged. The independent check
+found a fresh read that fell between the two, and was told that it had everything. Holding the report back would cost every withdrawal a second
+commit, so the read waits instead. A new leader cannot know what the last one reported, and waits for the whole ledger that it found.
+
 Archived outcomes are found by bisection over the runs, and not by an index in the bookmark, because a repair can move a run.
 
-## Measured
+## One busy shard
+
+A page of 256 takes about 11 ms to make, over half of it the receipts' signatures, and a round trip as much again or more. On slow hosts that is below the
+7,000 outcomes a second of the peak's busiest shard, and its reader fell 8.5 s behind. Larger pages would still be signed by one thread. So a client that is a
+little behind asks for four pages at once, from bookmarks that it makes up, and keeps only those that join up in one term with no gap. The worst `deliver` in three
+later runs was 0.2, 0.2 and 0.5 s. Those had other hosts and quicker commits, so the gain is not isolated.
+
+## Where the aims were missed
+
+The figures are in [Performance](../docs/performance.md#signers-and-executors). Waits are in milliseconds.
+
+### `notify` and `deliver` under 30 at the peak
+
+The best run had 35 and 28, and today's build has 46 to 82 and 52 to 71. The cause is in the commit more than in the streams. A notice comes 5 after its open's
+answer. But the streams add 70% to the servers' CPU and double their packets, on machines whose network also runs on their cores. In its worst second a loop then waits 14% of the time
+for a core, against 6%, and votes go from a p99 of 20 to 34 or more. Since [stable entries](tails.md), a commit also waits for the slowest replica, or for a second round.
+
+Whole runs could not tell the options apart: four in a row grew steadily worse, from 23 to 43 for votes, and CPU grew with them. So one run changed between them every
+two seconds. These are the p99s of each one's median second.
+
+| A node asks | Notices wait for others | Vote | `notify` | `deliver` | |
+|---|---|---|---|---|---|
+| In rounds of 4 | 2 | 28.7 | 42.4 | 43.4 | Kept for nodes with over 50 streams |
+| **At once** | **2** | 29.1 | 39.8 | 40.8 | Chosen |
+| At once | About 1 | 30.3 | 40.7 | 39.2 | No better |
+| At once | Not at all | 35.7 | 43.6 | 49.7 | The extra packets slow the votes |
+
+Waking all streams at once, and running the readers as batch threads, were the last two of those four runs: `notify` had 54 and 74. Making each invitation once, and finding
+votes by a hash, did not show in the total CPU. Not tried: a faster signer for receipts, which are 8% of the CPU, and passing notices between nodes already encoded.
+
+### 11 µs a notice with 10,000 streams
+
+A stream then gets nine notices a second, so 87,000 notices took 64,000 writes. A program that does nothing but write 550 bytes to one of 10,000 loopback
+sockets took 13 µs for each, the receiving half of TCP included. That is 10 µs a notice before any code of ours. The rest of the profile is flat, across HTTP/2,
+its tasks and the allocator.
+
+| On two 8-core machines | µs a notice | `notify` p99 |
+|---|---|---|
+| **gRPC, rounds of 16** | 29 and 22 | 68 and 55 |
+| Rounds of 48 | 23 and 17 | 76 and 75 |
+| Waking all streams at once | 23, on the second | 70 |
+| Server-sent events over HTTP/1, with no executor | 22 and 15 | |
+
+Longer rounds buy CPU with the wait that the other aim limits. What helps is several keys on one stream: with 200 streams a notice costs 8 µs, certificates included.
+
+### An export of 50,000 certificates a second
+
+The likely cause is that it is too short. Its own process uses one core of eight. Each stretch is read one page after another, and a follower starts at a low rate, which it raises while its log does not suffer.
+An executor needed 8 s to reach its full rate, and that is as long as these exports took.
+
+| Way | A second |
+|---|---|
+| One request for each, on one crowded machine | 8,000 |
+| The leader's feed, there too | 29,000 |
+| **Four stretches, each from a follower,** on five machines | 38,000 to 51,000 |
+| Eight stretches, against four in turn, on one crowded machine | 11,000 to 27,000, against 19,000 to 26,000 |
+
+## Other measurements
 
 On one shared 32-core machine with a load average of 40 to 75, so these show bottlenecks and are no figures for the docs.
 
 | | |
 |---|---|
-| The bench at 0.3 of the peak with 200 streams | Nothing missed. The reader was 19% of the nodes' CPU |
-| A long-lived signer, on a backlog of 80,000 | 34,000 votes a second |
 | The executor's CPU for each approval | 118 µs; 57 once a certificate's signatures and its receipt shared one call of the bulk verifier; 49 without the votes in its line |
 | One executor, on a backlog of 500,000 | 32,000 a second at first, and 62,000 after those two, with one reader thread on each node |
-| An export of 80,000 | 8,000 a second one by one, and 29,000 from the feed. One shard's pages are read one after another |
-| A tenth of the peak with 10,000 streams | About 20 µs for each notice. Each has its own write, and the profile is flat across HTTP/2 and the kernel |
-| `--faults all`, growth and a full restart, with the executor killed 31 times | All 19,058 approvals, in the order of a fresh reading, and 408 repeats |
-| Python, verified | 12,000 to 16,000 decisions a second. Certificates of three votes: 3,100, nearly all in libsodium, then 4,700 on four threads |
-| 0.4 of the peak, with and without 200 streams and an executor | 3.7 and 2.0 cores of nodes |
+| Python, verified | Certificates of three votes were the worst gap: 3,100 a second, then 4,700 on four threads. About half is libsodium, and the rest holds the interpreter's lock |
 
 ## Wrong guesses
 
@@ -77,3 +134,5 @@ On one shared 32-core machine with a load average of 40 to 75, so these show bot
   history still says what belongs, and the feed is left as soon as it yields too little.
 - That dropped runs always mean a trimmed log. One long-open decision keeps the log whole, and a reader behind the retention was told `busy` for ever.
   The simulator found it.
+- That asking in rounds of 4 ms saved work on a node with 40 streams. A leader has news only once a beat anyway, so the round only made the request late.
+- That a 24 GB disk holds 370 s of the peak. It filled during the one long run of the executor, so the main job's p99 through a whole catch-up is unmeasured.
