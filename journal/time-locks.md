@@ -58,9 +58,11 @@ The age was the obvious thing to reuse. But it is logged only under a retention,
 So a leader logs `Served` about sixteen times in a delay, and at least once a minute, only while something waits. The first step after an approval counts
 nothing. A step counts for no more than its planned length and 250 ms, so a pause of every machine counts as one step. A change of leader loses one.
 
-One simulated run in thousands still opened a lock of 700 ms about 20 ms early, with a single wrong machine. In a shard of three, one clock was slow and one replica paused, so the shard's
-time stood still when the wait began. Then the leader's clocks both leapt: the shard's time caught up, which looked like time passed, and the leap counted as a late step. A time that most
-clocks have reached is a safe *end* of a span, and an unsafe *start*. The start is now the median of the running clocks, and no step is logged while the leader has not lately heard a quorum.
+One simulated run in 20,000 still opened a lock of 700 ms about 20 ms early, with a single wrong machine. In a shard of three, one clock was slow and one replica paused, so the shard's
+time stood still when the wait began. Then the leader's clocks both leapt: the shard's time caught up, which looked like time passed, and the leap counted as a late step.
+
+My first fix started the wait at the median of the running clocks ("Start a time lock by the running clocks, since the shard's time may lag"). Five runs in 10,000 then never opened their lock:
+with one of three dead and one fast, that start lies far ahead. Sorting clocks hides which of them moved. So a step now counts only what each of a quorum's clocks has advanced *by itself*.
 
 ## A veto that is lost
 

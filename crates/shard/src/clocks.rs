@@ -1,10 +1,12 @@
 //! What a shard makes of its replicas' clocks. No minority of them can move anything.
 
 use crate::Context;
+use crate::peers::FRESH_MS;
 use crate::replicated::Replicated;
 use crate::state::{Clocks, MAX_TIME_AHEAD_MS};
 use quorate_protocol::{Millis, NodeId};
 use smallvec::SmallVec;
+use std::collections::BTreeMap;
 
 /// A clock that has not been heard for this long says nothing about the present.
 const RECENT_MS: u64 = 1000;
@@ -23,8 +25,8 @@ fn recent_clock_of(cx: &Context<'_>, node: NodeId) -> Option<Millis> {
 /// A pause or a leap makes every peer seem silent. To leave out those that are not yet heard again
 /// would let this node's own clock, which may have leapt too, outweigh the first that is.
 fn running_clock_of(cx: &Context<'_>, node: NodeId) -> Option<Millis> {
-    let own = (node == cx.id()).then_some(cx.now.wall_ms);
-    own.or_else(|| cx.peers.likely_clock_of(cx.now, node, RECENT_MS))
+    let is_silent = cx.peers.silence_ms(cx.clock(), node).is_none_or(|span| span > RECENT_MS);
+    clock_of(cx, node).filter(|_| node == cx.id() || !is_silent)
 }
 
 impl Replicated {
@@ -34,17 +36,12 @@ impl Replicated {
         self.raft.membership().map_or(0, |voters| voters.reached_by_quorum(clock))
     }
 
-    /// After a pause or a leap it may have heard nobody, and its own clock may be the wrong one.
-    pub(crate) fn knows_the_time(&self, cx: &Context<'_>) -> bool {
-        let is_recent = |node| recent_clock_of(cx, node).is_some();
-        self.raft.membership().is_some_and(|it| it.is_quorum(is_recent))
-    }
-
     /// What the next entry would be stamped with.
     pub(crate) fn clocks(&self, cx: &Context<'_>) -> Clocks {
         let Some(membership) = self.raft.membership() else { return Clocks::default() };
         let reached_ms = self.time_reached(cx);
-        if !self.knows_the_time(cx) {
+        // After a pause it may have heard nobody, and its own clock may be the wrong one.
+        if !membership.is_quorum(|node| recent_clock_of(cx, node).is_some()) {
             return Clocks::at(reached_ms);
         }
         let voters = membership.voters.union(&membership.outgoing);
@@ -61,6 +58,38 @@ impl Replicated {
                 .is_some_and(|clock| clock + MAX_TIME_AHEAD_MS <= self.state.time_ms())
         };
         self.raft.membership().is_some_and(|voters| voters.is_quorum(is_behind))
+    }
+}
+
+/// A span of time that one machine cannot lengthen.
+///
+/// The shard's time will not do. It stands still behind one slow and one silent clock, and when it
+/// catches up no time has passed. So each clock is compared only with itself.
+pub(crate) struct Span {
+    /// By the monotonic clock.
+    pub began_at: u64,
+    /// The times of day then, of the replicas that had just been heard.
+    readings: BTreeMap<NodeId, Millis>,
+}
+
+impl Span {
+    pub fn begin(cx: &Context<'_>, shard: &Replicated) -> Self {
+        let is_fresh =
+            |node: &NodeId| *node == cx.id() || cx.peers.heard_within(cx.clock(), *node, FRESH_MS);
+        let fresh =
+            shard.raft.membership().into_iter().flat_map(|it| it.members()).filter(is_fresh);
+        let readings = fresh.filter_map(|node| Some((node, clock_of(cx, node)?))).collect();
+        Self { began_at: cx.clock(), readings }
+    }
+
+    /// What has passed both by the monotonic clock and by each of a quorum's times of day.
+    pub fn length_ms(&self, cx: &Context<'_>, shard: &Replicated) -> Millis {
+        let passed = |node| clock_of(cx, node)?.checked_sub(*self.readings.get(&node)?);
+        let agreed = shard
+            .raft
+            .membership()
+            .map(|it| it.reached_by_quorum(|node| passed(node).unwrap_or(0)));
+        agreed.unwrap_or(0).min(cx.clock() - self.began_at)
     }
 }
 

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 /// How long a closed connection, or silence, counts against a node that has said nothing since.
 const DOWN_FOR_MS: u64 = 1000;
 /// A little over the time between two heartbeats.
-const FRESH_MS: u64 = 150;
+pub(crate) const FRESH_MS: u64 = 150;
 /// A little over the time between two greetings.
 const GREETED_MS: u64 = 1500;
 /// [`Peers::watch`] looks this often at least, on the same beat as heartbeats.
@@ -224,18 +224,6 @@ impl Peers {
         let Heard { liveness, vitals, .. } = self.heard.get(&node)?;
         let since = Some(now.monotonic_ms - liveness.heard_at).filter(|since| *since <= FRESH_MS);
         Some(vitals.wall_ms.saturating_add(since.unwrap_or(0)))
-    }
-
-    /// What its clock probably says by now, if it has been silent for no more than `longest_ms`.
-    pub(crate) fn likely_clock_of(
-        &self,
-        now: Now,
-        node: NodeId,
-        longest_ms: u64,
-    ) -> Option<Millis> {
-        let silence_ms = self.silence_ms(now.monotonic_ms, node).filter(|it| *it <= longest_ms)?;
-        let carried = self.heard.get(&node)?.vitals.wall_ms.saturating_add(silence_ms);
-        self.clock_of(now, node).max(Some(carried))
     }
 
     /// The median of this node's clock and those of `others`, so that one wrong clock moves nothing.

@@ -2,6 +2,7 @@
 
 use super::gate::Gate;
 use crate::Context;
+use crate::clocks::Span;
 use crate::replicated::Replicated;
 use crate::state::{Command, PARTS_OF_RETENTION};
 use quorate_consensus::Index;
@@ -25,7 +26,7 @@ pub(super) struct InternalCommands {
     next_mark_at: u64,
     behind_since: Option<u64>,
     /// Since when this leader has served without a step of the time locks, while any waits.
-    step_began_at: Option<u64>,
+    step: Option<Span>,
     is_step_due: bool,
 }
 
@@ -83,7 +84,7 @@ impl InternalCommands {
     /// Notes that what was [due](Self::due) is in the log.
     pub fn logged(&mut self, cx: &Context<'_>, index: Index, has_mark: bool) {
         self.logged_at = index;
-        self.step_began_at.take_if(|_| self.is_step_due);
+        self.step.take_if(|_| self.is_step_due);
         if has_mark {
             let gap_ms = MARK_GAP_MS_PER_SHARD * u64::from(cx.settings.charter.shards);
             self.next_mark_at = cx.clock() + gap_ms;
@@ -94,7 +95,8 @@ impl InternalCommands {
     pub fn next_deadline(&self, cx: &Context<'_>, shard: &Replicated, gate: &Gate) -> u64 {
         let expiry =
             shard.state.next_deadline().and_then(|it| it.checked_sub(shard.time_reached(cx)));
-        let step = self.step_began_at.zip(shard.state.next_step_ms()).map(|(at, span)| at + span);
+        let step =
+            self.step.as_ref().zip(shard.state.next_step_ms()).map(|(it, ms)| it.began_at + ms);
         let due = expiry.map(|span| cx.clock() + span).into_iter().chain(step);
         let due = due.chain([self.mark_at(shard, gate)]);
         due.filter(|at| *at > cx.clock()).min().unwrap_or(u64::MAX)
@@ -107,15 +109,13 @@ impl InternalCommands {
         if is_wanted && gate.witnessed().length >= length { self.next_mark_at } else { u64::MAX }
     }
 
-    /// A step begins once the one before has been applied, so no time is counted twice. It begins
-    /// again while the leader does not know the time, since the first step's says when a wait began.
+    /// A step begins once the one before has been applied, so no time is counted twice.
     fn step_of_locks(&mut self, cx: &Context<'_>, shard: &Replicated) -> Option<Command> {
         let step_ms = shard.state.next_step_ms();
-        let began_at = self.step_began_at.filter(|_| shard.knows_the_time(cx));
-        self.step_began_at = step_ms.map(|_| began_at.unwrap_or(cx.clock()));
-        let span_ms = self.step_began_at.map(|at| cx.clock() - at);
-        self.is_step_due = step_ms.is_some() && span_ms >= step_ms && shard.knows_the_time(cx);
-        span_ms.filter(|_| self.is_step_due).map(|span_ms| Command::Served { span_ms })
+        self.step = step_ms.map(|_| self.step.take().unwrap_or_else(|| Span::begin(cx, shard)));
+        let due = self.step.as_ref().filter(|it| Some(cx.clock() - it.began_at) >= step_ms);
+        self.is_step_due = due.is_some();
+        due.map(|step| Command::Served { span_ms: step.length_ms(cx, shard) })
     }
 
     fn has_time_been_ahead(&mut self, cx: &Context<'_>, shard: &Replicated) -> bool {

@@ -410,7 +410,7 @@ impl ShardState {
             Command::Age { lived_ms, retention_ms } => {
                 self.apply_age(lived_ms, retention_ms, times.clocks.likely_ms)
             }
-            Command::Served { span_ms } => self.apply_served(span_ms, times.clocks),
+            Command::Served { span_ms } => self.apply_served(span_ms),
             Command::Limits(limits) => self.saved.limits = Some(limits),
             Command::Tick => {}
             Command::SetTimeBack => self.apply_time_set_back(times),

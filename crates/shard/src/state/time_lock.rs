@@ -5,7 +5,7 @@
 //! could send a veto. So a wait also needs its length in time that leaders have served, which they
 //! log in steps.
 
-use super::{Clocks, Serial, ShardState};
+use super::{Serial, ShardState};
 use quorate_protocol::Millis;
 use quorate_protocol::reply::Outcome;
 
@@ -19,7 +19,7 @@ const LATE_BY_MS: Millis = 250;
 #[derive(Clone, Copy)]
 pub(super) struct Timer {
     pub approved_ms: Millis,
-    /// The likely time of the first step. The shard's own may lag, behind one slow and one silent clock.
+    /// The time of the first step. That of the approval rests on clocks as heard before it came.
     pub counted_from_ms: Millis,
     /// Nothing until the first step after the approval, since part of that step came before it.
     pub served_ms: Option<Millis>,
@@ -31,14 +31,13 @@ impl Timer {
     }
 
     /// Counts a step, and returns how much of the delay is left.
-    fn advance(&mut self, delay_ms: Millis, span_ms: Millis, now: Clocks) -> Millis {
+    fn advance(&mut self, delay_ms: Millis, span_ms: Millis, now: Millis) -> Millis {
         let span_ms = span_ms.min(step_ms(delay_ms) + LATE_BY_MS);
-        // A start that lies ahead came from a fast clock, which has since been outvoted.
-        if self.served_ms.is_none() || self.counted_from_ms > now.likely_ms {
-            self.counted_from_ms = now.likely_ms;
+        if self.served_ms.is_none() {
+            self.counted_from_ms = self.counted_from_ms.max(now);
         }
         let served_ms = *self.served_ms.insert(self.served_ms.map_or(0, |it| it + span_ms));
-        delay_ms.saturating_sub(served_ms.min(now.reached_ms.saturating_sub(self.counted_from_ms)))
+        delay_ms.saturating_sub(served_ms.min(now.saturating_sub(self.counted_from_ms)))
     }
 }
 
@@ -59,8 +58,8 @@ impl ShardState {
     }
 
     /// Of rivals that are due together, the one that was proposed first executes.
-    pub(super) fn apply_served(&mut self, span_ms: Millis, clocks: Clocks) {
-        let now = self.no_earlier(clocks);
+    pub(super) fn apply_served(&mut self, span_ms: Millis) {
+        let now = self.saved.time_ms;
         let (mut due, mut next_step_ms) = (Vec::new(), None::<Millis>);
         for (serial, proposal) in self.saved.proposals.iter_mut().filter(|(_, it)| it.is_waiting())
         {

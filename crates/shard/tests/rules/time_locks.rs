@@ -4,7 +4,7 @@ use crate::shard::{Item, LIFE_MS, Shard, config, key};
 use quorate_protocol::Choice::{Approve, Reject, Veto, Withdraw};
 use quorate_protocol::reply::Outcome::{Executed, Expired, Interrupted, Open, Stale, Vetoed};
 use quorate_protocol::*;
-use quorate_shard::state::{Clocks, Command, Draft};
+use quorate_shard::state::Command;
 
 /// Longer than a proposal lives.
 const DELAY_MS: Millis = 16 * LIFE_MS;
@@ -243,27 +243,4 @@ fn a_decision_takes_no_veto() {
     let mut shard = five();
     let decision = shard.open('a').unwrap();
     assert!(matches!(shard.vote(&decision, 'b', Veto), Err(Refusal::Invalid { .. })));
-}
-
-/// Logs a step whose likely time is this far ahead of the time that most clocks have reached.
-fn step_with_lead(shard: &mut Shard, lead_ms: Millis) {
-    let clocks = Clocks { reached_ms: shard.now, likely_ms: shard.now + lead_ms };
-    shard.log(Draft::new(clocks, vec![Command::Served { span_ms: 0 }]));
-}
-
-#[test]
-fn a_time_that_catches_up_with_the_clocks_has_not_passed() {
-    let (mut shard, proposal) = takeover();
-    step_with_lead(&mut shard, DELAY_MS);
-    shard.now += DELAY_MS;
-    (0..100).for_each(|_| shard.command(Command::Served { span_ms: DELAY_MS }));
-    assert_eq!(shard.outcome(&proposal), Open);
-}
-
-#[test]
-fn a_fast_clock_at_the_start_of_a_wait_holds_it_only_until_it_is_outvoted() {
-    let (mut shard, proposal) = takeover();
-    step_with_lead(&mut shard, YEAR_MS);
-    shard.serve(DELAY_MS + DELAY_MS / 8);
-    assert_eq!(shard.outcome(&proposal), Executed);
 }

@@ -1,6 +1,6 @@
 //! Wrong clocks cost a shard time, and only while most of them are wrong.
 
-use crate::items::{DAY_MS, FIVE};
+use crate::items::{DAY_MS, FIVE, Item};
 use crate::script::Script;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
@@ -132,4 +132,40 @@ fn a_history_owns_up_to_what_opened_while_its_time_stood_still() {
     assert_eq!(script.outcome(0, &item), Err(Refusal::PastRetention));
     let gaps = script.gaps(0);
     assert!(gaps.iter().any(|gap| gap.until_ms >= opened_ms), "{gaps:?}");
+}
+
+/// A shard of three with one down, whose leader's clock is off by `error_ms`, and a proposal that has begun to wait 2 s.
+fn waiting_with_one_down(error_ms: i64) -> (Script, NodeId, Item) {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let shard = script.replicas(0);
+    let safeguards = Safeguards { rotation_delay_ms: 2000, veto_threshold: 1, recovery: None };
+    let locking = script.propose(shard[0], |config| config.safeguards = Some(safeguards));
+    script.execute(shard[0], locking.vote(Choice::Approve));
+    script.cut_power(&shard[2..]);
+    script.skew(&shard[..1], error_ms);
+    script.world.sleep(5000);
+    let waiting = script.propose(shard[0], |config| config.safeguards = None);
+    assert_eq!(script.send(shard[0], waiting.vote(Choice::Approve)), Ok(Outcome::Open));
+    (script, shard[0], waiting)
+}
+
+#[test]
+fn a_leader_whose_slow_clocks_catch_up_opens_no_lock_early() {
+    let (mut script, leader, waiting) = waiting_with_one_down(-10_000);
+    for _ in 0..40 {
+        script.world.sleep(40);
+        let machine = script.world.machine(leader);
+        machine.clock_error_ms += 250;
+        machine.monotonic_error_ms += 250;
+    }
+    assert_eq!(script.outcome(leader, &waiting), Ok(Outcome::Open));
+    script.world.sleep(5000);
+    assert_eq!(script.outcome(leader, &waiting), Ok(Outcome::Executed));
+}
+
+#[test]
+fn one_fast_clock_of_two_holds_no_lock_shut() {
+    let (mut script, leader, waiting) = waiting_with_one_down(YEAR_MS);
+    script.world.sleep(3000);
+    assert_eq!(script.outcome(leader, &waiting), Ok(Outcome::Executed));
 }

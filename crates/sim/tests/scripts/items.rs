@@ -1,10 +1,8 @@
 //! Decisions and proposals with chosen terms, and what a client can see of them.
 
-use crate::script::Script;
-use quorate_crypto::SecretKey;
+use crate::script::{Script, signer};
 use quorate_protocol::reply::{Gap, Outcome};
 use quorate_protocol::*;
-use quorate_sim::operator;
 use quorate_store::SimImage;
 use rand::Rng;
 use std::sync::Arc;
@@ -21,13 +19,9 @@ pub struct Item {
     epoch: Arc<Epoch>,
 }
 
-fn member_of(epoch: &Epoch) -> &'static SecretKey {
-    operator(epoch.number() as usize).0
-}
-
 impl Item {
     pub fn vote(&self, choice: Choice) -> Request {
-        let key = member_of(&self.epoch);
+        let key = signer(&self.epoch);
         Request::Vote(Vote::sign(self.subject, &self.epoch, self.id, choice, key))
     }
 
@@ -60,7 +54,7 @@ impl Script {
 
     pub fn sign_open_of(&mut self, node: NodeId, life_ms: u64, payload: Payload) -> Item {
         let (terms, epoch) = (self.terms_for(node, life_ms), self.epoch.clone());
-        let (committee, genesis, key) = (self.name, epoch.genesis(), member_of(&epoch));
+        let (committee, genesis, key) = (self.name, epoch.genesis(), signer(&epoch));
         let open = Open { committee, genesis, opener: key.public_key(), terms, payload };
         let (id, request) = (open.id(), Request::Open(Box::new(open.sign(key))));
         Item { request, id, subject: Subject::Decision, epoch }
@@ -75,7 +69,7 @@ impl Script {
     /// A proposal that the member's approval alone executes. Its opens stay valid, as it keeps the key.
     pub fn propose(&mut self, node: NodeId, edit: impl FnOnce(&mut Config)) -> Item {
         let (terms, epoch) = (self.terms_for(node, DAY_MS), self.epoch.clone());
-        let (mut config, key) = (epoch.config().clone(), member_of(&epoch));
+        let (mut config, key) = (epoch.config().clone(), signer(&epoch));
         edit(&mut config);
         let next = Arc::new(epoch.successor(config).unwrap());
         let proposal = Proposal { next, proposer: key.public_key(), terms };

@@ -16,8 +16,10 @@ pub struct Script {
     nonces: u128,
 }
 
-fn signer(epoch: &Epoch) -> &'static quorate_crypto::SecretKey {
-    operator(epoch.number() as usize).0
+pub fn signer(epoch: &Epoch) -> &'static quorate_crypto::SecretKey {
+    let mut keys = (0..=epoch.number() as usize).rev().map(|nth| operator(nth).0);
+    keys.find(|key| epoch.holds(&key.public_key()))
+        .expect("its member joined no later than it began")
 }
 
 fn first_epoch(world: &World, shard: ShardId) -> Arc<Epoch> {
