@@ -212,3 +212,25 @@ fn exports_signed_files_and_pins_are_still_read() {
     desk.ok("pin=$(ls home/pins/*/treasury.json) && cp home/pins/*/vault.json $pin");
     desk.exits(7, "quorate sign vote.json --review", "the pin says");
 }
+
+#[test]
+fn a_backup_and_the_files_of_version_2_are_still_read() {
+    let desk = Desk::new();
+    desk.ok(&format!("tar xJf '{FIXTURE}/../v2-backup/files.tar.xz' --no-same-owner"));
+    desk.exits(0, "quorate fleet backup --verify backup", "is whole");
+    desk.ok("quorate cluster restore --from backup --dir net && quorate cluster up --dir net");
+    let run = |line: &str| desk.ok(&format!("QUORATE_CLUSTER=net/cluster.toml quorate {line}"));
+    assert!(run("verify chain.json audit.jsonl").contains("verified treasury: 2 epochs"));
+    assert!(run("decision list treasury --all").contains("approved"));
+
+    let execute = |state| {
+        run(&format!(
+            "executor --committee treasury --state {state} --once --allow-gaps -- tee -a done"
+        ))
+    };
+    desk.write("done", "");
+    execute("executor.json");
+    assert_eq!(desk.read("done"), "", "its bookmark is past the approval");
+    execute("new.json");
+    assert!(desk.read("done").contains("paid"));
+}

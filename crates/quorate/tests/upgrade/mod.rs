@@ -22,7 +22,7 @@ use quorate_store::Disk;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-const VERSIONS: [u32; 1] = [1];
+const VERSIONS: [u32; 2] = [1, 2];
 
 /// What has become of the items that were open when the fixture was made.
 #[derive(Clone, Copy, PartialEq)]
