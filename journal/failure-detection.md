@@ -115,3 +115,6 @@ by one, over five seconds, so it could be handed a shard while some entry nodes 
 0.1.0 show the wave. On 15 nodes with a cut of 18 s, its longest wait in the ten seconds after the heal was 198 ms on five machines, and under 450 twice on one crowded machine.
 
 Today's build had 836 ms in the first two seconds, on machines of one core, and at most 178 from then on. `a_zone_that_returns_brings_no_second_wave_of_waits` holds it to 100 ms in the simulator.
+
+Three runs on one crowded machine, with five of 15 nodes cut from their peers and not from clients, had no wave either. But *during* the cut a few requests waited 1.8 to 4.6 s in two of them. Where the kind
+was recorded they were reads, which the bench sends through any node. A client moves a request twice and then stays for that node's own answer, which may be the cause. 0.1.0 had none over 1.6 s.
