@@ -66,6 +66,9 @@ A page of 256 takes about 11 ms to make, over half of it the receipts' signature
 little behind asks for four pages at once, from bookmarks that it makes up, and keeps only those that join up in one term with no gap. The worst `deliver` in three
 later runs was 0.2, 0.2 and 0.5 s. Those had other hosts and quicker commits, so the gain is not isolated.
 
+It has a limit. On one crowded machine, the reader of a single committee with 19,500 outcomes a second still fell 9 s behind. Past 16,384 outcomes it
+turns to a follower, which gives one page at a time and yields to its log. Nothing was lost.
+
 ## Where the aims were missed
 
 The figures are in [Performance](../docs/performance.md#signers-and-executors). Waits are in milliseconds.
