@@ -58,6 +58,9 @@ That rule alone can deadlock. The best log may hold a membership whose voters ar
 under the joint membership before it. So a replica that has seen a sure majority fail to elect for four polls goes ahead
 (`a_sure_majority_that_cannot_elect_is_not_awaited_for_ever`).
 
+**A removed replica can be in the way.** It stood only while its own removal was uncommitted. One simulated run in tens of thousands wiped a whole shard just after a move. The empty replicas knew the joint
+membership from the witnesses, so they needed the leaver's vote. It refused their empty logs, and never stood itself. It now stands once for each time that it refuses a member's log.
+
 ## How far it is checked
 
 **Scripts** run the shipped code through each known bad schedule. There are 29 planted bugs

@@ -65,6 +65,8 @@ pub(crate) struct Timer {
     /// On the awake clock.
     pub deadline: u64,
     has_yielded: bool,
+    /// Since it last stood, it has refused a member's log as an outsider.
+    was_needed: bool,
     polls: u64,
     patient_polls: u32,
     leaderless_terms: u32,
@@ -122,10 +124,11 @@ impl Raft {
 
     pub(crate) fn start_poll(&mut self) {
         self.step_down();
-        let local = &self.local;
-        // An outsider's log matters only while it may be the one copy of its own removal.
+        let (local, was_needed) = (&self.local, std::mem::take(&mut self.timer.was_needed));
+        // An outsider's log matters only while it may be the one copy of its own removal. It is so
+        // again if the others have lost theirs, and need its vote under the membership before.
         let may_stand = |membership: &&Membership| {
-            membership.contains(local.id()) || self.holds_uncommitted(membership)
+            membership.contains(local.id()) || self.holds_uncommitted(membership) || was_needed
         };
         let Some(membership) = local.membership().filter(may_stand).cloned() else { return };
         if local.written_off.contains(&local.id()) {
@@ -172,6 +175,9 @@ impl Raft {
     pub(crate) fn handle_poll(&mut self, from: Peer, number: u64, last: Position, is_sure: bool) {
         let (own_last, sure, intact) = (self.local.log.last(), self.local.sure, self.local.intact);
         let willing = last >= own_last && !self.has_live_leader();
+        let has_left_it = |it: &Membership| it.contains(from.id) && !it.contains(self.local.id());
+        let is_outside = self.local.membership().is_some_and(has_left_it);
+        self.timer.was_needed |= is_outside && last < own_last;
         let shares_term = last.term == own_last.term;
         self.local
             .send_to_start(from, Body::PollReply { number, willing, sure, intact, shares_term });

@@ -230,6 +230,26 @@ fn the_old_replicas_of_a_moved_group_cannot_revive_it() {
     group.converge();
 }
 
+/// The others know only the joint membership, so they need its vote, and its log is the best.
+#[test]
+fn a_replica_that_has_just_left_stands_if_the_rest_lose_their_disks() {
+    let mut group = Group::led_by_a(3, 4);
+    let empty = group.copy_disk(D);
+    group.add_learners(A, &[D]);
+    group.enter_joint(A, &[B, C, D]);
+    let joint = group.raft(A).membership().unwrap().clone();
+    group.route(|packet| if packet.is_vote_request() { Fate::Lost } else { Fate::After(1) });
+    group.raft(A).leave_joint().unwrap();
+    group.await_role(A, Role::Follower);
+    group.heal();
+    for id in [B, C, D] {
+        group.restore(id, empty.clone());
+        group.raft(id).set_known_membership(joint.clone());
+    }
+    group.await_role(A, Role::Provisional);
+    group.converge();
+}
+
 /// The limit of the promise: a write-off is a lost disk, so this is two of three.
 #[test]
 #[should_panic(expected = "lacks a commit")]
