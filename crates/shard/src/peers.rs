@@ -17,6 +17,7 @@ const WATCH_EVERY_MS: u64 = 100;
 
 /// What every frame tells of its sender.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[cfg_attr(test, derive(Default))]
 pub struct Vitals {
     /// Its time of day.
     pub wall_ms: Millis,
@@ -40,6 +41,7 @@ pub struct Vitals {
 
 /// What a node has left for its shards.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[cfg_attr(test, derive(Default))]
 pub struct Spare {
     /// Of the memory for their states.
     pub memory_kib: u32,
@@ -103,16 +105,16 @@ impl Peers {
         self.watch_at
     }
 
-    fn lately_heard<T: Ord>(&self, now: u64, read: impl Fn(&Heard) -> Option<T>) -> Vec<T> {
-        let recent = self.heard.values().filter(|it| now <= it.liveness.heard_at + GREETED_MS);
-        let mut sorted = Vec::from_iter(recent.filter_map(read));
+    fn lately_heard<T: Ord>(&self, now: u64, read: impl Fn(NodeId, &Heard) -> Option<T>) -> Vec<T> {
+        let recent = self.heard.iter().filter(|(_, it)| now <= it.liveness.heard_at + GREETED_MS);
+        let mut sorted = Vec::from_iter(recent.filter_map(|(node, heard)| read(*node, heard)));
         sorted.sort_unstable();
         sorted
     }
 
     /// The round trip to the nearer half of its peers, which with this node are a majority.
     pub fn usual_round_trip(&self, now: u64) -> Option<u64> {
-        let all = self.lately_heard(now, |heard| heard.liveness.round_trip());
+        let all = self.lately_heard(now, |_, heard| heard.liveness.round_trip());
         all.get(all.len().checked_sub(1)? / 2).copied()
     }
 
@@ -124,7 +126,12 @@ impl Peers {
 
     /// The median of its peers' [`Vitals::delay_ms`].
     pub fn usual_delay(&self, now: u64) -> Option<u64> {
-        let all = self.lately_heard(now, |heard| heard.vitals.delay_ms);
+        self.usual_delay_without(now, None)
+    }
+
+    fn usual_delay_without(&self, now: u64, suspect: Option<NodeId>) -> Option<u64> {
+        let all =
+            self.lately_heard(now, |node, it| it.vitals.delay_ms.filter(|_| Some(node) != suspect));
         all.get(all.len() / 2).copied().map(u64::from)
     }
 
@@ -136,7 +143,8 @@ impl Peers {
     /// Whether it says that it is slow, or is so far away that it may not know yet.
     pub(crate) fn is_slow(&self, now: u64, node: NodeId) -> bool {
         self.heard.get(&node).is_some_and(|Heard { liveness, vitals, .. }| {
-            let usual = self.usual_round_trip(now).max(self.usual_delay(now));
+            // Of two peers, its own delay would be the median, and would excuse it.
+            let usual = self.usual_round_trip(now).max(self.usual_delay_without(now, Some(node)));
             let trips = liveness.round_trip().zip(usual);
             vitals.slow || trips.is_some_and(|(own, usual)| own > Self::sound_delay_ms(usual))
         })
@@ -232,5 +240,24 @@ impl Peers {
         clocks.push(now.wall_ms);
         clocks.sort_unstable();
         clocks[(clocks.len() - 1) / 2]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_far_peer_is_slow_even_if_it_is_one_of_two_and_has_not_noticed() {
+        let (mut near, mut far, mut own) = (Peers::default(), Peers::default(), Peers::default());
+        for now in [2000, 2100] {
+            for (node, peers, trip_ms) in [(1, &mut near, 2), (2, &mut far, 1400)] {
+                let sent = now - trip_ms;
+                peers.hear(sent, 0, Vitals::default(), own.postmark(sent, node));
+                let vitals = Vitals { delay_ms: Some(trip_ms as u32), ..Vitals::default() };
+                own.hear(now, node, vitals, peers.postmark(sent, 0));
+            }
+        }
+        assert_eq!([1, 2].map(|node| own.is_slow(2100, node)), [false, true]);
     }
 }
