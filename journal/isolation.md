@@ -120,6 +120,9 @@ and [promise F](rollbacks.md) refuses it as `interrupted`.
 
 A mark of a clean shutdown would not help, since a copy of the stopped fleet has it too.
 
+The script of a large rotation passes with waits of up to 0.9 s, against its limit of 1. That is its own time: it parses a reply of 99 MiB
+while its bystander, a thread of the same Python, cannot run. With the reply left unparsed the worst waits were 14 to 36 ms, beside 10 to 18 when idle.
+
 ## Wrong guesses
 
 - That the 100 ms of each read on a single node came from the turns. A lone replica confirms its own round, and nothing woke it to answer.
