@@ -253,7 +253,7 @@ mod tests {
         for now in [2000, 2100] {
             for (node, peers, trip_ms) in [(1, &mut near, 2), (2, &mut far, 1400)] {
                 let sent = now - trip_ms;
-                peers.hear(sent, 0, Vitals::default(), own.postmark(sent, node));
+                peers.hear(sent, 0, Vitals::default(), Postmark::new(sent, None));
                 let vitals = Vitals { delay_ms: Some(trip_ms as u32), ..Vitals::default() };
                 own.hear(now, node, vitals, peers.postmark(sent, 0));
             }
