@@ -64,5 +64,31 @@ every rotation, and here each had a tenth of a core and a share of one disk to d
 likely cause; I took no profile. These rows therefore do not show that decisions are unaffected in a
 large fleet, nor what 301 separate machines would do.
 
-Witnessing stays on, since P1 needs it. Not run: repeats, separate machines, a lower rate at 301 nodes,
+Witnessing stays on, since P1 needs it. Not run: repeats, a lower rate at 301 nodes,
 and a split of decision waits by whether the committee was rotating.
+
+## On separate machines
+
+These are later builds, at the full rate of `storm.toml`, with witnessing on. The waits are the p99 of the storm's own window, in ms.
+
+| Fleet | Nodes for each core | Writes | Rotations |
+| --- | --- | --- | --- |
+| 300 nodes on 100 machines | 1.5 | 41 | 99 |
+| 3,000 nodes on 500 machines, at `5062d02` | 3 | 881 | 1,376 |
+
+So the cliff at 301 nodes was the shared machine. But there is one at three nodes a core, and the goals of 100 and 500 ms are missed there. Every node's work in a storm is the same at any fleet size:
+a message in and a message out for each rotation, and a sync for each few. The median machine went from 4,200 packets a second to 11,600, and from 40% busy to 95%. Its loops then waited
+for a core 60% of the time. Leaders took that for a crowded machine of their own, and at least half of the storm's 260 changes of leader were made for it, to machines that were no better off.
+
+Packets are what can be saved. They were counted on 3,000 witnesses in memory (`examples/traffic.rs`), for 500 rotations in a second:
+
+| Change | Packets a node | One rotation | Half cut off, first read |
+| --- | --- | --- | --- |
+| None, with a step of 8 ms | 645 | 79 ms | 3.3 s |
+| A step of 32 ms | 431 | 248 ms | 4.5 s |
+| Radix 4, not 8 | 542 | 110 ms | 6.0 s |
+| Reports linger 128 ms, not 16 | 620 | 74 ms | 3.3 s |
+| Every wave enters a block at its first node | 244 | 73 ms | 4.6 s |
+
+Only the last is large enough to matter. It makes one tree of all, so the few nodes near its root carry every rotation, and the count above is a mean that hides them. It also slows the read
+that P1 depends on. None was adopted, or tried on machines. The next thing to try is that shared tree only while a node is starting many waves, and no handovers while every peer is as crowded.
