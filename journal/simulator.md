@@ -111,3 +111,16 @@ the fleet brings back (76819). And it took every `interrupted` for a new generat
 of the present one ran (68857).
 A delayed copy of a refused vote counted after the whole fleet had been wiped and founded again. The simulated client had carried the old
 history's refusal into the new one, which is a first start. Such a copy now stands as a send of its own there.
+
+## The last four
+
+These came from about 170,000 seeds, after entries had to be stable.
+
+| Seed | What happened | Mended by |
+|---|---|---|
+| 468 | A time lock opened 20 ms early | [Comparing each clock with itself](time-locks.md#which-clock) |
+| 15463 | A shard was wiped just after a move, and waited for ever for the replica that had left | [Letting that one stand](restart-protocol.md) |
+| 36111 | A leader handed its shard to a node behind a link of 700 ms. Of two peers, the slow one's own report was the median | Leaving the suspect out |
+| 55006 | Only a removed node knew that its shard was lost. The runbook had it written off, which left an old roster without a majority, and the rebuilt shard never served | Its fellow replicas now speak for it in a survey |
+
+Three of the four seeds passed after *any* change, since the schedule moved. So each fix was also tried on the failing schedule, or by a script.

@@ -76,6 +76,8 @@ pub(crate) enum Message {
     Ping,
     Pong,
     Repair(Box<RepairMessage>),
+    /// From a removed node, which no survey asks: its log names voters that are mostly written off.
+    Stuck(Group),
 }
 
 impl Message {

@@ -13,6 +13,7 @@ use quorate_shard::{Context, Load, Peers};
 use quorate_store::Health;
 use quorate_witness::Witness;
 use rand::rngs::SmallRng;
+use std::collections::BTreeMap;
 
 /// Up to this many nodes, each may connect to all. Beyond it, calls to strangers follow the relay.
 const FULL_MESH_NODES: usize = 64;
@@ -48,6 +49,8 @@ pub(crate) struct Host {
     pub has_lost_data: bool,
     /// What its shards' states held at the last tick.
     pub state_bytes: u64,
+    /// When each removed node last said that it is stuck on a shard.
+    pub stuck_outsiders: BTreeMap<(ShardId, NodeId), u64>,
 }
 
 impl Host {

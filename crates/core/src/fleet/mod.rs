@@ -20,13 +20,15 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-pub(crate) use orders::Losses;
+pub(crate) use orders::{Losses, tell_if_stuck};
 
 /// Requests that wait for the witnesses.
 const MAX_WAITING: usize = 20_000;
 
 /// Holders near a limit that a node names in its status. Each takes under 300 bytes.
 const MOST_NEAR_LIMITS: usize = 4;
+/// Each takes under 10 bytes. Others are named once these shards have been rebuilt.
+const MOST_STUCK_OUTSIDERS: usize = 8;
 
 /// Pages are read among the node's other work, so only this many seats' worth in a millisecond.
 const PAGE_SEATS_PER_MS: usize = 250;
@@ -41,6 +43,8 @@ struct Status {
     roster_version: u64,
     /// Shards for which its own log names voters that are mostly written off.
     stuck: Vec<ShardId>,
+    /// Removed nodes that have just told it the same of their own logs.
+    stuck_outsiders: Vec<(ShardId, NodeId)>,
     report: NodeReport,
 }
 
@@ -234,8 +238,12 @@ pub(crate) fn publish_status(host: &mut Host, shards: &Shards) -> Result<(), Sto
     // So this leaves out nothing below 750 shards on a node.
     let mut near_limits = crate::metrics::near_limits(shards);
     near_limits.truncate(MOST_NEAR_LIMITS);
-    let room =
-        MAX_STATUS_BYTES - 300 * near_limits.len() - 4 * host.settings.charter.shards as usize;
+    let stuck_outsiders =
+        Vec::from_iter(host.stuck_outsiders.keys().copied().take(MOST_STUCK_OUTSIDERS));
+    let room = MAX_STATUS_BYTES
+        - 10 * stuck_outsiders.len()
+        - 300 * near_limits.len()
+        - 4 * host.settings.charter.shards as usize;
     let replicas = shards
         .values()
         .filter(|shard| shard.is_member(host.id()))
@@ -259,7 +267,10 @@ pub(crate) fn publish_status(host: &mut Host, shards: &Shards) -> Result<(), Sto
         .collect();
     let mut bytes = Vec::new();
     let roster_version = host.witness.roster().version();
-    format::encode(&Status { fleet_epoch, roster_version, stuck, report }, &mut bytes);
+    format::encode(
+        &Status { fleet_epoch, roster_version, stuck, stuck_outsiders, report },
+        &mut bytes,
+    );
     host.witness.set_status(bytes.into());
     Ok(())
 }

@@ -6,7 +6,10 @@
 
 use super::Status;
 use crate::Stop;
+use crate::frame::Message;
 use crate::host::Host;
+use crate::rewind::GREET_EVERY_MS;
+use crate::shard::Shards;
 use quorate_protocol::fleet::{Order, SignedOrder};
 use quorate_protocol::ledger::Placement;
 use quorate_protocol::{Answer, Epoch, Name, NodeId, Refusal, Reply, ShardId, Unknown};
@@ -69,20 +72,26 @@ pub(crate) struct Losses {
 impl Losses {
     pub(super) fn of(host: &Host, reached: &BTreeMap<NodeId, Status>) -> Self {
         let (roster, gone) = (host.witness.roster(), host.witness.written_off());
+        let own =
+            reached.iter().flat_map(|(node, it)| it.stuck.iter().map(|shard| (*shard, *node)));
+        let relayed = reached.values().flat_map(|it| it.stuck_outsiders.iter().copied());
+        let stuck = BTreeSet::from_iter(own.chain(relayed));
         let is_confirmed = |(shard, placement): &(ShardId, Placement)| {
-            let is_stuck =
-                |node: &NodeId| reached.get(node).is_some_and(|it| it.stuck.contains(shard));
+            let is_stuck = |node: &NodeId| stuck.contains(&(*shard, *node));
             let survivors = || placement.nodes().filter(|node| !gone.contains(node));
             // A removed node is in no survey, so it is harmless only if it could not be elected.
             let has_no_quorum = placement.is_lost(|node| gone.contains(node) || is_stuck(node));
-            let is_accounted_for =
-                |node| reached.contains_key(&node) || roster.node(node).is_none() && has_no_quorum;
+            let is_accounted_for = |node| {
+                reached.contains_key(&node)
+                    || is_stuck(&node)
+                    || roster.node(node).is_none() && has_no_quorum
+            };
             let mut replicas = reached.values().flat_map(|status| &status.report.replicas);
             survivors().any(|node| is_stuck(&node))
                 && survivors().all(is_accounted_for)
                 && !replicas.any(|it| it.shard == *shard && it.leads)
         };
-        let named: BTreeSet<_> = reached.values().flat_map(|status| &status.stuck).collect();
+        let named: BTreeSet<_> = stuck.iter().map(|(shard, _)| shard).collect();
         let named = named
             .into_iter()
             .filter(|shard| **shard < host.settings.charter.shards)
@@ -94,6 +103,26 @@ impl Losses {
     pub fn includes(&self, host: &Host, shard: ShardId, placement: &Placement) -> bool {
         placement.is_lost(|node| host.witness.written_off().contains(node))
             || self.stuck.get(&shard) == Some(placement)
+    }
+}
+
+/// A removed node may be the only one to know that a shard is lost, so its fellow replicas speak for it.
+/// Otherwise it would have to be written off too, which can leave an old roster without a majority.
+pub(crate) fn tell_if_stuck(host: &mut Host, shards: &Shards) {
+    let now = host.clock();
+    host.stuck_outsiders.retain(|_, told_at| now <= *told_at + 2 * GREET_EVERY_MS);
+    if host.witness.roster().node(host.id()).is_some() {
+        return;
+    }
+    for shard in shards.values() {
+        if shard.is_stuck(&host.context()) {
+            let (group, own) = (shard.group(), host.id());
+            let placement = host.witness.placement(group.shard);
+            placement
+                .nodes()
+                .filter(|node| *node != own)
+                .for_each(|node| host.outbox.send(node, Message::Stuck(group)));
+        }
     }
 }
 

@@ -140,6 +140,7 @@ impl Core {
                 record_delay_ms: None,
                 elections_won: 0,
                 state_bytes: 0,
+                stuck_outsiders: Default::default(),
                 outcomes: Default::default(),
                 handing_over: false,
                 is_catching_up: false,
@@ -397,6 +398,7 @@ impl Core {
             let mut members = BTreeSet::from_iter(groups.flat_map(|group| group.members()));
             members.remove(&host.id());
             members.into_iter().for_each(|node| host.outbox.send(node, Message::Pong));
+            fleet::tell_if_stuck(host, shards);
         }
         router.tick(host, shards);
         let now = host.clock();

@@ -115,6 +115,11 @@ impl Core {
             }
             Message::Ping => self.host.outbox.send(from, Message::Pong),
             Message::Pong => {}
+            Message::Stuck(group) => {
+                if self.shards.get(&group.shard).is_some_and(|local| local.group() == group) {
+                    self.host.stuck_outsiders.insert((group.shard, from), now);
+                }
+            }
             Message::Repair(message) => self.repairs.handle_message(&mut self.host, from, *message),
         }
         Ok(())

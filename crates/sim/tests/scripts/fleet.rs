@@ -199,6 +199,35 @@ fn after_a_power_cut_only_the_shards_of_a_missing_node_wait_for_its_write_off() 
 }
 
 #[test]
+fn a_shard_is_known_as_lost_though_only_a_removed_node_holds_the_move_that_lost_it() {
+    let mut script = Script::new(Scenario::calm(9, 3, 1));
+    let old = script.replicas(0);
+    let others = script.others(&old);
+    let (removed, ahead, behind) = (old[0], old[1], old[2]);
+    let removal = Order::ChangeRoster { from_version: 0, put: Vec::new(), remove: vec![removed] };
+    script.order(behind, removal).unwrap();
+    // The shard goes joint with three newcomers, and nobody else hears of that.
+    let hosts = |script: &Script| {
+        Vec::from_iter(
+            others.iter().copied().filter(|id| script.world.metrics(*id).unwrap().shards > 0),
+        )
+    };
+    while hosts(&script).len() < 3 {
+        assert!(script.world.now() < 60_000, "the shard never moved");
+        script.world.sleep(1);
+    }
+    let newcomers = hosts(&script);
+    script.world.isolate(&[removed, ahead, newcomers[0], newcomers[1], newcomers[2]]);
+    script.world.sleep(3000);
+    let gone = vec![ahead, newcomers[0], newcomers[1]];
+    script.cut_power(&gone);
+    script.world.cuts.clear();
+    script.order(behind, Order::WriteOff { nodes: gone }).unwrap();
+    script.world.sleep(5000);
+    assert!(script.fleet(behind).network.shards[0].lost);
+}
+
+#[test]
 fn a_replica_that_only_a_lost_move_added_is_dropped() {
     let mut scenario = Scenario::calm(9, 3, 1);
     scenario.tuning.heal_after_ms = 1500;
