@@ -171,7 +171,16 @@ the tables and the planning, and went from 10.1 to 8.8.
 *Planned steps* means that all the additions of a group are listed before the first is made, so each row is fetched four additions ahead, across groups too. Equations are sorted by the shape of
 their table and the parity of their scalars, so that lanes seldom pay for a neighbour.
 
-On Zen 3 at the peak, the verifier is now 40% of a node's profile.
+On Zen 3 at the peak, the verifier is now 40% of a node's profile, and a node gives 1.45 to 1.49 times the decisions of `f81403a`. That is short of 1.5. Two more ways at the
+rest gained nothing, in runs of 24 s taken in turn:
+
+| Build | µs a decision | Its price |
+|---|---|---|
+| The default | 180 | |
+| One codegen unit | 197; 178 | Twice the time to build |
+| Huge pages for the whole heap | 186; 183 | 65 to 100 MiB |
+
+The next largest line is waking threads, at about 12%: here signatures and clients do not fit on the loop. Calling fewer helpers is untried.
 
 ## Larger tables under load
 
