@@ -21,6 +21,9 @@ All times are from a shared machine, so they rank the options and no more.
 | The same for the simulator | Not tried: its profile is flat, with 13% in all of libc |
 | Shorter timers in the nodes of tests | Not tried: the tests would no longer run the shipped settings |
 
+In a fresh clone on two cores of that machine, `cargo test --workspace` then ran its 817 tests in 512 s. The cold build before it took about 2,400 s of CPU.
+The profile optimises macros and build scripts as fully as other dependencies. Sparing those was not tried.
+
 ## Flaky tests
 
 The programs with real processes ran in loops on one and on two cores, while the machine's load average was 40 to 160.
