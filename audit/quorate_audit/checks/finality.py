@@ -90,7 +90,14 @@ def _may_be_forgotten(history: History, item: Item, call: Call, reads: list[Call
     if item.acknowledged:
         return history.may_be_lost(item, call)
     later = next((read for read in reads if read.sent > call.received), None)
-    return later is None or later.reply["generation"] != wire.generation_of(item.id)
+    if later is None or later.reply["generation"] != wire.generation_of(item.id):
+        return True
+    # By wrong clocks it can have been too late before its own generation began.
+    began = next(read for read in reads if read.reply["generation"] == later.reply["generation"])
+    return any(
+        wrong.start < began.received < wrong.end and item.first_sent < wrong.end
+        for wrong in history.upsets(item.committee, "clocks")
+    )
 
 
 def _check_stays_interrupted(history: History, findings: Findings, item: Item) -> None:
