@@ -18,7 +18,7 @@ def check(record: Record, findings: Findings) -> None:
         calls = [c for c in record.calls if crowding.start < c.sent < crowding.end]
         excesses, removal = [], []
         for call in calls:
-            if call.kind not in WRITES:
+            if call.kind not in WRITES or call.kind == "found":  # A founding can be a late copy.
                 continue
             if _signer(call) in crowding.hostile:
                 excesses.append(call)
