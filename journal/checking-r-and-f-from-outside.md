@@ -49,3 +49,7 @@ from a node's reflection.
   the feed lacked it. The window is one commit long, and fast links hide it. Delaying every frame by up to 60 ms showed it twice in a minute, and is now a fault.
 - On separate machines, an expiry came 3 ms before its deadline. The nodes' clocks were 4 to 7 ms ahead of the check's throughout, as opens that were dated after
   their own replies showed. The check had assumed one clock. For a fleet that it did not start, it now allows the lead that those dates show.
+- Timeouts on busy machines looked like a slow gRPC front, since the check's streamed calls took up to 5 s beside 35 ms over HTTP. A second process got its streamed answers in
+  8 to 20 ms while the check's took 300 ms, so the queue is in the check's client. A shorter turn of Python's interpreter lock changed nothing. The limit of 45 s was left as it is.
+- 702 replies said `interrupted` of requests for the live generation. Their clocks were 4 s ahead as it began, so those requests had been too late before then. The API had
+  come to document that, and the check now allows it only under wrong clocks.
