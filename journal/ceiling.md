@@ -79,3 +79,10 @@ What would help is to take bytes and signatures off the leader: followers that p
   hosts the plain peak counted as strain: the median went from 9.0 ms to 11.3, for no less CPU.
 - **That strain starts at 0.6 of a core.** A node entered it during one busy moment and never left, since its clients came home and kept the loop above the mark.
 - **That the hot leader was short of processor.** Most of its wait was the commit, and most of that the network. The waits by stage said so from the start, and I read the profile first.
+
+## Where it stands
+
+On the last set of machines the peak cost 198 to 215 µs a decision, against 196 to 211 for `f81403a` in turn with it. The waits fell sevenfold at p99, and the CPU not at all. On quicker hosts, where
+the clients stay on the loop, the same path had cost 80 µs against 107. So the gain hangs on one threshold. Once clients leave, helpers take 103 to 119 µs, and in a profile of such a node signatures were a
+fifth of their time. The rest was waking, allocating on one thread and freeing on another, and system calls for small reads. That is the next thing to fix: connections should belong to a few threads that
+each read once a beat, as the loop does, and not be tasks that any helper takes.

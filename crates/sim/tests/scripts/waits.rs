@@ -115,7 +115,7 @@ fn leadership_leaves(slow_down: impl Fn(&mut Script, NodeId, u64)) {
 }
 
 #[test]
-fn a_busy_shard_leaves_a_crowded_node_in_a_second_and_returns_once_it_has_room() {
+fn a_busy_shard_leaves_a_crowded_node_within_a_second_and_returns_once_it_has_room() {
     let mut script = Script::new(Scenario::calm(5, 5, 1));
     let shard = script.replicas(0);
     script.get_busy(shard[1]);
@@ -130,7 +130,7 @@ fn a_busy_shard_leaves_a_crowded_node_in_a_second_and_returns_once_it_has_room()
     };
     let before = script.elections();
     assert_eq!(leader_after(&mut script, [60; 5], 100), 0);
-    assert_eq!(leader_after(&mut script, [60, 12, 60, 2, 8], 110), 3);
+    assert_eq!(leader_after(&mut script, [60, 12, 60, 2, 8], 90), 3);
     assert_eq!(leader_after(&mut script, [60, 12, 60, 2, 8], 250), 3);
     assert_eq!(leader_after(&mut script, [2; 5], 250), 0);
     assert_eq!(script.elections() - before, 2);
