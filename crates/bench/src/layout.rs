@@ -6,9 +6,13 @@ use crate::keys::OperatorKey;
 use anyhow::{Context, Result};
 use quorate_crypto::{Algorithm, Hash};
 use quorate_observer::digest;
-use quorate_protocol::{Config, Endorsement, Epoch, Link, Member, Name, Safeguards};
+use quorate_protocol::{
+    Config, Endorsement, Epoch, Guardian, Link, Member, Name, RecoveryQuorum, Safeguards,
+};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{sync::Arc, thread};
+
+const GUARDIANS: usize = 3;
 
 /// Stands for one name and key.
 pub type Operator = u32;
@@ -90,7 +94,7 @@ impl Layout {
         let member = |(seat, &operator): (usize, &Operator)| {
             let only_opens = seat > 0 && rng.random_bool(workload.opener_only_share);
             Member {
-                name: format!("op{operator}").parse().expect("a valid name"),
+                name: name_of(operator),
                 key: self.key(operator).public_key(),
                 weight: if only_opens { 0 } else { workload.weight.draw(&mut rng) as u16 },
                 may_open: seat == 0 || only_opens || !rng.random_bool(workload.voter_only_share),
@@ -101,11 +105,25 @@ impl Layout {
         config.threshold = rule.threshold(total);
         let raised = workload.rotation_threshold.map_or(0, |rule| rule.threshold(total));
         config.rotation_threshold = config.least_rotation_threshold().max(raised);
-        let rotation_delay_ms = workload.rotation_delay_ms.draw(&mut rng).into();
+        let rotation_delay_ms: u64 = workload.rotation_delay_ms.draw(&mut rng).into();
         let veto_threshold = config.default_veto_threshold();
-        let safeguards = Safeguards { rotation_delay_ms, veto_threshold, recovery: None };
+        let recovery = (workload.recovery_share > 0.0).then(|| {
+            let mut operators = Vec::new();
+            let spare = workload.operators as usize - members.len();
+            self.fill(&mut operators, GUARDIANS.min(spare), members, &mut rng);
+            let guardian = |it| Guardian { name: name_of(it), key: self.key(it).public_key() };
+            let guardians = Vec::from_iter(operators.into_iter().map(guardian));
+            let threshold = guardians.len() as u32 / 2 + 1;
+            RecoveryQuorum { guardians, threshold, delay_ms: rotation_delay_ms + 1 }
+        });
+        let safeguards = Safeguards { rotation_delay_ms, veto_threshold, recovery };
         config.safeguards = (rotation_delay_ms > 0).then_some(safeguards);
         config
+    }
+
+    pub fn guardians(&self, epoch: &Epoch) -> Vec<Operator> {
+        let guardians = epoch.config().recovery().into_iter().flat_map(|it| &it.guardians);
+        guardians.map(|it| self.operator(&it.name, &it.key)).collect()
     }
 
     pub fn genesis(&self, network: Hash, committee: u32) -> Link {
@@ -118,9 +136,14 @@ impl Layout {
             key: key.public_key(),
             signature: key.sign(&message),
         };
+        members.extend(self.guardians(&epoch));
         let founders = members.iter().map(|&member| endorse(self.key(member))).collect();
         Link::genesis(Arc::new(epoch), founders)
     }
+}
+
+fn name_of(operator: Operator) -> Name {
+    format!("op{operator}").parse().expect("a valid name")
 }
 
 fn derive_keys(workload: &Workload, threads: usize) -> Vec<OperatorKey> {

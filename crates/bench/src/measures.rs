@@ -162,6 +162,7 @@ pub enum Count {
     Proofs,
     /// Proposals that were. They also count as rejected.
     Vetoed,
+    Recovered,
     /// Outcomes that the executor got from the feed.
     Collected,
     NoticesMissed,

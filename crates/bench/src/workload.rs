@@ -85,6 +85,8 @@ pub struct Workload {
     pub(crate) rotation_delay_ms: Bands,
     #[serde(default)]
     pub(crate) veto_share: f64,
+    #[serde(default)]
+    pub(crate) recovery_share: f64,
     #[serde(default = "one")]
     pub(crate) rotation_swap: u32,
     #[serde(default = "one")]
@@ -221,6 +223,7 @@ impl Workload {
             ("list_share", self.list_share),
             ("freeze_share", self.freeze_share),
             ("veto_share", self.veto_share),
+            ("recovery_share", self.recovery_share),
             ("absent_share", self.absent_share),
             ("reject_share", self.reject_share),
             ("late_share", self.late_share),

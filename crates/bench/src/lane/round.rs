@@ -4,13 +4,13 @@ use super::committee::Seating;
 use super::item::{Draft, Item, Planned, Role, Slot};
 use super::{Lane, Task};
 use crate::draw::Rule;
-use crate::measures::{Ends, Kind};
+use crate::measures::{Count, Ends, Kind};
 use crate::schedule::Round;
 use crate::{MILLISECOND, Micros};
 use quorate_protocol::{Choice, Config, EpochNumber, Proposal, Request, Signed};
 use rand::Rng;
 use rand::seq::SliceRandom;
-use std::{rc::Rc, sync::Arc};
+use std::{collections::BTreeSet, rc::Rc, sync::Arc};
 
 impl Lane<'_> {
     pub(super) fn start_round(&mut self, committee: u32, plan: Round, due: Micros) {
@@ -71,7 +71,10 @@ impl Lane<'_> {
         role: Role,
         due: Micros,
     ) {
-        let author = named.draw(&mut self.rng, |member| member.weight > 0);
+        let author = match self.plan.layout.guardians(&named.epoch).first() {
+            Some(&guardian) if self.chance(self.plan.layout.workload.recovery_share) => guardian,
+            _ => named.draw(&mut self.rng, |member| member.weight > 0),
+        };
         let key = self.plan.layout.key(author);
         let terms = self.terms(committee, 1);
         let body = Proposal { next: next.epoch.clone(), proposer: key.public_key(), terms };
@@ -93,9 +96,19 @@ impl Lane<'_> {
                 if voted_down && *weight >= needed { Choice::Reject } else { Choice::Approve },
             ))
         });
-        let added = next.members.iter().filter(|operator| !named.members.contains(operator));
+        // In a recovery the old members still vote, and those whom it removes are refused.
+        let mut guardians = self.plan.layout.guardians(&named.epoch);
+        let is_recovery = guardians.contains(&self.items[slot].author);
+        guardians.retain(|_| is_recovery);
+        let mut seen = BTreeSet::from_iter(named.members.iter().copied());
+        let others = next
+            .members
+            .iter()
+            .copied()
+            .chain(self.plan.layout.guardians(&next.epoch))
+            .chain(guardians);
         let mut planned: Vec<_> = old
-            .chain(added.map(|&voter| (voter, Choice::Approve)))
+            .chain(others.filter(|it| seen.insert(*it)).map(|voter| (voter, Choice::Approve)))
             .map(|(voter, choice)| Planned {
                 due: self.after_delay(1),
                 voter,
@@ -123,8 +136,11 @@ impl Lane<'_> {
 
     /// `next` was just reported as executed: a read, an open and a stale proposal must all see it.
     pub(super) fn probe(&mut self, slot: Slot, next: &Seating) {
-        let Item { committee, epoch: ref replaced, .. } = self.items[slot];
+        let Item { committee, author, epoch: ref replaced, .. } = self.items[slot];
         let replaced = replaced.clone();
+        if self.plan.layout.guardians(&replaced.epoch).contains(&author) {
+            self.measures.count(Count::Recovered, 1);
+        }
         self.committee(committee).learn(next.epoch.number(), next.epoch.hash());
         self.committee(committee).thawing_until = 0;
         self.send_anywhere(Task::Committee(committee), self.now, Kind::Read);
