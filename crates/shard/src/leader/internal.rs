@@ -1,8 +1,8 @@
 //! What a serving leader logs unasked.
 
 use super::gate::Gate;
+use super::lock_clock::LockClock;
 use crate::Context;
-use crate::clocks::Span;
 use crate::replicated::Replicated;
 use crate::state::{Command, PARTS_OF_RETENTION};
 use quorate_consensus::Index;
@@ -25,8 +25,7 @@ pub(super) struct InternalCommands {
     /// By the monotonic clock.
     next_mark_at: u64,
     behind_since: Option<u64>,
-    /// Since when this leader has served without a step of the time locks, while any waits.
-    step: Option<Span>,
+    lock_clock: LockClock,
     is_step_due: bool,
 }
 
@@ -71,7 +70,9 @@ impl InternalCommands {
         {
             commands.push(Command::Age { lived_ms, retention_ms });
         }
-        commands.extend(self.step_of_locks(cx, shard));
+        let step = self.lock_clock.advance(cx, shard, gate);
+        self.is_step_due = step.is_some();
+        commands.extend(step);
         if self.has_time_been_ahead(cx, shard) {
             commands.push(Command::SetTimeBack);
         }
@@ -82,9 +83,11 @@ impl InternalCommands {
     }
 
     /// Notes that what was [due](Self::due) is in the log.
-    pub fn logged(&mut self, cx: &Context<'_>, index: Index, has_mark: bool) {
+    pub fn logged(&mut self, cx: &Context<'_>, shard: &Replicated, index: Index, has_mark: bool) {
         self.logged_at = index;
-        self.step.take_if(|_| self.is_step_due);
+        if self.is_step_due {
+            self.lock_clock.logged(cx, shard);
+        }
         if has_mark {
             let gap_ms = MARK_GAP_MS_PER_SHARD * u64::from(cx.settings.charter.shards);
             self.next_mark_at = cx.clock() + gap_ms;
@@ -95,8 +98,7 @@ impl InternalCommands {
     pub fn next_deadline(&self, cx: &Context<'_>, shard: &Replicated, gate: &Gate) -> u64 {
         let expiry =
             shard.state.next_deadline().and_then(|it| it.checked_sub(shard.time_reached(cx)));
-        let step =
-            self.step.as_ref().zip(shard.state.next_step_ms()).map(|(it, ms)| it.began_at + ms);
+        let step = self.lock_clock.next_deadline(shard);
         let due = expiry.map(|span| cx.clock() + span).into_iter().chain(step);
         let due = due.chain([self.mark_at(shard, gate)]);
         due.filter(|at| *at > cx.clock()).min().unwrap_or(u64::MAX)
@@ -107,15 +109,6 @@ impl InternalCommands {
         let (ledger, length) = (shard.state.ledger(), shard.state.ledger().head().length);
         let is_wanted = ledger.owes_mark() || gate.waits_for() > length;
         if is_wanted && gate.witnessed().length >= length { self.next_mark_at } else { u64::MAX }
-    }
-
-    /// A step begins once the one before has been applied, so no time is counted twice.
-    fn step_of_locks(&mut self, cx: &Context<'_>, shard: &Replicated) -> Option<Command> {
-        let step_ms = shard.state.next_step_ms();
-        self.step = step_ms.map(|_| self.step.take().unwrap_or_else(|| Span::begin(cx, shard)));
-        let due = self.step.as_ref().filter(|it| Some(cx.clock() - it.began_at) >= step_ms);
-        self.is_step_due = due.is_some();
-        due.map(|step| Command::Served { span_ms: step.length_ms(cx, shard) })
     }
 
     fn has_time_been_ahead(&mut self, cx: &Context<'_>, shard: &Replicated) -> bool {

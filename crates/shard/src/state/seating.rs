@@ -1,4 +1,4 @@
-//! Which committees a key sits on, so that its inbox need not visit them all. Only a leader keeps this.
+//! Which committees hold a key, as member or guardian, so that its inbox need not visit them all. Only a leader keeps this.
 
 use super::Slot;
 use super::committee::Committee;
@@ -28,8 +28,8 @@ impl Seating {
 
     pub fn add(&mut self, slot: Slot, epoch: &Epoch) {
         let Some(slots) = &mut self.slots else { return };
-        for member in epoch.members() {
-            let own = slots.entry(slots.hasher().hash_one(member.key)).or_default();
+        for key in epoch.keys() {
+            let own = slots.entry(slots.hasher().hash_one(key)).or_default();
             if let Err(place) = own.binary_search(&slot) {
                 own.insert(place, slot);
                 self.len += 1;

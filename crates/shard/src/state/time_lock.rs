@@ -9,7 +9,7 @@ use super::{Serial, ShardState};
 use quorate_protocol::Millis;
 use quorate_protocol::reply::Outcome;
 
-/// A delay is logged in about this many steps, so a change of leader loses little of it.
+/// A delay is logged in at least this many steps.
 const STEPS: u64 = 16;
 const SHORTEST_STEP_MS: Millis = 20;
 const LONGEST_STEP_MS: Millis = 60_000;
@@ -46,7 +46,7 @@ fn step_ms(delay_ms: Millis) -> Millis {
 }
 
 impl ShardState {
-    /// How long after the last [`Command::Served`](super::Command::Served) the next is due, if any is.
+    /// The longest that the next [`Command::Served`](super::Command::Served) should take, if any waits.
     pub fn next_step_ms(&self) -> Option<Millis> {
         self.next_step_ms
     }

@@ -1,0 +1,156 @@
+//! A lock's clock runs exactly while the service does.
+
+use crate::items::Item;
+use crate::script::{Script, signer};
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::*;
+use quorate_sim::{Scenario, operator};
+use rand::Rng;
+use std::sync::Arc;
+
+const MINUTE_MS: Millis = 60_000;
+
+fn lock(rotation_delay_ms: Millis) -> Option<Safeguards> {
+    Some(Safeguards { rotation_delay_ms, veto_threshold: 1, recovery: None })
+}
+
+/// The script, with a lock on its committee, and the replicas of its one shard.
+fn locked(scenario: Scenario, delay_ms: Millis) -> (Script, Vec<NodeId>) {
+    let mut script = Script::new(scenario);
+    let locking = script.propose(0, |config| config.safeguards = lock(delay_ms));
+    script.execute(0, locking.vote(Choice::Approve));
+    let replicas = script.replicas(0);
+    (script, replicas)
+}
+
+fn begin_takeover(script: &mut Script, node: NodeId) -> Item {
+    let takeover = script.propose(node, |config| config.safeguards = None);
+    assert_eq!(script.send(node, takeover.vote(Choice::Approve)), Ok(Outcome::Open));
+    takeover
+}
+
+fn found_neighbour(script: &mut Script, name: &str, safeguards: Option<Safeguards>) -> Epoch {
+    let (key, member) = operator(7);
+    let config = Config { safeguards, ..Config::new(vec![member], 1) };
+    let epoch =
+        Epoch::first(script.world.charter.network(), name.parse().unwrap(), config).unwrap();
+    script.insist(0, Request::Found(Link::found(epoch.clone(), [key]).into())).unwrap();
+    epoch
+}
+
+/// A neighbour's proposal to change nothing, and a vote on it.
+fn drill(script: &mut Script, live: &Epoch, choice: Choice) -> (Request, Request) {
+    let (key, deadline_ms) = (operator(7).0, script.world.time_of_day() + 10 * MINUTE_MS);
+    let nonce = Nonce(script.world.rng.random());
+    let proposal = Proposal {
+        next: Arc::new(live.successor(live.config().clone()).unwrap()),
+        proposer: key.public_key(),
+        terms: Terms { generation: 0, nonce, submit_by_ms: deadline_ms, deadline_ms },
+    };
+    let vote = Vote::sign(Subject::Proposal, live, proposal.id(), choice, key);
+    (Request::Propose(proposal.sign(key).into()), Request::Vote(vote))
+}
+
+/// Runs `disturb` until the takeover has executed, which must take its delay and not a fifth more.
+fn assert_opens_on_time(
+    script: &mut Script,
+    node: NodeId,
+    delay_ms: Millis,
+    mut disturb: impl FnMut(&mut Script),
+) {
+    let began = script.world.now();
+    let takeover = begin_takeover(script, node);
+    while script.outcome(node, &takeover) == Ok(Outcome::Open) {
+        let waited_ms = script.world.now() - began;
+        assert!(waited_ms < delay_ms * 6 / 5, "a lock of {delay_ms} ms is shut after {waited_ms}");
+        disturb(script);
+    }
+    assert_eq!(script.outcome(node, &takeover), Ok(Outcome::Executed));
+    assert!(script.world.now() - began >= delay_ms);
+}
+
+#[test]
+fn a_lock_opens_on_time_though_its_leader_crashes_every_minute() {
+    let (mut script, replicas) = locked(Scenario::calm(5, 5, 1), 16 * MINUTE_MS);
+    assert_opens_on_time(&mut script, replicas[1], 16 * MINUTE_MS, |script| {
+        script.world.sleep(MINUTE_MS - 1000);
+        script.world.kill(replicas[0]);
+        script.world.sleep(1000);
+        script.world.start(replicas[0]);
+    });
+}
+
+#[test]
+fn a_lock_opens_on_time_though_its_shard_keeps_changing_hands() {
+    let (mut script, _) = locked(Scenario::calm(5, 5, 1), 4 * MINUTE_MS);
+    assert_opens_on_time(&mut script, 0, 4 * MINUTE_MS, |script| {
+        script.world.sleep(9000);
+        let leader = script.replicas(0)[0];
+        script.world.hand_over(leader);
+        script.world.sleep(500);
+        script.world.kill(leader);
+        script.world.start(leader);
+    });
+}
+
+#[test]
+fn a_lock_opens_on_time_though_its_neighbours_begin_200_waits_a_second() {
+    let scenario = Scenario { latency_ms: 2, sync_ms: 3, ..Scenario::calm(5, 5, 1) };
+    let (mut script, replicas) = locked(scenario, 2000);
+    script.world.keep_frames_in_order();
+    let found = |at| found_neighbour(&mut script, &format!("n{at}"), lock(MAX_DELAY_MS));
+    let (neighbours, mut tickets) = (Vec::from_iter((0..20).map(found)), 0..);
+    assert_opens_on_time(&mut script, replicas[0], 2000, |script| {
+        for neighbour in &neighbours {
+            let (proposal, approval) = drill(script, neighbour, Choice::Approve);
+            script.world.submit(replicas[0], tickets.next().unwrap(), proposal);
+            script.world.submit_after(50, replicas[0], tickets.next().unwrap(), approval);
+            script.world.sleep(5);
+        }
+        assert!(script.world.advance(0).iter().all(|(_, answer)| answer.is_ok()));
+    });
+}
+
+/// The shard keeps its majority and the fleet does not. A neighbour's rotation then holds up every
+/// inbox of the shard, and its withdrawal the watch of any key that it shares.
+#[test]
+fn a_lock_stands_still_while_answers_wait_for_the_fleet() {
+    for choice in [Choice::Approve, Choice::Withdraw] {
+        let (mut script, replicas) = locked(Scenario::calm(11, 5, 1), MINUTE_MS);
+        let neighbour = found_neighbour(&mut script, "neighbour", None);
+        let (proposal, ending) = drill(&mut script, &neighbour, choice);
+        script.insist(replicas[0], proposal).unwrap();
+        let witnesses = script.others(&replicas);
+        script.world.isolate(&witnesses);
+        assert!(matches!(script.world.call(replicas[0], ending), Err(Failure::Unknown(_))));
+        let takeover = begin_takeover(&mut script, replicas[0]);
+
+        let topic = Topic::Inbox { key: signer(&script.epoch).public_key(), shard: 0 };
+        let inbox =
+            script.world.call(replicas[0], Request::Pending { topic, after: None, limit: 1 });
+        assert_eq!(inbox.is_err(), choice == Choice::Approve);
+        script.world.sleep(2 * MINUTE_MS);
+        script.world.cuts.clear();
+        script.world.sleep(MINUTE_MS - 2000);
+        assert_eq!(script.outcome(witnesses[0], &takeover), Ok(Outcome::Open), "{choice:?}");
+        script.world.sleep(10_000);
+        assert_eq!(script.outcome(witnesses[0], &takeover), Ok(Outcome::Executed), "{choice:?}");
+    }
+}
+
+/// Each pause is shorter than a step of the lock, so the step is not even late.
+#[test]
+fn a_lock_stands_still_while_every_machine_is_paused() {
+    let (mut script, replicas) = locked(Scenario::calm(3, 3, 1), 16 * MINUTE_MS);
+    let takeover = begin_takeover(&mut script, replicas[0]);
+    script.world.sleep(14 * MINUTE_MS);
+    for _ in 0..10 {
+        for node in &replicas {
+            let machine = script.world.machine(*node);
+            machine.clock_error_ms += 30_000;
+            machine.monotonic_error_ms += 30_000;
+        }
+        script.world.sleep(2000);
+    }
+    assert_eq!(script.outcome(replicas[0], &takeover), Ok(Outcome::Open));
+}
