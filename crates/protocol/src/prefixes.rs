@@ -56,6 +56,12 @@ impl Prefixes {
         self.0.as_deref()
     }
 
+    /// Those of them that start with `start`.
+    pub(crate) fn starting_with(&self, start: &Name) -> Self {
+        let starts = self.starts().unwrap_or(std::slice::from_ref(start));
+        Self(Some(starts.iter().filter(|it| it.starts_with(start)).copied().collect()))
+    }
+
     /// Whether the name starts with one of them.
     pub fn covers(&self, committee: &Name) -> bool {
         self.starts().is_none_or(|starts| {

@@ -175,12 +175,32 @@ structs! {
     NearLimit { name, committee, whose, used, limit }
     FeedQuery { shard, selection, after, from_now, wait_ms, may_lag }
     Selection { committee, prefix, proofs }
-    Outcomes { shard, gap, endings, bookmark, newest }
     Ending { number, committee, id, tally, opened_ms, proof }
     Proof { open, approvals, rejections, withdrawal, receipt }
     Invitation { id, open, epoch, epoch_hash, opened_ms }
     FleetView { network, reports, down, order_epoch }
 }
+
+impl Wire<pb::Outcomes> for Outcomes {
+    fn to_wire(&self) -> pb::Outcomes {
+        let Self { shard, gap, ref endings, bookmark, newest } = *self;
+        pb::Outcomes {
+            shard,
+            gap: gap.to_wire(),
+            endings: endings.to_wire(),
+            bookmark: bookmark.unnamed().to_wire(),
+            newest,
+            named_bookmark: Some(bookmark.to_wire()),
+        }
+    }
+    fn from_wire(wire: pb::Outcomes) -> Result<Self, Malformed> {
+        let pb::Outcomes { shard, gap, endings, bookmark, newest, named_bookmark } = wire;
+        let bookmark = named_bookmark.unwrap_or(bookmark);
+        let (gap, endings, bookmark) = (field!(gap), field!(endings), field!(bookmark));
+        Ok(Self { shard, gap, endings, bookmark, newest })
+    }
+}
+nested!(Outcomes, Outcomes);
 
 oneofs! {
     Request in request {

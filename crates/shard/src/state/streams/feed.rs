@@ -6,7 +6,7 @@ use crate::state::decision::Decision;
 use crate::state::stored::Row;
 use crate::state::{Answering, ArchiveReader, LogIndex, Lookup, OutcomeNumber, ShardState, Slot};
 use quorate_protocol::reply::GapCause;
-use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes};
+use quorate_protocol::stream::{Bookmark, Ending, FeedName, FeedQuery, Outcomes};
 use quorate_protocol::{Answer, Epoch, Failure, Name, Prefixes, Refusal, Reply};
 use std::sync::{Arc, MutexGuard};
 
@@ -70,7 +70,10 @@ fn choose<'a>(
 impl ShardState {
     /// The next page of the feed, cut down to the committees in `scope`.
     pub fn answer_feed(&self, query: &FeedQuery, scope: &Prefixes) -> Answering {
-        let head = self.bookmark();
+        let head = match self.name_feed(query, scope) {
+            Ok(name) => Bookmark { feed: Some(name), ..self.bookmark() },
+            Err(refusal) => return Answering::Done(self.gated_by(Err(refusal.into()), 0)),
+        };
         let (mut number, mut gap) = match query.after {
             Some(bookmark) => self.resume(bookmark),
             None if query.from_now => (head.number, None),
@@ -124,6 +127,13 @@ impl ShardState {
                 self.hand_to_reader(super::Page::Feed(page), 0)
             }
         }
+    }
+
+    /// The feed that `query` reads. Its bookmark must be a place in that one.
+    fn name_feed(&self, query: &FeedQuery, scope: &Prefixes) -> Result<FeedName, Refusal> {
+        let cut_to = query.selection.cut_to(scope)?;
+        let name = FeedName::new(self.fleet_genesis.network(), self.shard, cut_to.as_ref());
+        query.after.map_or(Ok(()), |bookmark| name.check(bookmark)).map(|()| name)
     }
 
     /// Whether every outcome that waited for no more than this `length` of the ledger has its number.

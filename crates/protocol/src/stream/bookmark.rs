@@ -1,0 +1,182 @@
+//! A place in a shard's feed, and its text.
+//!
+//! A bookmark passes over every outcome before it, so a wrong one skips payments in silence. Its
+//! text therefore names the feed that it is a place in, and ends with a checksum.
+
+use super::Ending;
+use crate::{Generation, Id, Millis, Name, Prefixes, Refusal, ShardId};
+use quorate_crypto::Hash;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use std::{fmt, str::FromStr};
+
+/// A place in a shard's feed. It is good on every node, and across restarts.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(try_from = "String", into = "String")]
+#[schemars(with = "String")]
+pub struct Bookmark {
+    /// The last outcome that its holder has passed.
+    pub number: u64,
+    /// Who gave it out, and when. After a rollback, these tell whether that number still means the same.
+    pub generation: Generation,
+    /// The term of the leader that gave it out.
+    pub term: u64,
+    /// The shard's time then.
+    pub time_ms: Millis,
+    /// The last of the outcomes that come before number 1, which release 0.1.0 archived, while more may follow.
+    pub inherited: Option<(Name, Id)>,
+    /// What it is a place in. Release 0.2.0 did not say, and such a bookmark is taken on trust.
+    pub feed: Option<FeedName>,
+}
+
+/// One shard's feed, as one credential sees it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct FeedName {
+    network: u32,
+    shard: ShardId,
+    /// Of the part that the credential may read, or 0 if it may read all that was asked for.
+    scope: u32,
+}
+
+fn fingerprint(Hash([a, b, c, d, ..]): Hash) -> u32 {
+    u32::from_be_bytes([a, b, c, d])
+}
+
+impl FeedName {
+    /// `cut_to` is what is left of the selection, if the credential's scope hides part of it.
+    pub fn new(network: Hash, shard: ShardId, cut_to: Option<&Prefixes>) -> Self {
+        let scope = cut_to.and_then(Prefixes::starts).map_or(0, |starts| {
+            let list = Vec::from_iter(starts.iter().map(Name::as_str)).join(",");
+            fingerprint(Hash::of(list.as_bytes())).max(1)
+        });
+        Self { network: fingerprint(network), shard, scope }
+    }
+
+    /// Refuses a bookmark that is a place in another feed.
+    pub fn check(self, bookmark: Bookmark) -> Result<(), Refusal> {
+        let Some(theirs) = bookmark.feed.filter(|it| *it != self) else { return Ok(()) };
+        Err(Refusal::invalid(if theirs.network != self.network {
+            format!("the bookmark is of another network, whose id starts {:08x}", theirs.network)
+        } else if theirs.shard != self.shard {
+            format!("the bookmark is of shard {}, and this is shard {}", theirs.shard, self.shard)
+        } else {
+            format!(
+                "the bookmark was given under another scope, so outcomes would be skipped; \
+                 put the credential's scope back, or accept that and resume after {}",
+                bookmark.unnamed()
+            )
+        }))
+    }
+}
+
+impl Bookmark {
+    /// Resumes just after one of the endings that came with this.
+    pub fn after(self, Ending { number, committee, id, .. }: &Ending) -> Self {
+        Self { number: *number, inherited: (*number == 0).then_some((*committee, *id)), ..self }
+    }
+
+    /// Whether it lies at or after the outcome with this number.
+    pub fn has_passed(&self, number: u64) -> bool {
+        self.inherited.is_none() && self.number >= number
+    }
+
+    /// The bare place, which any feed accepts.
+    pub fn unnamed(self) -> Self {
+        Self { feed: None, ..self }
+    }
+}
+
+impl fmt::Display for Bookmark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { number, generation, term, time_ms, inherited, feed } = self;
+        let inherited = inherited.map_or(String::new(), |(name, id)| format!("~{name}~{id}~"));
+        let place = format!("{inherited}{number}.{generation}.{term}.{time_ms}");
+        let Some(FeedName { network, shard, scope }) = feed else { return f.write_str(&place) };
+        let named = format!("{place}.{network:x}-{shard:x}-{scope:x}");
+        write!(f, "{named}-{:x}", fingerprint(Hash::of(named.as_bytes())))
+    }
+}
+
+impl FromStr for Bookmark {
+    type Err = &'static str;
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let text = text.trim();
+        let parse_feed = |text: &str| {
+            let mut parts = text.split('-').map(|it| u32::from_str_radix(it, 16).ok());
+            let mut next = || parts.next()?;
+            Some(FeedName { network: next()?, shard: next()?, scope: next()? })
+        };
+        let parse = || {
+            let (inherited, numbers) = match Vec::from_iter(text.splitn(4, '~'))[..] {
+                [numbers] => (None, numbers),
+                ["", name, id, numbers] => (Some((name.parse().ok()?, id.parse().ok()?)), numbers),
+                _ => return None,
+            };
+            let mut parts = numbers.splitn(5, '.');
+            let mut next = || parts.next()?.parse::<u64>().ok().filter(|it| *it < 1 << 63);
+            let (number, generation) = (next()?, next()?.try_into().ok()?);
+            let (term, time_ms) = (next()?, next()?);
+            let feed = parts.next().map_or(Some(None), |name| parse_feed(name).map(Some))?;
+            let bookmark = Self { number, generation, term, time_ms, inherited, feed };
+            (inherited.is_none() || number == 0).then_some(bookmark)
+        };
+        let bookmark = parse().ok_or("it is not a bookmark that a feed gave")?;
+        let is_whole = bookmark.feed.is_none() || bookmark.to_string() == text;
+        is_whole.then_some(bookmark).ok_or("the bookmark is damaged: its checksum does not match")
+    }
+}
+
+impl TryFrom<String> for Bookmark {
+    type Error = &'static str;
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl From<Bookmark> for String {
+    fn from(bookmark: Bookmark) -> Self {
+        bookmark.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn feed(network: &str, shard: ShardId, cut_to: Option<&str>) -> FeedName {
+        let cut_to = cut_to.map(|it| Prefixes::parse([it]).unwrap());
+        FeedName::new(Hash::of(network.as_bytes()), shard, cut_to.as_ref())
+    }
+
+    fn bookmark() -> Bookmark {
+        Bookmark { feed: Some(feed("ours", 3, None)), .."900.2.7.1800000000000".parse().unwrap() }
+    }
+
+    #[test]
+    fn every_flipped_bit_of_a_bookmark_is_refused() {
+        let inherited = Some(("a.b".parse().unwrap(), Id::ZERO));
+        for bookmark in [bookmark(), Bookmark { number: 0, inherited, ..bookmark() }] {
+            let text = bookmark.to_string();
+            assert_eq!(format!(" {text}\r\n").parse(), Ok(bookmark));
+            for bit in 0..text.len() * 8 {
+                let mut bytes = text.clone().into_bytes();
+                bytes[bit / 8] ^= 1 << (bit % 8);
+                let flipped = String::from_utf8_lossy(&bytes);
+                assert!(flipped.parse::<Bookmark>().is_err(), "{flipped}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_bookmark_of_another_feed_is_refused_by_name() {
+        assert_eq!(feed("ours", 3, None).check(bookmark()), Ok(()));
+        for (other, saying) in [
+            (feed("theirs", 3, None), "of another network"),
+            (feed("ours", 4, None), "of shard 3, and this is shard 4"),
+            (feed("ours", 3, Some("acme-")), "resume after 900.2.7.1800000000000"),
+        ] {
+            assert!(other.check(bookmark()).unwrap_err().to_string().contains(saying));
+            assert_eq!(other.check(bookmark().unnamed()), Ok(()));
+        }
+    }
+}
