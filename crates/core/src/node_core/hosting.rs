@@ -2,10 +2,12 @@
 
 use super::Core;
 use crate::Stop;
+use crate::frame::Message;
+use crate::rewind::GREET_EVERY_MS;
 use crate::shard::{Group, Shard};
 use crate::stop::unless_damaged;
-use quorate_protocol::ShardId;
 use quorate_protocol::ledger::Placement;
+use quorate_protocol::{NodeId, ShardId};
 
 impl Core {
     /// This node's replica of `group`, started empty if need be, unless the shard was rebuilt since.
@@ -61,17 +63,45 @@ impl Core {
             .try_for_each(|shard| self.follow_placement(shard, &self.host.witness.placement(shard)))
     }
 
-    /// Drops the replicas of shards that have moved away.
+    pub(super) fn answer_leaver(&mut self, leaver: NodeId, group: Group, is_whole: bool) {
+        let (local, disk) = (self.shards.get(&group.shard), &self.host.disk);
+        let holds_as_much =
+            if is_whole { disk.store.is_whole(group.id()) } else { disk.has_history(group) };
+        if holds_as_much && local.is_some_and(|it| it.group() == group && it.raft().is_sure()) {
+            self.host.outbox.send(leaver, Message::Succeeded(group));
+        }
+    }
+
+    pub(super) fn note_successor(&mut self, node: NodeId, group: Group) {
+        if let Some(local) = self.shards.get_mut(&group.shard).filter(|it| it.group() == group) {
+            local.successors.insert(node);
+        }
+    }
+
+    /// Drops the replicas of shards that have moved away, once most voters have just said that they hold
+    /// as much. They did at the move, but this node may have been down since, and they may have lost disks.
     pub(super) fn drop_retired(&mut self) -> Result<(), Stop> {
         let Self { host, shards, .. } = self;
         for shard in Vec::from_iter(shards.keys().copied()) {
             let local = &shards[&shard];
-            if !local.is_retired(host) {
-                if unless_damaged(local.is_of_a_lost_move(host))? != Some(true) {
+            if local.is_retired(host) {
+                let (group, voters) = (local.group(), host.witness.placement(shard).voters);
+                let successors = voters.iter().filter(|it| local.successors.contains(it)).count();
+                if 2 * successors <= voters.len() && local.raft().last_index() > 0 {
+                    if self.housekeeping_at.is_multiple_of(GREET_EVERY_MS) {
+                        shards.entry(shard).and_modify(|it| it.successors.clear());
+                        let is_whole = host.disk.store.is_whole(group.id());
+                        for voter in voters {
+                            host.outbox.send(voter, Message::Leaving { group, is_whole });
+                        }
+                    }
                     continue;
                 }
+            } else if unless_damaged(local.is_of_a_lost_move(host))? == Some(true) {
                 // It may hold the last copy of what its shard lost.
                 host.disk.store.set_aside(local.group().id())?;
+            } else {
+                continue;
             }
             let retired = shards.remove(&shard).expect("it was just found");
             tracing::info!(shard, "the shard has left this node");

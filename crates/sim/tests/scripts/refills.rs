@@ -7,25 +7,29 @@ use quorate_protocol::*;
 use quorate_sim::Scenario;
 
 /// A megabyte of history takes this long to write on a disk that was replaced.
-const SLOW_DISK_MS: u64 = 40;
+pub const SLOW_DISK_MS: u64 = 40;
 
 /// Returns the oldest decision. Each of the others adds 100 kB.
-fn with_history(nodes: u32, replicas: u32, decisions: usize) -> (Script, Item) {
+pub fn with_history(nodes: u32, replicas: u32, decisions: usize) -> (Script, Item) {
     let mut scenario = Scenario::calm(nodes, replicas, 1);
     (scenario.tuning.checkpoint_ms, scenario.tuning.heal_after_ms) = (1000, 1500);
     let mut script = Script::new(scenario);
     let oldest = script.approved(0);
-    for _ in 0..decisions {
-        let item = script.sign_open_of(0, 2000, Payload(vec![7; 100_000].into()));
-        script.send(0, item.request.clone()).unwrap();
-        assert_eq!(script.send(0, item.vote(Choice::Approve)), Ok(Outcome::Approved));
-    }
+    script.add_history(0, decisions);
     script.world.sleep(5000);
     (script, oldest)
 }
 
 impl Script {
-    fn replace_disk(&mut self, node: NodeId) {
+    pub fn add_history(&mut self, node: NodeId, decisions: usize) {
+        for _ in 0..decisions {
+            let item = self.sign_open_of(node, 2000, Payload(vec![7; 100_000].into()));
+            self.send(node, item.request.clone()).unwrap();
+            assert_eq!(self.send(node, item.vote(Choice::Approve)), Ok(Outcome::Approved));
+        }
+    }
+
+    pub fn replace_disk(&mut self, node: NodeId) {
         self.world.kill(node);
         self.world.machine(node).disk.wipe();
         self.world.machine(node).slow_disk_ms = SLOW_DISK_MS;
@@ -33,7 +37,7 @@ impl Script {
     }
 
     /// Runs until the node is unready for this reason, or ready, and returns how long that took.
-    fn await_standing(&mut self, node: NodeId, unready: Option<&str>) -> u64 {
+    pub fn await_standing(&mut self, node: NodeId, unready: Option<&str>) -> u64 {
         let start = self.world.now();
         while self.world.metrics(node).unwrap().unready != unready {
             assert!(self.world.now() < start + 60_000, "node {node} never became {unready:?}");
@@ -42,7 +46,7 @@ impl Script {
         self.world.now() - start
     }
 
-    fn certify(&mut self, node: NodeId, item: &Item) -> Result<Outcome, Refusal> {
+    pub fn certify(&mut self, node: NodeId, item: &Item) -> Result<Outcome, Refusal> {
         let reply =
             self.insist(node, Request::Certificate { committee: self.name, id: item.id })?;
         let Reply::Certificate(certificate) = reply else { panic!("{reply:?}") };

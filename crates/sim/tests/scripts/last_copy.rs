@@ -1,0 +1,164 @@
+//! No copy of a history is given up until others hold it, and none is called lost while it may exist.
+
+use crate::items::{DAY_MS, Item};
+use crate::refills::{SLOW_DISK_MS, with_history};
+use crate::script::Script;
+use quorate_protocol::fleet::Order;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::*;
+use quorate_sim::Lane;
+
+impl Script {
+    /// Makes a copy to any other node take longer than the wait before a dead replica is replaced.
+    fn slow_the_spares(&mut self, replicas: &[NodeId]) -> Vec<NodeId> {
+        let spares = self.others(replicas);
+        spares.iter().for_each(|id| self.world.machine(*id).slow_disk_ms = SLOW_DISK_MS);
+        spares
+    }
+
+    fn await_that(&mut self, what: &str, mut holds: impl FnMut(&mut Self) -> bool) {
+        let deadline = self.world.now() + 120_000;
+        while !holds(self) {
+            assert!(self.world.now() < deadline, "it never happened that {what}");
+            self.world.sleep(10);
+        }
+    }
+
+    fn is_copying(&self, node: NodeId) -> bool {
+        self.world.metrics(node).unwrap().entries_to_copy > 0
+    }
+
+    fn is_denied(&mut self, node: NodeId, item: &Item) -> bool {
+        let request = Request::Certificate { committee: self.name, id: item.id };
+        matches!(self.world.call(node, request), Err(Failure::Refused(_)))
+    }
+
+    fn has_set_aside(&mut self, node: NodeId) -> bool {
+        self.world.machine(node).disk.files().iter().any(|(path, _)| path.contains("aside"))
+    }
+}
+
+/// Three replicas crash for good, each as soon as the last has been replaced. Any others are wiped.
+fn outlive_three_crashes(nodes: u32, replicas: u32) {
+    let (mut script, oldest) = with_history(nodes, replicas, 1200);
+    let founders = script.replicas(0);
+    let asked = script.slow_the_spares(&founders)[0];
+    let (wiped, crashed) = founders.split_at(founders.len() - 3);
+    for node in crashed.iter().rev() {
+        script.world.kill(*node);
+        script.await_that("it was replaced", |it| !it.replicas(asked).contains(node));
+    }
+    wiped.iter().for_each(|node| script.replace_disk(*node));
+    script.world.sleep(20_000);
+    assert_eq!(script.certify(asked, &oldest), Ok(Outcome::Approved));
+}
+
+#[test]
+fn a_history_outlives_crashes_that_come_faster_than_its_copy() {
+    outlive_three_crashes(7, 3);
+}
+
+#[test]
+fn a_history_outlives_such_crashes_and_two_lost_disks_of_five() {
+    outlive_three_crashes(9, 5);
+}
+
+#[test]
+fn a_dead_replica_is_waited_for_if_the_other_disks_fail_before_its_stand_in_is_whole() {
+    let (mut script, oldest) = with_history(4, 3, 1200);
+    let founders = script.replicas(0);
+    let (dead, stand_in) = (founders[2], script.slow_the_spares(&founders)[0]);
+    script.world.kill(dead);
+    script.await_that("a stand-in began", |it| it.is_copying(stand_in));
+    script.world.sleep(1500);
+    founders[..2].iter().for_each(|node| script.replace_disk(*node));
+    script.world.sleep(30_000);
+    assert!(!script.is_denied(stand_in, &oldest));
+    assert!(founders[..2].iter().all(|node| !script.world.metrics(*node).unwrap().ready));
+
+    script.world.start(dead);
+    assert_eq!(script.certify(dead, &oldest), Ok(Outcome::Approved));
+    founders.iter().for_each(|node| _ = script.await_standing(*node, None));
+    assert!((0..4).all(|node| script.world.metrics(node).unwrap().lost_histories == 0));
+}
+
+#[test]
+fn a_replica_that_is_written_off_is_replaced_before_the_history_is_copied() {
+    let (mut script, _) = with_history(4, 3, 1200);
+    let founders = script.replicas(0);
+    let (dead, stand_in) = (founders[2], script.slow_the_spares(&founders)[0]);
+    script.world.kill(dead);
+    script.await_that("a stand-in began", |it| it.is_copying(stand_in));
+    script.order(founders[0], Order::WriteOff { nodes: vec![dead] }).unwrap();
+    script.await_that("it was replaced", |it| !it.replicas(founders[0]).contains(&dead));
+    assert!(script.is_copying(stand_in));
+}
+
+#[test]
+fn a_replica_that_the_shard_has_left_is_kept_until_most_voters_say_that_they_are_whole() {
+    let (mut script, _) = with_history(4, 3, 30);
+    let founders = script.replicas(0);
+    let stand_in = script.others(&founders)[0];
+    script.world.kill(founders[2]);
+    script.await_that("it was replaced", |it| !it.replicas(stand_in).contains(&founders[2]));
+    script.world.start(founders[2]);
+    script.await_that("the stand-in left", |it| !it.replicas(stand_in).contains(&stand_in));
+    script.world.sleep(3000);
+
+    script.world.kill(founders[1]);
+    script.world.kill(founders[2]);
+    script.world.sleep(30_000);
+    assert_eq!(script.world.metrics(stand_in).unwrap().shards, 1);
+    script.start(&founders);
+    script.await_that("it was dropped", |it| it.world.metrics(stand_in).unwrap().shards == 0);
+}
+
+/// Only `BEHIND` has the beginning, and only `EARLY` the middle. The leader has neither.
+#[test]
+fn a_history_is_put_together_from_a_replica_that_is_behind_and_one_that_is_copying() {
+    const EARLY: NodeId = 3;
+    const BEHIND: NodeId = 4;
+    const OTHERS: [NodeId; 4] = [0, 1, 2, BEHIND];
+    let (mut script, oldest) = with_history(5, 5, 30);
+    // Their loans come too late to be taken.
+    OTHERS
+        .iter()
+        .for_each(|id| _ = script.world.machine(*id).slow_lanes_ms.insert(Lane::Reader, 3500));
+    script.replace_disk(EARLY);
+    script.await_standing(EARLY, Some("copying_history"));
+    script.world.hand_over(EARLY);
+    script.add_history(0, 1);
+    script.world.sleep(1500);
+    script.world.kill(BEHIND);
+    script.add_history(0, 10);
+    script.world.sleep(1500);
+    for node in 0..3 {
+        script.replace_disk(node);
+        script.await_standing(node, Some("copying_history"));
+    }
+    script.world.sleep(3000);
+    assert!(script.is_copying(EARLY) && script.replicas(0)[0] != EARLY);
+    OTHERS.iter().for_each(|id| script.world.machine(*id).slow_lanes_ms.clear());
+    script.world.start(BEHIND);
+    OTHERS.into_iter().for_each(|node| _ = script.await_standing(node, None));
+    assert_eq!(script.certify(0, &oldest), Ok(Outcome::Approved));
+    assert!(!script.has_set_aside(BEHIND));
+}
+
+#[test]
+fn under_a_retention_too_a_log_is_set_aside_when_what_followed_it_is_lost() {
+    let (mut script, _) = with_history(5, 5, 300);
+    script.order(0, Order::SetRetention { from_version: 0, retention_ms: Some(DAY_MS) }).unwrap();
+    script.world.sleep(2000);
+    script.world.kill(4);
+    script.add_history(0, 900);
+    script.world.sleep(2000);
+    for node in 0..4 {
+        script.replace_disk(node);
+        script.await_standing(node, Some("copying_history"));
+    }
+    script.world.start(4);
+    (0..5).for_each(|node| _ = script.await_standing(node, None));
+    assert_eq!(script.world.metrics(0).unwrap().lost_histories, 1);
+    assert!(script.has_set_aside(4));
+}
