@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result};
 use quorate_keys::read_text;
-use quorate_protocol::NodeId;
 use quorate_protocol::fleet::Charter;
+use quorate_protocol::{NodeId, checked};
 use quorate_server::ServerLimits;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -163,6 +163,11 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
 /// Errors name the file and the line.
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     serde_json::from_str(&read_text(path)?).with_context(|| path.display().to_string())
+}
+
+/// The same, for a file that a program wrote with a checksum.
+pub fn read_checked<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    Ok(checked::open(&read_text(path)?).with_context(|| path.display().to_string())?.value)
 }
 
 #[cfg(test)]

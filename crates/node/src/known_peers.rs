@@ -4,13 +4,13 @@
 //! in nodes and keys that were voted out since. So this is kept apart from the data directory,
 //! beside the node's configuration, and outranks whatever older roster the core shows.
 
-use crate::config::read_json;
+use crate::config::read_checked;
 use crate::private;
 use anyhow::Result;
 use quorate_crypto::{Hash, PublicKey};
-use quorate_protocol::NodeId;
 use quorate_protocol::fleet::Node;
 use quorate_protocol::reply::NetworkView;
+use quorate_protocol::{NodeId, checked};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use tokio::sync::watch;
@@ -66,7 +66,7 @@ impl Admitted {
 pub struct KnownPeers {
     network: Hash,
     node: NodeId,
-    /// This node is out for good, by its own roster or by a peer's word.
+    /// This node is out for good, by its own roster.
     pub removed: bool,
     pub admitted: Admitted,
     /// The node has had a data directory.
@@ -92,13 +92,21 @@ impl KnownPeers {
     /// A file that is damaged, or another node's, is passed over: the core knows as much
     /// unless its disk was lost too.
     pub fn load(path: &Path, network: Hash, node: NodeId) -> Self {
-        match path.exists().then(|| read_json::<Self>(path)) {
-            Some(Ok(known)) if (known.network, known.node) == (network, node) => return known,
+        let none = Self::none(network, node);
+        match path.exists().then(|| read_checked::<Self>(path)) {
+            // Release 0.2.0 also took a peer's word for a removal.
+            Some(Ok(known)) if (known.network, known.node) == (network, node) => {
+                return Self { removed: known.admitted.is_out(node), ..known };
+            }
             Some(Ok(_)) => warn!("{} is another node's, and will be replaced", path.display()),
-            Some(Err(error)) => warn!("{error:#}; it will be replaced"),
+            Some(Err(error)) => {
+                warn!("{error:#}; it will be replaced");
+                // It may have told of a lost disk, and to assume so costs at most a generation.
+                return Self { has_lost_data: true, ..none };
+            }
             None => {}
         }
-        Self::none(network, node)
+        none
     }
 
     /// Must come before the node writes to its data directory, which `is_empty` or not.
@@ -117,7 +125,7 @@ impl KnownPeers {
     }
 
     fn save(&self, path: &Path) -> Result<()> {
-        private::write(path, &serde_json::to_string(self)?)
+        private::write(path, &checked::seal(self))
     }
 
     /// Takes what is not older than what it knows, and says whether anything changed.

@@ -1,6 +1,7 @@
 //! SIGHUP: new credentials and certificates. Only connections whose credential changed are dropped.
 
 use crate::backend::Node;
+use crate::certificate::Validity;
 use crate::config::Config;
 use crate::{make_durable, private};
 use anyhow::{Result, anyhow};
@@ -44,8 +45,11 @@ impl Reloader {
         let mut config = Config::load(&self.path)?;
         guard_secrets(&config);
         let security = read_security(&config)?;
+        let (running, new) = (self.node.report().certificate, Validity::of(&security));
+        // One that expired in service must not keep a token from being withdrawn.
+        new.filter(|_| new != running).map(Validity::check).transpose()?;
         self.credentials.replace(&security)?;
-        self.node.report().certificate_expiry = crate::certificate::expiry(&security);
+        self.node.report().certificate = new;
         let changed = needing_restart(&self.running, &config)?;
         if !changed.is_empty() {
             warn!(settings = ?changed, "these changes take effect only at a restart");

@@ -1,5 +1,6 @@
 //! What the loop last said about the node, for the threads that answer `/readyz` and `/metrics`.
 
+use crate::certificate::Validity;
 use crate::readiness::Sample;
 use std::time::Duration;
 
@@ -9,7 +10,8 @@ pub struct Report {
     pub sample: Option<Sample>,
     pub stopping: bool,
     pub reload_failed: bool,
-    pub certificate_expiry: Option<i64>,
+    pub certificate: Option<Validity>,
+    pub is_removed: bool,
     pub clients_away: bool,
     pub peers_away: bool,
     /// Zero unless it beats.

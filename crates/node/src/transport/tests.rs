@@ -222,17 +222,34 @@ async fn a_contact_is_trusted_until_the_roster_has_passed_it() {
 }
 
 #[tokio::test]
-async fn a_removed_contact_with_the_highest_number_is_told_so_and_calls_no_more() {
+async fn a_removed_contact_with_the_highest_number_is_told_so() {
     let mut removed = End::start(settings(1)).await;
     let member = End::start(Settings { contacts: vec![removed.node.clone()], ..settings(0) }).await;
     member.know_version(2, 2, &[&member]);
     removed.know_version(1, 2, &[&member, &removed]);
-    for _ in 0..2 {
-        removed.say(0, "let me in");
-        assert_eq!(removed.next().await, Event::Down(0));
-        assert!(removed.known.borrow().removed);
-        assert_eq!(member.transport.counters.callers_refused.load(Relaxed), 1);
-    }
+    removed.say(0, "let me in");
+    assert_eq!(removed.next().await, Event::Down(0));
+    assert!(removed.transport.counters.is_shunned());
+
+    // Once its own roster says so, it calls no more.
+    removed.know_version(2, 2, &[&member]);
+    removed.say(0, "let me in");
+    assert_eq!(removed.next().await, Event::Down(0));
+    assert!(removed.known.borrow().removed);
+    assert_eq!(member.transport.counters.callers_refused.load(Relaxed), 1);
+}
+
+#[tokio::test]
+async fn one_peers_word_of_a_removal_counts_only_until_another_answers() {
+    let (mistaken, mut sound) = (End::start(settings(2)).await, End::start(settings(1)).await);
+    let mut node = End::start(settings(0)).await;
+    [&node, &sound].into_iter().for_each(|end| end.know(&[&node, &sound, &mistaken]));
+    mistaken.know(&[&mistaken]);
+    node.say(2, "let me in");
+    assert_eq!(node.next().await, Event::Down(2));
+    node.say(1, "hello");
+    assert_eq!(sound.next().await, Event::Frame(0, "hello".into()));
+    assert!(!node.transport.counters.is_shunned() && !node.known.borrow().removed);
 }
 
 #[tokio::test]
@@ -255,7 +272,7 @@ async fn a_member_takes_no_call_from_a_contact_and_drops_it_once_it_is_ready() {
     prepared.know(&[&member, &prepared]);
     prepared.say(0, "let me in");
     assert_eq!(prepared.next().await, Event::Down(0));
-    assert!(!prepared.known.borrow().removed);
+    assert!(!prepared.transport.counters.is_shunned());
 
     member.say(1, "where is the fleet?");
     assert_eq!(prepared.next().await, Event::Frame(0, "where is the fleet?".into()));

@@ -128,3 +128,23 @@ fn a_reload_that_fails_shows_in_the_metrics_until_one_succeeds() {
     assert_eq!(network.metric(0, "quorate_reload_failed"), Some(0.0));
     assert!(network.log(0).contains("heal_after"), "{}", network.log(0));
 }
+
+#[test]
+fn a_certificate_that_is_not_valid_now_does_not_replace_a_working_one() {
+    let dir = tempfile::tempdir().unwrap();
+    let root = dir.path().to_owned();
+    fs::write(root.join("fleet.toml"), fleet_file("replicas = 1\nshards = 1", 1)).unwrap();
+    run(BINARY, &["cluster", "found", "fleet.toml", "--out", "net"], &root);
+    let machine = root.join("net/machines/127.0.0.1");
+    let network = Network::of(LocalCluster::open(BINARY.as_ref(), &machine).unwrap(), dir);
+    network.heal();
+    for ([from, to], why) in [([2020, 2021], "has expired"), ([2200, 2201], "is not valid yet")] {
+        let key = rcgen::KeyPair::generate().unwrap();
+        let mut wanted = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
+        [wanted.not_before, wanted.not_after] = [from, to].map(|it| rcgen::date_time_ymd(it, 1, 1));
+        fs::write(machine.join("server.pem"), wanted.self_signed(&key).unwrap().pem()).unwrap();
+        fs::write(machine.join("server.key"), key.serialize_pem()).unwrap();
+        network.reload(why);
+        network.with_client(async |client| client.fleet().await.unwrap());
+    }
+}

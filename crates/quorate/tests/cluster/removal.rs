@@ -110,3 +110,33 @@ fn a_new_node_refuses_a_removed_founder_before_it_has_heard_from_the_fleet() {
     network.assert_told_and_silent(REMOVED);
     assert_eq!(network.metric(4, "quorate_peer_connections_total"), Some(0.0));
 }
+
+#[test]
+fn one_node_that_takes_the_others_for_removed_removes_nobody() {
+    let network = Network::up(5, 5);
+    let mut committees = network.found_committees();
+    let path = network.dir.path().join("nodes/4/node.peers.json");
+    let sound = fs::read_to_string(&path).unwrap();
+    let damaged = sound.replace(r#""next_node":0"#, r#""next_node":4"#);
+    assert_ne!(damaged, sound);
+
+    network.kill([4]);
+    fs::write(&path, &damaged).unwrap();
+    network.heal();
+    assert!(network.log(4).contains("node.peers.json: it is damaged"), "{}", network.log(4));
+
+    // An earlier release wrote no checksum, so there the node believes it.
+    let mut unchecked: serde_json::Value = serde_json::from_str(&damaged).unwrap();
+    unchecked.as_object_mut().unwrap().remove("checksum");
+    network.kill([4]);
+    fs::write(&path, unchecked.to_string()).unwrap();
+    network.cluster.start(4).unwrap();
+    let is_refused = |id| network.log(id).contains("the caller was removed");
+    until("it has refused the others", || (0..4).all(is_refused));
+    network.work(&mut committees);
+
+    network.kill([4]);
+    fs::remove_file(&path).unwrap();
+    network.heal();
+    network.check(&committees);
+}

@@ -1,6 +1,6 @@
 //! What an operator sets: the network's retention, and who may read the files.
 
-use crate::harness::{BINARY, Network, fleet_file, run};
+use crate::harness::{BINARY, Network, fleet_file, run, until};
 use quorate_cluster::LocalCluster;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -83,4 +83,57 @@ fn secrets_and_data_are_private_even_after_a_careless_copy() {
         "out/ca.key",
         "out/client.token",
     ]);
+}
+
+#[test]
+fn the_release_has_a_number_of_its_own_in_the_binary_and_the_metric() {
+    let (network, version) = (Network::up(1, 1), env!("CARGO_PKG_VERSION"));
+    assert!(!["0.1.0", "0.2.0"].contains(&version));
+    assert_eq!(network.quorate("--version"), format!("quorate {version}\n"));
+    let sample = format!(r#"quorate_build_info{{version="{version}"}}"#);
+    assert_eq!(network.metric(0, &sample), Some(1.0));
+}
+
+#[test]
+fn a_program_that_the_command_line_starts_keeps_its_huge_pages_and_an_idle_node_has_none() {
+    let network = Network::up(1, 1);
+    let field = |path: &str, name: &str| {
+        let text = fs::read_to_string(path).unwrap();
+        text.lines().find_map(|line| Some(line.strip_prefix(name)?.trim().to_owned())).unwrap()
+    };
+    network.quorate("key generate ann.key");
+    network.quorate("committee found till ann.pub --threshold 1 --key ann.key --yes");
+    network.quorate("decision open till pay --approve --key ann.key --yes");
+    network.quorate("executor --state state --committee till --once -- cp /proc/self/status seen");
+    let seen = network.dir.path().join("seen");
+    let ours = field("/proc/self/status", "THP_enabled:");
+    assert_eq!(field(seen.to_str().unwrap(), "THP_enabled:"), ours);
+    let node = format!("/proc/{}/status", network.cluster.pid(0).unwrap());
+    assert_eq!(field(&node, "THP_enabled:"), "0");
+    let mappings = fs::read_to_string(node.replace("status", "smaps")).unwrap();
+    assert!(!mappings.lines().any(|line| line.starts_with("VmFlags:") && line.contains(" hg")));
+}
+
+#[test]
+fn a_node_names_stand_ins_that_are_damaged_or_of_another_restore() {
+    let network = Network::up(1, 1);
+    network.quorate("fleet backup --out backup");
+    for out in ["drill", "real"] {
+        run(BINARY, &["cluster", "restore", "--from", "backup", "--dir", out], network.dir.path());
+    }
+    let (drill, real) = (network.dir.path().join("drill"), network.dir.path().join("real"));
+    let cluster = LocalCluster::open(BINARY.as_ref(), &real).unwrap();
+    let restored = Network::of(cluster, tempfile::tempdir().unwrap());
+    let other = fs::read_to_string(drill.join("stand-ins.json")).unwrap();
+    let other: serde_json::Value = quorate_protocol::checked::open(&other).unwrap().value;
+    let other = quorate_protocol::checked::seal(&other);
+    for (text, complaint) in [
+        (other.replace("127.0.0.1", "127.0.0.3"), "stand-ins.json: it is damaged"),
+        (other, "is of another restore"),
+    ] {
+        fs::write(real.join("stand-ins.json"), text).unwrap();
+        drop(restored.cluster.start(0));
+        until(complaint, || restored.log(0).contains(complaint));
+        restored.cluster.down().unwrap();
+    }
 }
