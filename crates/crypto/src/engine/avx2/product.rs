@@ -132,7 +132,8 @@ fn enabled(a: &[Ymm; 6], b: &[Ymm; 6]) -> [Ymm; 6] {
             out("ymm11") limbs[4].0, out("ymm5") limbs[5].0,
             out("ymm0") _, out("ymm1") _, out("ymm2") _, out("ymm6") _, out("ymm7") _,
             out("ymm8") _, out("ymm12") _, out("ymm13") _, out("ymm14") _, out("ymm15") _,
-            options(pure, readonly, nostack, preserves_flags),
+            // Not `preserves_flags`: rounding sets the inexact flag of MXCSR.
+            options(pure, readonly, nostack),
         );
     }
     limbs
