@@ -93,6 +93,8 @@ pub enum LinkError {
     NeedlessWait,
     #[error("it was vetoed")]
     Vetoed,
+    #[error("it carries a vote by {0} that could not have been counted")]
+    StrayVote(PublicKey),
     #[error("the signature of {0} is not valid")]
     BadSignature(PublicKey),
 }
@@ -202,6 +204,22 @@ impl Link {
         }
     }
 
+    /// [`Link::check_rules`], and that it carries only votes that the service would have counted.
+    ///
+    /// Readers do not ask this, since a chain may hold a link that release 0.2.0 took without it.
+    pub fn check_as_made(&self, parent: Option<&Epoch>) -> Result<(), LinkError> {
+        self.check_rules(parent)?;
+        let (Self::Rotation { proposal, approvals, wait, .. }, Some(parent)) = (self, parent)
+        else {
+            return Ok(());
+        };
+        let succession = Succession::of(parent, &proposal.body);
+        let vetoes = wait.as_ref().map_or(&[][..], |wait| &wait.vetoes);
+        let stray = first_stray(approvals, |key| succession.has_a_say(key))
+            .or_else(|| first_stray(vetoes, |key| parent.weight_of(key) > 0));
+        stray.map_or(Ok(()), |key| Err(LinkError::StrayVote(key)))
+    }
+
     fn check_wait(&self, succession: Succession<'_>) -> Result<(), LinkError> {
         match (succession.delay_ms(), self.wait()) {
             (None, None) => Ok(()),
@@ -218,6 +236,12 @@ impl Link {
             }
         }
     }
+}
+
+/// The first key that may not vote, or does so again.
+fn first_stray(votes: &[Endorsement], may_vote: impl Fn(&PublicKey) -> bool) -> Option<PublicKey> {
+    let mut seen = BTreeSet::new();
+    keys(votes).find(|key| !may_vote(key) || !seen.insert(*key)).copied()
 }
 
 fn keys(endorsements: &[Endorsement]) -> impl Iterator<Item = &PublicKey> {

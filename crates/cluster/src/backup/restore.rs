@@ -31,7 +31,7 @@ pub fn restore(
     let lock = File::open(from).with_context(|| from.display().to_string())?;
     lock.try_lock_shared().context("a backup is being written there")?;
     let manifest = Manifest::load(from)?;
-    let (shards, ledgers) = manifest.check(from)?;
+    let (mut shards, ledgers) = manifest.check(from)?;
     let later = later_links(&manifest, &shards, chains)?;
 
     let parent = std::path::absolute(out)?.with_file_name("");
@@ -54,9 +54,15 @@ pub fn restore(
         let others = Vec::from_iter(store.groups().filter(|group| !kept.contains(group)));
         others.into_iter().for_each(|group| store.drop_group(group));
         for cut in &listing.cuts {
-            let own = later.iter().filter(|(name, _)| name.shard(shards.len() as u32) == cut.shard);
-            let links = Vec::from_iter(own.flat_map(|(_, links)| links.iter().cloned()));
-            shards[cut.shard as usize].declare_restored(&mut store, now_ms, &links)?;
+            let shard = &mut shards[cut.shard as usize];
+            shard.declare_restored(&mut store, manifest.taken_ms..now_ms)?;
+            let count = manifest.roster.charter.shards;
+            for (name, links) in later.iter().filter(|(name, _)| name.shard(count) == cut.shard) {
+                for link in links {
+                    let proved = shard.prove(&mut store, link.clone())?;
+                    proved.with_context(|| format!("the chain of {name} is refused"))?;
+                }
+            }
         }
         store.flush()?;
     }
@@ -174,7 +180,10 @@ fn stand_in(
     let Manifest { network, roster, trust, .. } = manifest;
     let (have, need) = (newcomers.len(), network.nodes.len());
     ensure!(have == need, "the fleet file has {have} nodes, and the backup's roster has {need}");
-    let mut stand_ins = StandIns { earlier: Some(trust.clone()), ..StandIns::default() };
+    // Only these ran after the backup. A node that had left cannot know of a later epoch.
+    let running = network.nodes.iter().filter(|node| !network.written_off.contains(&node.id));
+    let earlier = Trust { nodes: running.map(|node| node.key).collect(), ..trust.clone() };
+    let mut stand_ins = StandIns { earlier: Some(earlier), ..StandIns::default() };
     for (Newcomer { node, .. }, old) in newcomers.into_iter().zip(&network.nodes) {
         (node.id, node.zone) = (old.id, old.zone.clone());
         let replaces = roster.entries().filter(|it| it.id == old.id).cloned().collect();

@@ -14,12 +14,12 @@ use crate::{Stop, format};
 use quorate_consensus::{Entry, Index, Payload};
 use quorate_protocol::fleet::{Charter, Roster};
 use quorate_protocol::ledger::Head;
-use quorate_protocol::{Epoch, Link, Millis, Name, ShardId};
+use quorate_protocol::{Epoch, Link, Millis, Name, Refusal, ShardId};
 use quorate_shard::Replay;
 use quorate_shard::state::{Clocks, Command, Draft, ShardState};
 use quorate_store::{FileSet, GroupId, Store};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 /// A node's files at one moment. None is deleted while this lives.
 pub struct PinnedFiles {
@@ -67,6 +67,7 @@ impl Cut {
 /// A shard as of a [`Cut`].
 pub struct BackedUp {
     cut: Cut,
+    head: Head,
     replay: Replay,
 }
 
@@ -92,36 +93,46 @@ impl BackedUp {
                 replay.apply(entry)?;
             }
         }
-        Ok(Self { cut, replay })
+        Ok(Self { cut, head: replay.reached().0.ledger().head(), replay })
     }
 
     /// The end of the shard's ledger at the cut.
     pub fn ledger_head(&self) -> Head {
-        self.replay.reached().0.ledger().head()
+        self.head
     }
 
-    /// The committee's live epoch at the cut.
+    /// The committee's live epoch.
     pub fn epoch(&self, committee: Name) -> Option<Arc<Epoch>> {
         self.replay.reached().0.live_epoch(committee).cloned()
     }
 
-    /// Stages the cut in a copy of the store, and behind it the news of the restore and later links.
-    pub fn declare_restored(
-        &self,
+    /// Stages the cut in a copy of the store, and behind it the news of the restore. `lost` runs from
+    /// the start of the backup until now.
+    pub fn declare_restored(&mut self, store: &mut Store, lost: Range<Millis>) -> Result<(), Stop> {
+        self.append(store, Command::Restored { taken_ms: lost.start, until_ms: lost.end })
+    }
+
+    /// Stages a later link behind that, unless a running shard would refuse it.
+    pub fn prove(
+        &mut self,
         store: &mut Store,
-        now_ms: Millis,
-        links: &[Arc<Link>],
-    ) -> Result<(), Stop> {
-        let links = links.iter().cloned().map(Command::Prove);
-        let commands = [Command::Restored { until_ms: now_ms }].into_iter().chain(links);
-        let (term, mut bytes) = (self.replay.reached().1.last().term, Vec::new());
-        for (index, command) in (self.cut.index + 1..).zip(commands) {
-            // It carries no time, which would expire what the lost history may have approved.
-            let payload =
-                Payload::Data(Draft::new(Clocks::default(), vec![command]).encode().into());
-            format::encode(&Entry { term, index, payload }, &mut bytes);
-            store.append(self.cut.group(), index, &bytes);
+        link: Arc<Link>,
+    ) -> Result<Result<(), Refusal>, Stop> {
+        match self.replay.reached().0.check_proof(&link) {
+            Ok(()) => self.append(store, Command::Prove(link)).map(Ok),
+            refused => Ok(refused),
         }
-        log::cover_all(store, Group::from_id(self.cut.group()))
+    }
+
+    fn append(&mut self, store: &mut Store, command: Command) -> Result<(), Stop> {
+        let (term, index) = (self.replay.reached().1.last().term, self.replay.next_index());
+        // It carries no time, which would expire what the lost history may have approved.
+        let payload = Payload::Data(Draft::new(Clocks::default(), vec![command]).encode().into());
+        let (entry, mut bytes, group) =
+            (Entry { term, index, payload }, Vec::new(), self.cut.group());
+        self.replay.apply(&entry)?;
+        format::encode(&entry, &mut bytes);
+        store.append(group, index, &bytes);
+        log::cover_all(store, Group::from_id(group))
     }
 }

@@ -5,6 +5,7 @@ mod effects;
 mod model;
 mod proofs;
 mod public_bugs;
+mod restores;
 mod roster;
 mod shard;
 mod shares;

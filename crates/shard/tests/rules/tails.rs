@@ -1,13 +1,12 @@
 //! What is in flight, or not yet witnessed, must leave nothing behind that could later be wrong.
 
-use crate::shard::{LIFE_MS, Shard, config, key, outcome_of};
+use crate::shard::{LIFE_MS, Shard, config, key};
 use quorate_protocol::Choice::{Approve, Withdraw};
 use quorate_protocol::ledger::{Ballot, EntryId};
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{FeedQuery, Selection};
 use quorate_protocol::*;
 use quorate_shard::state::{Adoption, Answering, Clocks, Command, Draft};
-use std::collections::HashMap;
 
 /// Logs a request in an entry that says nothing of the witnesses.
 fn log_unwitnessed(shard: &mut Shard, request: &Request) {
@@ -149,48 +148,4 @@ fn two_terms_that_activate_the_same_link_have_different_ledgers() {
         shard.state.ledger().head()
     });
     assert_ne!(heads[0], heads[1]);
-}
-
-#[test]
-fn a_restore_interrupts_what_was_open_and_keeps_what_had_ended() {
-    let mut shard = Shard::new("abc", 2);
-    let [approved, open] = [(); 2].map(|()| shard.open('a').unwrap());
-    shard.approve(&approved, "ab");
-    let rotation = shard.propose('b', config("bc", 2)).unwrap();
-    shard.command(Command::Restored { until_ms: shard.now });
-    assert_eq!(
-        [approved, open, rotation].map(|item| shard.outcome(&item)),
-        [Outcome::Approved, Outcome::Interrupted, Outcome::Interrupted]
-    );
-}
-
-#[test]
-fn an_interrupted_proposal_reads_executed_once_its_epoch_is_proved() {
-    let [(mut lost, ..), (mut shard, retry, [winner, rival])] = [(); 2].map(|()| {
-        let mut shard = Shard::new("abc", 2);
-        let live = shard.live();
-        let (request, winner) = shard.proposing(&live, 'b', config("bc", 2));
-        shard.run(request.clone()).unwrap();
-        let rival = shard.propose('c', config("bc", 2)).unwrap();
-        (shard, request, [winner, rival])
-    });
-    lost.approve(&winner, "bc");
-    shard.command(Command::Restored { until_ms: shard.now });
-    shard.command(Command::Prove(lost.chain().links[1].clone()));
-
-    for _in_memory_then_archived in 0..2 {
-        assert_eq!(shard.outcome(&winner), Outcome::Executed);
-        assert_eq!(outcome_of(&shard.run(retry.clone()).unwrap()), Outcome::Executed);
-        assert_eq!(shard.vote(&winner, 'c', Approve), Ok(Outcome::Executed));
-        assert_eq!(shard.outcome(&rival), Outcome::Interrupted);
-        let history = shard.run(Request::History { committee: shard.name, after: None, limit: 9 });
-        let Ok(Reply::Items(page)) = history else { panic!("no history") };
-        let outcomes =
-            HashMap::<_, _>::from_iter(page.proposals.iter().map(|it| (it.id, it.outcome)));
-        assert_eq!(
-            outcomes,
-            [(winner.id, Outcome::Executed), (rival.id, Outcome::Interrupted)].into()
-        );
-        shard.restart();
-    }
 }

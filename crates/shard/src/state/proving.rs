@@ -1,0 +1,214 @@
+//! Which links a restored shard takes on the word of a node of the lost fleet.
+//!
+//! That word is weak, since the node's disk may be in anyone's hands. Suppose that a majority gets
+//! its key, and a minority has just vetoed their takeover. They sign a receipt for it, and the lock is
+//! gone. So a link counts only if it *could* have run between the backup and the restore, by all
+//! that this shard knows for itself.
+
+use super::ShardState;
+use super::committee::KeptEpoch;
+use quorate_protocol::proof::Chain;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::{
+    Epoch, EpochNumber, Failure, Generation, Id, Link, MAX_EXACT_NUMBER, Millis, Name, Proposal,
+    Refusal, Reply, Succession,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// The time between one backup and its restore. Version 3 stores it as it is.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct LostPeriod {
+    length_ms: Millis,
+    /// These three are the backup's.
+    time_ms: Millis,
+    generation: Generation,
+    ledger_length: u64,
+    /// The proposals that were open, each with the longest that it can have waited by the restore.
+    open: BTreeMap<Id, Millis>,
+    /// Those that had ended. The archive has more, but they could not be submitted again.
+    ended: BTreeSet<Id>,
+    /// The last epoch of each committee that was proved since.
+    proved: BTreeMap<Name, EpochNumber>,
+}
+
+impl LostPeriod {
+    /// An epoch that the restored fleet made has no successor that the lost fleet could know of.
+    fn may_have_ended(&self, live: &KeptEpoch) -> bool {
+        live.ledger_position <= self.ledger_length
+            || self.proved.get(&live.epoch.committee()) == Some(&live.number)
+    }
+
+    /// `is_known` says whether this log has had the proposal's generation.
+    fn check(
+        &self,
+        parent: &Epoch,
+        proposal: &Proposal,
+        is_known: bool,
+    ) -> Result<(), &'static str> {
+        let id = proposal.id();
+        let could_be_submitted = id.submit_by_ms() > self.time_ms
+            && (id.generation() == self.generation || !is_known)
+            && !self.ended.contains(&id);
+        let longest_wait_ms = match self.open.get(&id) {
+            Some(longest_ms) => *longest_ms,
+            None if could_be_submitted => self.length_ms,
+            None => return Err("its proposal was not open between the backup and the restore"),
+        };
+        match Succession::of(parent, proposal).delay_ms() {
+            Some(delay_ms) if delay_ms > longest_wait_ms => {
+                Err("its delay cannot have passed before the restore; propose it again")
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn refusal(link: &Link, why: impl std::fmt::Display) -> Refusal {
+    Refusal::invalid(format!("epoch {}: {why}", link.epoch().number()))
+}
+
+impl ShardState {
+    /// Whether it was restored from a backup, and proving has not been closed.
+    pub fn takes_proofs(&self) -> bool {
+        !self.saved.lost_periods.is_empty()
+    }
+
+    /// Call this before the restore ends what is open.
+    pub(super) fn open_proving(&mut self, lost: Range<Millis>) {
+        let saved = &mut self.saved;
+        let mut period = LostPeriod {
+            length_ms: lost.end.saturating_sub(lost.start),
+            time_ms: saved.time_ms,
+            generation: saved.generation,
+            ledger_length: saved.ledger.head().length,
+            open: BTreeMap::new(),
+            ended: BTreeSet::new(),
+            proved: BTreeMap::new(),
+        };
+        for proposal in saved.proposals.values() {
+            if proposal.outcome == Outcome::Open {
+                let since_ms =
+                    proposal.timer.map_or(lost.start, |it| it.approved_ms.min(lost.start));
+                period.open.insert(proposal.id, lost.end.saturating_sub(since_ms));
+            } else {
+                period.ended.insert(proposal.id);
+            }
+        }
+        saved.lost_periods.push(period);
+    }
+
+    /// The mark makes a rollback of this entry a proven loss, which closes proving too.
+    pub(super) fn close_proving(&mut self) {
+        if !std::mem::take(&mut self.saved.lost_periods).is_empty() {
+            self.saved.ledger.mark();
+        }
+    }
+
+    /// The first link of `chain` that this shard lacks. Admission has checked that they are consecutive.
+    ///
+    /// The later ones are judged too, so that a chain that is refused has had no effect.
+    pub(super) fn next_proved<'c>(
+        &self,
+        chain: &'c Chain,
+    ) -> Result<Option<&'c Arc<Link>>, Refusal> {
+        let live = self.live_epoch(chain.links[0].epoch().committee());
+        let number = live.map_or(0, |live| live.number());
+        let (held, lacking) =
+            chain.links.split_at(chain.links.partition_point(|it| it.epoch().number() <= number));
+        if held.last().is_some_and(|it| it.epoch().number() == number && Some(it.epoch()) != live) {
+            return Err(Refusal::invalid(format!("the committee has another epoch {number}")));
+        }
+        let Some(next) = lacking.first() else { return Ok(None) };
+        let mut period = self.period_of_next(next)?;
+        for [parent, link] in lacking.array_windows() {
+            period = self.period_of(link, Some(parent.epoch()), period..)?;
+        }
+        Ok(Some(next))
+    }
+
+    pub(super) fn answer_proof(&self, chain: &Chain) -> Result<Option<Reply>, Failure> {
+        if self.next_proved(chain)?.is_some() {
+            return Ok(None);
+        }
+        let live = self.live_epoch(chain.links[0].epoch().committee());
+        Ok(Some(self.committee_reply(live.ok_or(Refusal::NoSuchCommittee)?)))
+    }
+
+    /// Whether a proof of `link` would make it live. The caller has checked its receipt.
+    pub fn check_proof(&self, link: &Link) -> Result<(), Refusal> {
+        self.period_of_next(link).map(drop)
+    }
+
+    /// The earliest lost period in which `link` can have followed the live epoch.
+    fn period_of_next(&self, link: &Link) -> Result<usize, Refusal> {
+        if !self.takes_proofs() {
+            return Err(Refusal::invalid("this fleet takes no more proofs"));
+        }
+        let slot = self.slot_of(link.epoch().committee()).ok();
+        let live = slot.map(|slot| self.committee(slot).live());
+        let fits = |period: &LostPeriod| live.is_none_or(|live| period.may_have_ended(live));
+        let earliest = self.saved.lost_periods.iter().position(fits);
+        let earliest =
+            earliest.ok_or_else(|| refusal(link, "its parent was activated after the restore"))?;
+        let period = self.period_of(link, live.map(|live| &*live.epoch), earliest..)?;
+        link.epoch().check_new().map_err(|why| refusal(link, why))?;
+        self.check_signed(link).map(|()| period)
+    }
+
+    /// The first of the periods `among` in which `link` can have run. It checks no signature.
+    fn period_of(
+        &self,
+        link: &Link,
+        parent: Option<&Epoch>,
+        among: std::ops::RangeFrom<usize>,
+    ) -> Result<usize, Refusal> {
+        link.check_as_made(parent).map_err(|why| refusal(link, why))?;
+        let life_ms = link.epoch().config().max_life_ms;
+        if life_ms.max(link.activated_ms().unwrap_or(0)) > MAX_EXACT_NUMBER {
+            return Err(refusal(link, "it holds a time that no clock shows"));
+        }
+        let (Link::Rotation { proposal, .. }, Some(parent)) = (link, parent) else {
+            return Ok(among.start);
+        };
+        let (saved, generation) = (&self.saved, proposal.body.terms.generation);
+        let is_known = generation == saved.generation || saved.recovery.used.contains(&generation);
+        let mut why = "";
+        for (at, period) in saved.lost_periods.iter().enumerate().skip(among.start) {
+            match period.check(parent, &proposal.body, is_known) {
+                Ok(()) => return Ok(at),
+                Err(flaw) => why = flaw,
+            }
+        }
+        Err(refusal(link, why))
+    }
+
+    /// All that release 0.2.0 asked of a link.
+    fn check_signed(&self, link: &Link) -> Result<(), Refusal> {
+        let epoch = link.epoch();
+        if epoch.network() != self.fleet_genesis.network() {
+            return Err(Refusal::invalid("the chain is of another network"));
+        }
+        let live = self.live_epoch(epoch.committee()).map(|live| &**live);
+        link.check(live, &self.verifier).map_err(|why| refusal(link, why))
+    }
+
+    /// Whatever is open under the old epoch may rest on a key that had been removed by then.
+    pub(super) fn apply_proved(&mut self, link: Arc<Link>) {
+        let period = match self.saved.has_v3_entry {
+            true => self.period_of_next(&link),
+            false => self.check_signed(&link).map(|()| 0),
+        };
+        let Ok(period) = period else { return };
+        let (name, number) = (link.epoch().committee(), link.epoch().number());
+        for period in &mut self.saved.lost_periods[period..] {
+            period.proved.insert(name, number);
+        }
+        let slot = self.slot_for(name);
+        self.interrupt(|of| of == slot);
+        self.committee_mut(slot).rivals.clear();
+        self.append_link(slot, link);
+    }
+}
