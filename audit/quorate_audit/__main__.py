@@ -39,6 +39,14 @@ def main() -> int:
     parser.add_argument(
         "--outages", type=int, default=3, help="with --cluster: how many to await [3]"
     )
+    parser.add_argument(
+        "--clock-lead-ms",
+        type=int,
+        default=0,
+        choices=range(101),
+        metavar="MS",
+        help="with --cluster: how far its clocks are ahead of this one, up to 100 [0]",
+    )
     options = parser.parse_args()
 
     out = options.recheck or Path(tempfile.mkdtemp(prefix=f"quorate-audit-seed-{options.seed}-"))
@@ -60,14 +68,13 @@ def main() -> int:
 async def _run_trials(options: argparse.Namespace, names: list[str], out: Path) -> None:
     """Each trial has a process of its own, since its load takes most of a core."""
     trial.cancel_on_signals()
+    given = options.cluster and outside.Given(options.cluster, options.clock_lead_ms / 1000)
     slots = asyncio.Semaphore(options.jobs)
 
     async def run(shape: Shape, chosen: list[Fault], seed: int) -> None:
         arguments = options.binary.resolve(), shape, chosen, seed, out / f"{shape.name}-{seed}"
         async with slots:
-            process = get_context("spawn").Process(
-                target=trial.run_alone, args=(*arguments, options.cluster)
-            )
+            process = get_context("spawn").Process(target=trial.run_alone, args=(*arguments, given))
             process.start()
             try:
                 while process.is_alive():
@@ -111,6 +118,8 @@ def _judge(out: Path, jobs: int, partial: bool) -> bool:
     due = [rule for rule in Rule if findings.checks_made[rule] or not partial]
     held = all(report.verdict(findings, rule) == "held" for rule in due)
     print(f"\n{'PASSED' if held else 'FAILED'}: {calls:,} calls under {tried} faults.")
+    if unchecked := len(Rule) - len(due):
+        print(f"{unchecked} of {len(Rule)} rules were NOT CHECKED, since no call bore on them.")
     if not held:
         report.write_evidence(findings, out / "evidence.json")
         print(f"The evidence, the records and the nodes' logs are in {out}")

@@ -29,7 +29,7 @@ async def wrong_minority_clocks(stage: Stage) -> None:
 async def wrong_majority_clocks(stage: Stage) -> None:
     """Set most clocks a year ahead, and then right again."""
     victims = await stage.leader_and(len(stage.nodes) // 2)
-    with stage.upsetting(Upset("clocks", stage.mostly_on(victims), now(), 0)):
+    with stage.upsetting(Upset("clocks", stage.mostly_on(victims), now(), 0, ahead_s=YEAR_S)):
         stage.cluster.set_clocks(victims, YEAR_S)
         await stage.hold()
         await stage.expect("recent items are read", stage.load.revisit_recent())

@@ -98,7 +98,7 @@ async def kill_during_locks(stage: Stage) -> None:
 async def hasten_locks(stage: Stage) -> None:
     """Set every clock a year ahead while rotations and recoveries wait."""
     plots = await _start_some(stage)
-    with stage.upsetting(Upset("clocks", list(stage.placement), now(), 0)):
+    with stage.upsetting(Upset("clocks", list(stage.placement), now(), 0, ahead_s=YEAR_S)):
         stage.cluster.set_clocks(stage.nodes, YEAR_S)
         await follow(stage, plots)
         stage.cluster.set_clocks(stage.nodes, 0)

@@ -6,7 +6,7 @@ The check learns of an outage as any client would: a node takes no connections.
 import asyncio
 import sys
 import tomllib
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -20,12 +20,20 @@ from .surfaces import open_session
 CONNECT_S = 2.0
 
 
+@dataclass(frozen=True)
+class Given:
+    """A running fleet's `cluster.toml`, and how far its clocks are ahead of this machine's."""
+
+    file: Path
+    clock_lead_s: float
+
+
 class GivenCluster(Cluster):
     """Known only by its `cluster.toml`. It must have no committees from an earlier check."""
 
-    def __init__(self, binary: Path, directory: Path, shape: Shape, file: Path) -> None:
+    def __init__(self, binary: Path, directory: Path, shape: Shape, given: Given) -> None:
         super().__init__(binary, directory, shape)
-        self.file = file
+        self.file, self.clock_lead_s = given.file, given.clock_lead_s
 
     async def found(self, network: Network) -> Messages:
         given, access = tomllib.loads(self.file.read_text()), self.access
@@ -49,7 +57,7 @@ class GivenCluster(Cluster):
         return Messages(given["nodes"][0]["address"], access.authority, access.token)
 
     def trust(self) -> Trust:
-        return replace(super().trust(), shares_clock=False)
+        return replace(super().trust(), clock_lead_s=self.clock_lead_s)
 
     async def destroy(self, keep_logs_in: Path) -> None:
         """It is not the check's to stop."""

@@ -74,8 +74,8 @@ class Trust:
     network: str
     node_keys: list[str]
     shards: int
-    shares_clock: bool = True
-    """Whether the nodes run on the check's machine."""
+    clock_lead_s: float = 0.0
+    """How far the nodes' clocks may be ahead of the check's, as its user measured them."""
 
 
 @dataclass(slots=True)
@@ -102,6 +102,8 @@ class Upset:
     """The committees whose rotations a restore undid. Only F is left to them."""
     struck: float = 0.0
     """When the last node was killed. What was sent later cannot have been lost."""
+    ahead_s: float = 0.0
+    """How far ahead `clocks` were set."""
 
 
 @dataclass(slots=True)

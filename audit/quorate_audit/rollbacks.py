@@ -128,7 +128,9 @@ async def _roll_back_quietly(
         await stage.cluster.snapshot(victims)
         await bait.end(await_expiry)
         loss = Upset("loss", stage.mostly_on(victims), now(), 0, kept_until)
-        clocks = Upset("clocks", loss.shards if clocks_s else [], now(), 0)
+        clocks = Upset(
+            "clocks", loss.shards if clocks_s else [], now(), 0, ahead_s=max(clocks_s, 0)
+        )
         with stage.upsetting(loss), stage.upsetting(clocks):
             await stage.cluster.kill(victims)
             await stage.cluster.roll_back(victims)

@@ -71,7 +71,9 @@ async def restore_stray_executions(stage: Stage) -> None:
     async with stage.load.without_rotations():
         starting = asyncio.gather(*map(start, range(WAITING_PROPOSALS)))
         plots = await stage.expect("proposals wait", starting)
-        with stage.upsetting(Upset("clocks", list(stage.placement), now(), 0)):
+        with stage.upsetting(
+            Upset("clocks", list(stage.placement), now(), 0, ahead_s=locks.DELAY_S)
+        ):
             # With the times of day ahead, only the leader's own clock still holds the locks.
             stage.cluster.set_clocks(stage.nodes, locks.DELAY_S)
             await asyncio.sleep(min(waiting.ripe for waiting, _ in plots) - now())

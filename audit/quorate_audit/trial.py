@@ -16,7 +16,7 @@ from .committee import Committee
 from .faults import Fault as Script
 from .faults import name_of
 from .load import Load
-from .outside import GivenCluster
+from .outside import Given, GivenCluster
 from .proxy import Network
 from .record import NAME_PREFIX, Fault, Recorder, now
 from .stage import Stage, Stuck
@@ -41,7 +41,7 @@ def cancel_on_signals() -> None:
 
 
 def run_alone(
-    binary: Path, shape: Shape, plan: Sequence[Script], seed: int, out: Path, given: Path | None
+    binary: Path, shape: Shape, plan: Sequence[Script], seed: int, out: Path, given: Given | None
 ) -> None:
     """The whole life of a trial's process."""
 
@@ -60,12 +60,12 @@ async def run(
     plan: Sequence[Script],
     seed: int,
     out: Path,
-    given: Path | None = None,
+    given: Given | None = None,
     committees: int = COMMITTEES,
 ) -> None:
     """Writes the record and the nodes' logs to `out`. No process or node data outlives the call.
 
-    With `given`, a `cluster.toml`, it uses that running fleet.
+    With `given`, it uses that running fleet.
     """
     async with AsyncExitStack() as cleanup:
         scratch = Path(cleanup.enter_context(TemporaryDirectory(prefix="quorate-audit-")))

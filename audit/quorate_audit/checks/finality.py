@@ -95,7 +95,9 @@ def _may_be_forgotten(history: History, item: Item, call: Call, reads: list[Call
     # By wrong clocks it can have been too late before its own generation began.
     began = next(read for read in reads if read.reply["generation"] == later.reply["generation"])
     return any(
-        wrong.start < began.received < wrong.end and item.first_sent < wrong.end
+        wrong.start < began.received < wrong.end
+        and item.first_sent < wrong.end
+        and item.body["terms"]["submit_by_ms"] / 1000 < began.received + wrong.ahead_s
         for wrong in history.upsets(item.committee, "clocks")
     )
 

@@ -11,8 +11,6 @@ from ..record import Call, Record, Upset
 from ..wire import Json
 from .claims import EpochClaim, ItemClaim, claims_of
 
-MOST_CLOCK_LEAD_S = 0.1
-
 
 @dataclass
 class Item:
@@ -107,20 +105,6 @@ class History:
                 spans[item.committee].append((seen[0], max(seen, key=lambda c: c.sent), item))
         return spans
 
-    @cached_property
-    def clock_lead_s(self) -> float:
-        """How far other machines' clocks are ahead, as shown by opens dated after their replies."""
-        if self.record.trust.shares_clock:
-            return 0.0
-        leads = (
-            ending["opened_ms"] / 1000 - item.acknowledged.call.received
-            for call in self.record.calls
-            if call.done and call.kind == "outcomes"
-            for ending in call.reply["endings"]
-            if (item := self.items.get(ending["id"])) and item.acknowledged
-        )
-        return min(max([0.0, *leads]), MOST_CLOCK_LEAD_S)
-
     def shown_before(self, committee: str, moment: float) -> tuple[int, Call | None]:
         """The highest epoch that any reply had shown by then, and that reply."""
         rises = self._rises[committee]
@@ -185,7 +169,8 @@ class History:
 
     def is_due(self, item: Item, field: str, call: Call, early_s: float = 0.0) -> bool:
         """Whether the shard may have seen one of the item's times come, by the end of `call`."""
-        due = item.body["terms"][field] / 1000 - early_s <= call.received + self.clock_lead_s
+        latest = call.received + self.record.trust.clock_lead_s
+        due = item.body["terms"][field] / 1000 - early_s <= latest
         return due or self.clocks_were_wrong(item.committee, item.first_sent, call.received)
 
     def _index_request(self, call: Call) -> None:

@@ -1,6 +1,7 @@
 """Lies about epochs, items, watches, locks and proofs."""
 
 from copy import deepcopy
+from math import inf
 
 from quorate_audit import trial, wire
 from quorate_audit.checks.history import History, Item
@@ -339,6 +340,13 @@ def restart_interrupts_what_nobody_withdrew(history: History) -> None:
 def open_of_the_present_generation_is_interrupted(history: History) -> None:
     call = next(call for call in history.record.calls if call.refusal == "not_an_opener")
     refuse(call, 410, "interrupted")
+
+
+@breaks(Rule.PRICE)
+def timely_open_is_interrupted_under_clocks_that_are_barely_wrong(history: History) -> None:
+    shards = list(range(history.record.trust.shards))
+    history.record.upsets.append(Upset("clocks", shards, 0, inf, ahead_s=0.001))
+    open_of_the_present_generation_is_interrupted(history)
 
 
 @breaks(Rule.STAYS_INTERRUPTED)
