@@ -188,6 +188,14 @@ impl Samples {
             Request::History { committee, after: self.maybe(id), limit },
             Request::Events { topic, after: self.maybe(self.cursor()), wait_ms },
             Request::Committees { key: self.maybe(voter), after: self.maybe(committee), limit },
+            Request::Proposals {
+                shard,
+                committee: self.maybe(committee),
+                key: self.maybe(voter),
+                alarming: self.any(),
+                after: self.maybe(id),
+                limit,
+            },
             Request::Network,
             Request::Fleet,
             Request::Roster,
@@ -222,7 +230,16 @@ impl Samples {
     fn event(&self) -> Event {
         let item = Change::Item { subject: self.subject(), id: self.id(), outcome: self.outcome() };
         let (change, cursor) = (self.one_of(&[Change::EpochActivated, item]), self.cursor());
-        Event { cursor, committee: self.name(), epoch: self.any(), epoch_hash: self.hash(), change }
+        let cause = self.one_of(&[AlarmCause::Recovery, AlarmCause::Waiting, AlarmCause::Veto]);
+        let alarm = self.proposal_view().lock.map(|lock| Alarm { cause, lock });
+        Event {
+            cursor,
+            committee: self.name(),
+            epoch: self.any(),
+            epoch_hash: self.hash(),
+            change,
+            alarm,
+        }
     }
 
     fn network(&self) -> NetworkView {
@@ -325,7 +342,15 @@ impl Samples {
                 }
                 .into(),
             ),
-            Reply::Events(Events { events: self.some(Self::event), cursor, time_ms: 7 }.into()),
+            Reply::Events(
+                Events {
+                    events: self.some(Self::event),
+                    alarms: self.some(Self::event),
+                    cursor,
+                    time_ms: 7,
+                }
+                .into(),
+            ),
             Reply::Committees(
                 Committees { epochs, next: self.maybe(self.name()), unreachable }.into(),
             ),

@@ -6,11 +6,13 @@ use futures_util::{StreamExt, stream};
 use quorate_crypto::PublicKey;
 use quorate_protocol::proof::{Chain, ProofError};
 use quorate_protocol::reply::{Committees, DecisionView, Items, ProposalView};
-use quorate_protocol::{Epoch, Failure, MAX_PAGE, Name, Reply, Request, Response, ShardId, Topic};
+use quorate_protocol::{
+    Epoch, Failure, Id, MAX_PAGE, Name, Proposals, Reply, Request, Response, ShardId, Topic,
+};
 use rand::seq::IteratorRandom;
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-/// Shards whose inboxes are listed at once.
+/// Shards that are listed at once.
 const FAN_OUT: usize = 128;
 
 /// The chain could not be read, or does not verify.
@@ -124,7 +126,64 @@ impl Client {
 
     /// Every open decision and pending proposal of a topic, with the cursor to watch it from.
     pub async fn pending(&self, topic: Topic) -> Result<Items, Failure> {
-        let request = |after| Request::Pending { topic, after, limit: MAX_PAGE };
+        self.all_items(|after| Request::Pending { topic, after, limit: MAX_PAGE }).await
+    }
+
+    /// A committee's open proposals. With `alarming`, only those that wait, are recoveries or have a veto.
+    pub async fn proposals_of(
+        &self,
+        committee: Name,
+        alarming: bool,
+    ) -> Result<Vec<ProposalView>, Failure> {
+        let (committee, limit) = (Some(committee), MAX_PAGE);
+        let request =
+            |after| Request::Proposals { shard: 0, committee, key: None, alarming, after, limit };
+        Ok(self.all_items(request).await?.proposals)
+    }
+
+    /// [The same](Self::proposals_of) for every committee, or for every proposal whose old or new epoch
+    /// holds `key`. A shard that cannot answer is named in the result; if none can, this fails.
+    pub async fn proposals(
+        &self,
+        key: Option<PublicKey>,
+        alarming: bool,
+    ) -> Result<Proposals, Failure> {
+        let (mut all, committee, limit) = (Proposals::default(), None, MAX_PAGE);
+        let request =
+            |shard, after| Request::Proposals { shard, committee, key, alarming, after, limit };
+        for (shard, part) in self.of_each_shard(request).await? {
+            match part {
+                Some(items) => all.proposals.extend(items.proposals),
+                None => all.unreachable.push(shard),
+            }
+        }
+        all.proposals.sort_by_key(|view| (view.id.stamp(), view.id));
+        Ok(all)
+    }
+
+    /// In the order of the shards. One that cannot answer has no list; if none can, this fails.
+    async fn of_each_shard(
+        &self,
+        request: impl Fn(ShardId, Option<Id>) -> Request + Copy,
+    ) -> Result<BTreeMap<ShardId, Option<Items>>, Failure> {
+        let shards = self.network().await?.shards.len() as ShardId;
+        let list = |shard| async move {
+            (shard, self.all_items(move |after| request(shard, after)).await)
+        };
+        let mut parts = stream::iter(0..shards).map(list).buffer_unordered(FAN_OUT);
+        let (mut lists, mut unreachable) = (BTreeMap::new(), 0);
+        while let Some((shard, part)) = parts.next().await {
+            unreachable += ShardId::from(part.is_err());
+            let list = match part {
+                Err(Failure::Unknown(_)) if unreachable < shards => None,
+                part => Some(part?),
+            };
+            lists.insert(shard, list);
+        }
+        Ok(lists)
+    }
+
+    async fn all_items(&self, request: impl Fn(Option<Id>) -> Request) -> Result<Items, Failure> {
         let mut all = ask!(self, request(None), Reply::Items(page) => *page)?;
         while all.next.is_some() {
             let page = ask!(self, request(all.next), Reply::Items(page) => *page)?;
@@ -137,28 +196,22 @@ impl Client {
 
     /// Asks every shard. One that cannot answer is named in the result; if none can, this fails.
     pub async fn inbox(&self, key: PublicKey) -> Result<Inbox, Failure> {
-        let shards = self.network().await?.shards.len() as ShardId;
-        let list = |shard| async move { (shard, self.pending(Topic::Inbox { key, shard }).await) };
-        let mut parts = stream::iter(0..shards).map(list).buffer_unordered(FAN_OUT);
+        let topic = |shard| Topic::Inbox { key, shard };
+        let request =
+            |shard, after| Request::Pending { topic: topic(shard), after, limit: MAX_PAGE };
         let mut inbox = Inbox::default();
-        while let Some((shard, part)) = parts.next().await {
-            let topic = Topic::Inbox { key, shard };
+        for (shard, part) in self.of_each_shard(request).await? {
+            inbox.position.push_listed(topic(shard), part.as_ref().map(|items| items.cursor));
             match part {
-                Ok(items) => {
+                Some(items) => {
                     inbox.decisions.extend(items.decisions);
                     inbox.proposals.extend(items.proposals);
-                    inbox.position.push_listed(topic, Some(items.cursor));
                 }
-                Err(Failure::Unknown(_)) if inbox.unreachable.len() + 1 < shards as usize => {
-                    inbox.unreachable.push(shard);
-                    inbox.position.push_listed(topic, None);
-                }
-                Err(failure) => return Err(failure),
+                None => inbox.unreachable.push(shard),
             }
         }
         inbox.decisions.sort_by_key(|view| (view.id.stamp(), view.id));
         inbox.proposals.sort_by_key(|view| (view.id.stamp(), view.id));
-        inbox.unreachable.sort_unstable();
         Ok(inbox)
     }
 }

@@ -4,8 +4,8 @@ use crate::fleet::{Node, RosterHistory};
 use crate::proof::{Certificate, Chain};
 use crate::stream::{Notices, Outcomes};
 use crate::{
-    Choice, Cursor, Epoch, EpochNumber, Failure, Generation, Id, JointTally, Limits, Millis, Name,
-    NodeId, Proposal, ShardId, Signed, Subject, Weight,
+    Alarm, Choice, Cursor, Epoch, EpochNumber, Failure, Generation, Id, JointTally, Limits, Millis,
+    Name, NodeId, Proposal, ShardId, Signed, Subject, Weight,
 };
 use quorate_crypto::{Hash, PublicKey};
 use schemars::JsonSchema;
@@ -243,6 +243,8 @@ pub struct Event {
     pub epoch_hash: Hash,
     /// What happened.
     pub change: Change,
+    /// Present if this is not the opening of the proposal in `change`, but an alarm about it.
+    pub alarm: Option<Alarm>,
 }
 
 /// What an event tells.
@@ -261,6 +263,9 @@ pub enum Change {
 pub struct Events {
     /// In the order of the shard's log.
     pub events: Vec<Event>,
+    /// The events that have an `alarm`. Their cursors say where they belong among the others. They are
+    /// listed apart so that a reader which does not know them sees each proposal open only once.
+    pub alarms: Vec<Event>,
     /// Resume from here. It moves on even when no event matched.
     pub cursor: Cursor,
     /// The shard's time. Unless the page is full, whatever opens after `cursor` opens no earlier.

@@ -54,6 +54,17 @@ pub enum Request {
     Notices(Box<Subscription>),
     /// `Committee`. After a restore, shows epochs that the backup lacked.
     Prove(Arc<Chain>),
+    /// `Items`: the open proposals of `committee`, or else of `shard`, however many decisions are open.
+    /// With `key`, only those whose old or new epoch holds it. With `alarming`, only those that have
+    /// raised an [`Alarm`](crate::Alarm).
+    Proposals {
+        shard: ShardId,
+        committee: Option<Name>,
+        key: Option<PublicKey>,
+        alarming: bool,
+        after: Option<Id>,
+        limit: u32,
+    },
 }
 
 /// What a list or a watch is about.
@@ -115,6 +126,7 @@ impl Request {
             Self::Order(signed) => (!signed.order.is_detached()).then(Name::fleet),
             Self::Pending { topic, .. } | Self::Events { topic, .. } => topic.committee(),
             Self::Outcomes(query) => query.selection.committee,
+            Self::Proposals { committee, .. } => *committee,
             Self::Notices(_)
             | Self::Committees { .. }
             | Self::Network
@@ -127,6 +139,7 @@ impl Request {
     pub fn route(&self, shards: u32) -> Route {
         match self {
             Self::Pending { topic: Topic::Inbox { shard, .. }, .. }
+            | Self::Proposals { shard, committee: None, .. }
             | Self::Events { topic: Topic::Inbox { shard, .. }, .. } => Route::Shard(*shard),
             Self::Outcomes(query) if query.selection.committee.is_none() => {
                 Route::Shard(query.shard)

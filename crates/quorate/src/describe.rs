@@ -6,7 +6,8 @@ use crate::visible;
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{Cast, Gap, GapCause, LockView, Outcome, ProposalView, Tally};
 use quorate_protocol::{
-    Choice, Config, Epoch, Id, JointTally, Member, Millis, Name, Payload, Succession, Weight,
+    Alarm, AlarmCause, Choice, Config, Epoch, Id, JointTally, Member, Millis, Name, Payload,
+    Succession, Weight,
 };
 use std::fmt::Display;
 use std::time::{Duration, SystemTime};
@@ -199,18 +200,37 @@ fn safeguards(config: &Config) -> Vec<(&'static str, String)> {
     if veto < config.default_veto_threshold() {
         veto_rule += "; WARNING: one stolen key can veto its own removal";
     }
+    if delay_ms > 0 && !can_minority_veto(config, veto) {
+        veto_rule += "; WARNING: the members whom a majority outvotes are too few to veto";
+    }
     lock.into_iter().chain(recovery).chain([("veto", veto_rule)]).collect()
 }
 
-/// What follows the approval of a proposal, if anything does.
-pub fn wait(succession: Succession<'_>) -> String {
+/// Whether some members have the weight `veto` while the rest can rotate, or nobody can be outvoted.
+/// It tries the lightest members and the heaviest, so with odd weights it may wrongly say no.
+fn can_minority_veto(config: &Config, veto: Weight) -> bool {
+    let spare = config.total_weight() - config.rotation_threshold;
+    let mut weights: Vec<_> = config.members.iter().map(|it| Weight::from(it.weight)).collect();
+    weights.sort_unstable();
+    let add = |sum, weight: &Weight| if sum + weight <= spare { sum + weight } else { sum };
+    let outvoted = weights.iter().fold(0, add).max(weights.iter().rev().fold(0, add));
+    outvoted == 0 || outvoted >= veto
+}
+
+/// What follows the approval of a proposal, if anything does. `approved_ms` is when its wait began.
+pub fn wait(succession: Succession<'_>, approved_ms: Option<Millis>) -> String {
     let Some(delay_ms) = succession.delay_ms() else { return String::new() };
     let kind = if succession.is_recovery() { "This is a RECOVERY by the guardians. " } else { "" };
     let veto = succession.veto_threshold();
-    format!(
-        "{kind}Once approved it waits {}, and members of weight {veto} can veto it.\n",
-        life(delay_ms)
-    )
+    match approved_ms.map(|at| moment(at.saturating_add(delay_ms))) {
+        Some(due) => format!(
+            "{kind}It is APPROVED, and executes at {due} unless members of weight {veto} veto it.\n"
+        ),
+        None => format!(
+            "{kind}Once approved it waits {}, and members of weight {veto} can veto it.\n",
+            life(delay_ms)
+        ),
+    }
 }
 
 /// How many keys can be lost, whichever they are, before `needed` is out of reach.
@@ -336,9 +356,25 @@ pub fn has_voted(view: &ProposalView, key: &PublicKey) -> bool {
     view.votes.iter().any(|cast| cast.key == *key && cast.choice != Choice::Veto)
 }
 
+fn vetoes(lock: LockView) -> String {
+    format!("{} of {} vetoes", lock.veto_weight, lock.veto_needed)
+}
+
+/// It follows a proposal's name.
+pub fn alarm(Alarm { cause, lock }: Alarm) -> String {
+    let (kind, vetoes) = (if lock.recovery { "RECOVERY" } else { "rotation" }, vetoes(lock));
+    let due = moment(lock.approved_ms.unwrap_or(0).saturating_add(lock.delay_ms));
+    match cause {
+        AlarmCause::Recovery => format!("is a RECOVERY by the guardians, with {vetoes}"),
+        AlarmCause::Waiting => {
+            format!("is an APPROVED {kind}, and waits until {due}, with {vetoes}")
+        }
+        AlarmCause::Veto => format!("has a new VETO, which makes {vetoes}"),
+    }
+}
+
 pub fn standing(view: &ProposalView) -> String {
     let number = view.proposal.body.next.number();
-    let vetoes = |lock: LockView| format!("{} of {} vetoes", lock.veto_weight, lock.veto_needed);
     match view.outcome {
         Outcome::Open => match view.lock {
             Some(lock) if let Some(due) = view.executes_ms() => {

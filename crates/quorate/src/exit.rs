@@ -19,7 +19,7 @@ Exit codes:
 
 pub const USAGE: u8 = 2;
 pub const UNKNOWN: u8 = 6;
-const PARTLY_DONE: u8 = 10;
+pub const PARTLY_DONE: u8 = 10;
 /// What a shell reports for a program whose reader went away.
 const BROKEN_PIPE: u8 = 141;
 

@@ -119,6 +119,7 @@ enumerations! {
     Subject { Decision, Proposal }
     Choice { Approve, Reject, Withdraw, Veto }
     Outcome { Open, Approved, Rejected, Withdrawn, Expired, Executed, Stale, Interrupted, Vetoed }
+    AlarmCause { Recovery, Waiting, Veto }
     GapCause { Retention, Loss, Restart }
 }
 
@@ -155,8 +156,9 @@ structs! {
     Certificate { open, epoch, opened_ms, outcome, approvals, rejections, withdrawal, receipt }
     Items { decisions, proposals, next, cursor, gaps }
     Gap { from_ms, until_ms, cause }
-    Event { cursor, committee, epoch, epoch_hash, change }
-    Events { events, cursor, time_ms }
+    Event { cursor, committee, epoch, epoch_hash, change, alarm }
+    Alarm { cause, lock }
+    Events { events, alarms, cursor, time_ms }
     Committees { epochs, next, unreachable }
     Limits {
         max_life_ms, open_per_member, proposals_per_member, decisions_per_shard, foundings_per_min,
@@ -211,6 +213,7 @@ oneofs! {
         Certificate { committee, id }
         Pending { topic, after, limit }
         History { committee, after, limit }
+        Proposals { shard, committee, key, alarming, after, limit }
         Events { topic, after, wait_ms }
         Committees { key, after, limit }
         Network {}

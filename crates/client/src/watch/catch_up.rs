@@ -14,8 +14,8 @@ use quorate_protocol::reply::{
     Change, Committees, DecisionView, Event, Events, Gap, GapCause, Items, Outcome, ProposalView,
 };
 use quorate_protocol::{
-    Cursor, Epoch, EpochNumber, Failure, Id, MAX_PAGE, MAX_WAIT_MS, Millis, Name, Refusal, Reply,
-    Request, Subject, Topic, Unknown,
+    Alarm, Cursor, Epoch, EpochNumber, Failure, Id, MAX_PAGE, MAX_WAIT_MS, Millis, Name, Refusal,
+    Reply, Request, Subject, Topic, Unknown,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -54,18 +54,31 @@ pub(super) struct Sighting {
     opened_by_ms: Millis,
     /// What a proposal would bring.
     next: Option<Arc<Epoch>>,
+    alarms: Vec<Alarm>,
 }
 
 impl From<DecisionView> for Sighting {
     fn from(view: DecisionView) -> Self {
         let DecisionView { id, committee, epoch_hash, tally, opened_ms: opened_by_ms, .. } = view;
         let (subject, epoch, outcome) = (Subject::Decision, tally.epoch, tally.outcome);
-        Self { id, committee, subject, epoch, epoch_hash, outcome, opened_by_ms, next: None }
+        Self {
+            id,
+            committee,
+            subject,
+            epoch,
+            epoch_hash,
+            outcome,
+            opened_by_ms,
+            next: None,
+            alarms: Vec::new(),
+        }
     }
 }
 
 impl From<ProposalView> for Sighting {
-    fn from(ProposalView { id, proposal, outcome, .. }: ProposalView) -> Self {
+    fn from(view: ProposalView) -> Self {
+        let alarms = view.alarms().collect();
+        let ProposalView { id, proposal, outcome, .. } = view;
         let next = proposal.body.next;
         Self {
             id,
@@ -76,6 +89,7 @@ impl From<ProposalView> for Sighting {
             outcome,
             opened_by_ms: id.submit_by_ms(),
             next: Some(next),
+            alarms,
         }
     }
 }
@@ -160,7 +174,7 @@ impl Reader {
         }
         let lost = gaps.iter().filter(|gap| is_news(gap) && gap.cause != GapCause::Restart);
         Ok(Finding {
-            page: Events { events: events.concat(), cursor: new, time_ms },
+            page: Events { events: events.concat(), alarms: Vec::new(), cursor: new, time_ms },
             missing: lost.copied().map(Missing::Period).chain(missing.concat()).collect(),
             survey: Some(Survey { epochs: numbers(&live), open: Vec::new(), gaps }),
             recovered_at: Some(end),
@@ -185,6 +199,7 @@ impl Reader {
             epoch,
             epoch_hash,
             change,
+            alarm: None,
         };
         let mut events = Vec::new();
         for number in self.first_untold_epoch(live, found.values())..=live.number() {
@@ -197,7 +212,7 @@ impl Reader {
         }
         let mut found = Vec::from_iter(found.into_values());
         found.sort_by_key(|item| (item.epoch, item.opened_by_ms));
-        for Sighting { id, subject, epoch, epoch_hash, outcome, next, .. } in found {
+        for Sighting { id, subject, epoch, epoch_hash, outcome, next, alarms, .. } in found {
             let is_known = self.memory.items.contains_key(&id);
             let is_ours = is_known
                 || self.key().is_none()
@@ -210,6 +225,9 @@ impl Reader {
             for outcome in opening.into_iter().chain(ending).filter(|_| is_ours) {
                 events.push(event(epoch, epoch_hash, Change::Item { subject, id, outcome }));
             }
+            let about = event(epoch, epoch_hash, Change::Item { subject, id, outcome });
+            let alarms = alarms.into_iter().filter(|_| is_ours);
+            events.extend(alarms.map(|alarm| Event { alarm: Some(alarm), ..about.clone() }));
         }
         events.sort_by_key(|event| event.epoch);
         Ok((events, missing))
@@ -267,6 +285,7 @@ impl Reader {
                     outcome: Outcome::Interrupted,
                     opened_by_ms: 0,
                     next: None,
+                    alarms: Vec::new(),
                 },
                 read => read?,
             };

@@ -6,7 +6,9 @@
 use super::catch_up::{Finding, Sighting};
 use super::{Missing, Progress};
 use quorate_protocol::reply::{Change, Event, Gap, Outcome};
-use quorate_protocol::{Cursor, EpochNumber, Id, MAX_PAGE, Millis, Name, Subject};
+use quorate_protocol::{
+    Alarm, AlarmCause, Cursor, EpochNumber, Id, MAX_PAGE, Millis, Name, Subject, Weight,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -35,11 +37,38 @@ pub(super) struct Item {
     pub told: Option<Outcome>,
     /// Once it has ended, it is forgotten when `since_ms` passes this.
     keep_until_ms: Millis,
+    #[serde(default, skip_serializing_if = "Alarms::are_none")]
+    alarms: Alarms,
+}
+
+/// Those of a proposal's alarms that were told.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Alarms {
+    recovery: bool,
+    waiting: bool,
+    veto_weight: Weight,
+}
+
+impl Alarms {
+    fn are_none(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Returns whether it is news.
+    fn add(&mut self, Alarm { cause, lock }: Alarm) -> bool {
+        let before = *self;
+        match cause {
+            AlarmCause::Recovery => self.recovery = true,
+            AlarmCause::Waiting => self.waiting = true,
+            AlarmCause::Veto => self.veto_weight = self.veto_weight.max(lock.veto_weight),
+        }
+        *self != before
+    }
 }
 
 impl Item {
     fn new(committee: Name, subject: Subject, epoch: EpochNumber) -> Self {
-        Self { committee, subject, epoch, told: None, keep_until_ms: 0 }
+        Self { committee, subject, epoch, told: None, keep_until_ms: 0, alarms: Alarms::default() }
     }
 
     pub fn has_ended(&self) -> bool {
@@ -56,6 +85,8 @@ impl Memory {
         let Finding { page, survey, recovered_at, missing } = finding;
         let (recovered, mut events) = (recovered_at.is_some(), page.events);
         let is_full = !recovered && events.len() >= MAX_PAGE as usize;
+        events.extend(page.alarms);
+        events.sort_by_key(|event| event.cursor);
         let now_ms = recovered_at.as_ref().map_or(page.time_ms, |end| end.time_ms);
         self.overlap = recovered_at.map(|end| end.cursor).or(self.overlap);
         events.retain(|event| {
@@ -92,6 +123,9 @@ impl Memory {
             return event.epoch > std::mem::replace(told, event.epoch.max(*told));
         };
         let item = self.items.entry(id).or_insert(Item::new(event.committee, subject, event.epoch));
+        if let Some(alarm) = event.alarm {
+            return !item.has_ended() && item.alarms.add(alarm);
+        }
         // Only a rollback opens an item again, and only the history can show that.
         if item.told == Some(outcome)
             || (outcome == Outcome::Open && item.has_ended() && !recovered)

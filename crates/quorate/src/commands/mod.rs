@@ -1,5 +1,6 @@
 //! One module for each command, with its arguments and its `run`.
 
+mod alarms;
 pub mod audit;
 pub mod committee;
 pub mod decision;

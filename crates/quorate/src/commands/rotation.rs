@@ -12,7 +12,7 @@ use crate::verified::IdPrefix;
 use anyhow::Result;
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Gap, Outcome, ProposalView};
-use quorate_protocol::{Choice, Epoch, Member, Millis, Name, Refusal, Subject, Succession, Topic};
+use quorate_protocol::{Choice, Epoch, Member, Millis, Name, Refusal, Subject, Succession};
 use serde_json::json;
 use std::sync::Arc;
 
@@ -38,6 +38,12 @@ pub enum Command {
     Wait(Wait),
     /// List a committee's pending proposals
     List(List),
+    /// List the proposals that wait, are recoveries or have a veto
+    Alarms {
+        /// [default: every committee]
+        #[arg(value_parser = edits::name)]
+        committee: Option<Name>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -121,6 +127,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             session.print(&view, || headline(&view))?;
             succeeded(view.outcome)
         }
+        Command::Alarms { committee } => super::alarms::run(session, committee).await,
         Command::List(list) => {
             let mut proposals = Vec::new();
             let gaps = list.pages(session, |page| proposals.extend(page.proposals)).await?;
@@ -180,7 +187,7 @@ async fn vote(session: &Session, ballot: Ballot, choice: Choice) -> Result<()> {
         _ => {}
     }
     let warnings = lingering_votes(session, &parent, &view.proposal.body.next).await?;
-    let item = Signable::new(parent, Act::VoteOnProposal { choice, proposal: view.proposal });
+    let item = Signable::vote_on(parent, &view, choice);
     print_done(session, session.carry_out_one(item, &warnings, &ballot.offline).await?)
 }
 
@@ -192,12 +199,9 @@ fn has_a_say(session: &Session, succession: Succession<'_>, offline: &Offline) -
 /// A majority can approve hundreds of proposals at once, and each needs its own vetoes.
 async fn veto_all(session: &Session, committee: Name, offline: &Offline) -> Result<()> {
     let live = session.live(committee).await?.epoch;
-    let pending = session.client()?.pending(Topic::Committee(committee)).await?.proposals;
-    let veto = |view: ProposalView| {
-        let act = Act::VoteOnProposal { choice: Choice::Veto, proposal: view.proposal };
-        Signable::new(live.clone(), act)
-    };
-    let items: Vec<_> = pending.into_iter().filter(|it| it.lock.is_some()).map(veto).collect();
+    let pending = session.client()?.proposals_of(committee, false).await?;
+    let veto = |view| Signable::vote_on(live.clone(), view, Choice::Veto);
+    let items: Vec<_> = pending.iter().filter(|it| it.lock.is_some()).map(veto).collect();
     if items.is_empty() {
         return session.print(&json!({"results": []}), || "no pending proposal has to wait".into());
     }
@@ -257,8 +261,9 @@ fn show(view: &ProposalView, parent: &Epoch) -> String {
         facts.push(("may vote", describe::list(awaited(view, parent).map(label))));
         facts.push(("expires", moment(body.terms.deadline_ms)));
     }
-    let (change, wait) =
-        (describe::rotation(parent, &body.next), describe::wait(Succession::of(parent, body)));
+    let approved_ms = view.lock.filter(|_| view.is_waiting()).and_then(|lock| lock.approved_ms);
+    let change = describe::rotation(parent, &body.next);
+    let wait = describe::wait(Succession::of(parent, body), approved_ms);
     format!("{}\n{}{change}{wait}", headline(view), fields(facts))
 }
 

@@ -131,8 +131,11 @@ fn describe(event: &Event) -> String {
         Change::EpochActivated => format!("{committee}: epoch {epoch} is live"),
         Change::Item { subject, id, outcome } => {
             let (kind, caveat) = (kind(*subject), describe::caveat(*outcome));
-            let what =
-                if *outcome == Outcome::Open { "opened".into() } else { format!("is {outcome}") };
+            let what = match event.alarm {
+                Some(alarm) => describe::alarm(alarm),
+                None if *outcome == Outcome::Open => "opened".into(),
+                None => format!("is {outcome}"),
+            };
             format!("{committee}: {kind} {} {what} (epoch {epoch}){caveat}", short(*id))
         }
     }

@@ -1,5 +1,5 @@
 //! What a signer reads before signing. It is drawn from the parts that the signature binds, apart
-//! from the warnings of what has changed since a decision opened.
+//! from what has happened since a decision or proposal opened.
 
 use super::{Act, Signable};
 use crate::describe::{self, fields, holder, list, moment, numbered, past_holder, verb};
@@ -39,8 +39,8 @@ fn title_and_details(item: &Signable) -> (String, String) {
             facts.extend(times(terms));
             let also = if item.approve { " and APPROVE" } else { "" };
             let title = format!("PROPOSE{also} epoch {} of {committee}", next.number());
-            let mut body =
-                describe::rotation(epoch, next) + &describe::wait(Succession::by_vote(epoch, next));
+            let mut body = describe::rotation(epoch, next)
+                + &describe::wait(Succession::by_vote(epoch, next), None);
             if let Some(recovery) = epoch.config().recovery().filter(|_| !item.approve) {
                 body += &format!(
                     "If a guardian proposes it, it is a RECOVERY, and waits {}.\n",
@@ -66,14 +66,26 @@ fn title_and_details(item: &Signable) -> (String, String) {
             facts.extend([
                 ("new hash", next.hash().to_string()),
                 ("proposer", format!("{}, {proposer}", holder(proposer, item.epochs()))),
-                ("expires", moment(proposal.body.terms.deadline_ms)),
             ]);
+            let succession = Succession::of(epoch, &proposal.body);
+            let deadline = moment(proposal.body.terms.deadline_ms);
+            facts.push(match (succession.delay_ms(), item.approved_ms) {
+                (Some(_), Some(approved_ms)) => ("approved", moment(approved_ms)),
+                // A file does not learn of an approval that comes after it was written.
+                (Some(_), None) => {
+                    ("expires", format!("{deadline}, unless it has been approved since"))
+                }
+                (None, _) => ("expires", deadline),
+            });
             let title = format!(
                 "{} the proposal for epoch {} of {committee}",
                 shout(choice),
                 next.number()
             );
-            let wait = describe::wait(Succession::of(epoch, &proposal.body));
+            let mut wait = describe::wait(succession, item.approved_ms);
+            if *choice == Choice::Reject && succession.delay_ms().is_some() {
+                wait += "A rejection is not a veto. If others approve it, only vetoes stop it.\n";
+            }
             (title, describe::rotation(epoch, next) + &wait)
         }
         Act::Order { order: given, deadline_ms } => {

@@ -11,6 +11,7 @@ use anyhow::Result;
 use quorate_crypto::PublicKey;
 use quorate_keys::Signer;
 use quorate_protocol::fleet::{Order, SignedOrder};
+use quorate_protocol::reply::ProposalView;
 use quorate_protocol::{
     Choice, Endorsement, Epoch, Id, Link, Millis, Name, Open, Payload, Proposal, Refusal, Request,
     Signed, Subject, Succession, Terms, Vote,
@@ -31,6 +32,9 @@ pub struct Signable {
     /// For a proposal by a voter: whoever signs it in a file also approves it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub approve: bool,
+    /// For a vote on a proposal that waits: since when, on the server's word.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub approved_ms: Option<Millis>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -63,7 +67,19 @@ pub enum Act {
 
 impl Signable {
     pub fn new(epoch: Arc<Epoch>, act: Act) -> Self {
-        Self { act, epoch, signatures: Vec::new(), hindsight: None, approve: false }
+        Self {
+            act,
+            epoch,
+            signatures: Vec::new(),
+            hindsight: None,
+            approve: false,
+            approved_ms: None,
+        }
+    }
+
+    pub fn vote_on(parent: Arc<Epoch>, view: &ProposalView, choice: Choice) -> Self {
+        let act = Act::VoteOnProposal { choice, proposal: view.proposal.clone() };
+        Self { approved_ms: view.lock.and_then(|lock| lock.approved_ms), ..Self::new(parent, act) }
     }
 
     /// Takes `live` for the committee's live epoch, unless a later one is known.

@@ -5,6 +5,7 @@ mod batch;
 mod body;
 mod console;
 mod problem;
+mod proposals;
 mod routes;
 mod streams;
 mod table;

@@ -75,8 +75,19 @@ fn proposals(table: Table) -> Table {
         "/v1/committees/{committee}/proposals/{id}",
         "Read a proposal, or wait for its end",
     );
+    let all = Route("listProposals", "/v1/proposals", "List the open proposals of every committee");
+    let own = Route(
+        "listCommitteeProposals",
+        "/v1/committees/{committee}/proposals",
+        "List a committee's open proposals",
+    );
     table
         .post::<_, ProposalView>(propose, Request::Propose)
+        .gather::<ProposalsPage, Proposals>(all, get(super::proposals::list))
+        .get::<_, Items>(own, |OwnProposalsPage { committee, alarming, after, limit }| {
+            let committee = Some(committee);
+            Request::Proposals { shard: 0, committee, key: None, alarming, after, limit: limit.0 }
+        })
         .get::<_, ProposalView>(read, |item: Item| item.request(Subject::Proposal))
 }
 
@@ -175,7 +186,7 @@ impl JsonSchema for Voted {
 
 /// The most items in the page. The default is 100.
 #[derive(Deserialize, JsonSchema)]
-struct Limit(#[schemars(range(min = 1, max = MAX_PAGE))] u32);
+pub(super) struct Limit(#[schemars(range(min = 1, max = MAX_PAGE))] pub u32);
 
 impl Default for Limit {
     fn default() -> Self {
@@ -186,6 +197,19 @@ impl Default for Limit {
 /// How long to wait for a change. The default is not to wait.
 #[derive(Default, Deserialize, JsonSchema)]
 struct WaitMs(#[schemars(range(max = MAX_WAIT_MS))] u32);
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ProposalsPage {
+    /// Only proposals whose old or new epoch holds this key.
+    pub key: Option<PublicKey>,
+    /// Only proposals that wait, are recoveries, or have a veto.
+    #[serde(default)]
+    pub alarming: bool,
+    pub after: Option<Id>,
+    #[serde(default)]
+    pub limit: Limit,
+}
 
 macro_rules! parameters {
     ($($name:ident $fields:tt)*) => {$(
@@ -215,6 +239,13 @@ parameters! {
         #[serde(default)] limit: Limit,
     }
     ItemsPage { committee: Name, after: Option<Id>, #[serde(default)] limit: Limit }
+    OwnProposalsPage {
+        committee: Name,
+        /// Only proposals that wait, are recoveries, or have a veto.
+        #[serde(default)] alarming: bool,
+        after: Option<Id>,
+        #[serde(default)] limit: Limit,
+    }
     InboxPage { key: PublicKey, shard: ShardId, after: Option<Id>, #[serde(default)] limit: Limit }
     FeedPage {
         /// With `committee`, this is only given back in the reply.

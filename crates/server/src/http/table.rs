@@ -80,6 +80,15 @@ impl Table {
         )
     }
 
+    /// A `GET` whose query makes a `P`, and whose handler makes an `R` from several requests.
+    pub fn gather<P: JsonSchema, R: JsonSchema>(
+        self,
+        route: Route,
+        handler: routing::MethodRouter<Arc<Shared>>,
+    ) -> Self {
+        self.add::<R>(route, Input::Parameters(P::json_schema), handler)
+    }
+
     /// A `GET` whose query makes a `P`, and whose reply is server-sent events that each hold an `R`.
     pub fn stream<P: JsonSchema, R: JsonSchema>(
         self,

@@ -247,12 +247,21 @@ async fn a_watch_follows_every_shard_and_resumes_from_a_saved_position() {
         {
             let cursor = Cursor { sequence: after.sequence + 1, ..after };
             let (epoch, change) = (shard.into(), Change::EpochActivated);
-            let event = Event { cursor, committee: treasury(), epoch, epoch_hash: NETWORK, change };
-            Some(Ok(Reply::Events(Events { events: vec![event], cursor, time_ms: 0 }.into())))
+            let event = Event {
+                cursor,
+                committee: treasury(),
+                epoch,
+                epoch_hash: NETWORK,
+                change,
+                alarm: None,
+            };
+            Some(Ok(Reply::Events(
+                Events { events: vec![event], alarms: Vec::new(), cursor, time_ms: 0 }.into(),
+            )))
         }
-        Request::Events { after: Some(cursor), wait_ms: 0, .. } => {
-            Some(Ok(Reply::Events(Events { events: Vec::new(), cursor, time_ms: 0 }.into())))
-        }
+        Request::Events { after: Some(cursor), wait_ms: 0, .. } => Some(Ok(Reply::Events(
+            Events { events: Vec::new(), alarms: Vec::new(), cursor, time_ms: 0 }.into(),
+        ))),
         Request::Committees { .. } => {
             let none = Committees { epochs: Vec::new(), next: None, unreachable: Vec::new() };
             Some(Ok(Reply::Committees(none.into())))

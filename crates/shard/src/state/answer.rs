@@ -76,6 +76,15 @@ impl ShardState {
                 Ok(self
                     .done(request, self.pending(topic, scope, Window { after, limit }).map(Some)))
             }
+            Request::Proposals { committee, ref key, alarming, after, limit, .. } => {
+                let is_wanted = |it: &ProposalState| {
+                    scope.covers(&it.parent.committee())
+                        && (!alarming || it.alarms().next().is_some())
+                        && key.is_none_or(|key| it.parent.holds(&key) || it.next().holds(&key))
+                };
+                let page = self.open_proposals(committee, is_wanted, Window { after, limit });
+                Ok(self.done(request, page.map(Some)))
+            }
             Request::History { committee, after, limit } => {
                 self.slot_of(committee).and_then(|slot| {
                     let (page, gate) = self.begin_history(slot, Window { after, limit });
@@ -136,7 +145,8 @@ impl ShardState {
             Err(failure) => self.gate_of_failure(failure),
             Ok(Reply::Proposal(view)) => self.last_gate([&view.id].into_iter()),
             Ok(Reply::Events(page)) => {
-                self.last_gate(page.events.iter().filter_map(|event| match &event.change {
+                let events = page.events.iter().chain(&page.alarms);
+                self.last_gate(events.filter_map(|event| match &event.change {
                     Change::Item { id, .. } => Some(id),
                     Change::EpochActivated => None,
                 }))

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use quorate_crypto::PublicKey;
 use quorate_protocol::reply::{Change, Event, Events, Outcome};
 use quorate_protocol::{
-    Cursor, Epoch, EpochNumber, Id, MAX_PAGE, Prefixes, Refusal, Subject, Topic,
+    Alarm, Cursor, Epoch, EpochNumber, Id, MAX_PAGE, Prefixes, Refusal, Subject, Topic,
 };
 use std::{collections::VecDeque, sync::Arc};
 
@@ -40,14 +40,21 @@ enum EventRecord {
         id: Id,
         outcome: Outcome,
     },
-    Governance(Box<(Arc<Epoch>, Option<Arc<Epoch>>, Change)>),
+    Governance(Box<Governance>),
+}
+
+struct Governance {
+    epoch: Arc<Epoch>,
+    other: Option<Arc<Epoch>>,
+    change: Change,
+    alarm: Option<Alarm>,
 }
 
 impl EventRecord {
     /// The larger side of a rotation, which nothing else may hold any more.
     fn epoch_bytes(&self) -> u64 {
         let Self::Governance(event) = self else { return 0 };
-        event.1.iter().chain([&event.0]).map(|epoch| epoch_bytes(epoch)).max().unwrap_or(0)
+        event.other.iter().chain([&event.epoch]).map(|epoch| epoch_bytes(epoch)).max().unwrap_or(0)
     }
 }
 
@@ -91,6 +98,8 @@ pub struct EventView<'a> {
     other: Option<&'a Arc<Epoch>>,
     /// What happened.
     pub change: Change,
+    /// Present if it is an alarm about the proposal in `change`, and not its opening.
+    pub alarm: Option<Alarm>,
 }
 
 impl EventView<'_> {
@@ -116,8 +125,14 @@ impl ShardState {
         epoch: Arc<Epoch>,
         other: Option<Arc<Epoch>>,
         change: Change,
+        alarm: Option<Alarm>,
     ) {
-        self.record_event(EventRecord::Governance(Box::new((epoch, other, change))));
+        self.record_event(EventRecord::Governance(Box::new(Governance {
+            epoch,
+            other,
+            change,
+            alarm,
+        })));
     }
 
     pub(super) fn announce_decision(
@@ -179,9 +194,11 @@ impl ShardState {
                 epoch: self.epoch(slot, epoch).expect("an epoch is kept as long as its events"),
                 other: None,
                 change: Change::Item { subject: Subject::Decision, id, outcome },
+                alarm: None,
             },
             EventRecord::Governance(ref event) => {
-                EventView { epoch: &event.0, other: event.1.as_ref(), change: event.2 }
+                let Governance { ref epoch, ref other, change, alarm } = **event;
+                EventView { epoch, other: other.as_ref(), change, alarm }
             }
         }
     }
@@ -194,9 +211,9 @@ impl ShardState {
     ) -> Result<Events, Refusal> {
         topic.committee().map(|name| self.slot_of(name)).transpose()?;
         let event = |(cursor, record)| {
-            let EventView { epoch, change, .. } = self.view(record);
+            let EventView { epoch, change, alarm, .. } = self.view(record);
             let (committee, epoch_hash) = (epoch.committee(), epoch.hash());
-            Event { cursor, committee, epoch: epoch.number(), epoch_hash, change }
+            Event { cursor, committee, epoch: epoch.number(), epoch_hash, change, alarm }
         };
         let judge = |record| {
             let view = self.view(record);
@@ -211,9 +228,16 @@ impl ShardState {
             EventRecord::Governance(_) => judge(record),
         };
         let all = self.records_after(after.unwrap_or(self.cursor()))?;
-        let wanted = all.filter(move |&(_, record)| is_wanted(record)).take(MAX_PAGE as usize);
-        let events = Vec::from_iter(wanted.map(event));
-        let cursor = events.get(MAX_PAGE as usize - 1).map_or(self.cursor(), |last| last.cursor);
-        Ok(Events { events, cursor, time_ms: self.saved.time_ms })
+        let (cursor, time_ms) = (self.cursor(), self.saved.time_ms);
+        let mut page = Events { events: Vec::new(), alarms: Vec::new(), cursor, time_ms };
+        for event in all.filter(move |&(_, record)| is_wanted(record)).map(event) {
+            let cursor = event.cursor;
+            if event.alarm.is_some() { &mut page.alarms } else { &mut page.events }.push(event);
+            if page.events.len() == MAX_PAGE as usize {
+                page.cursor = cursor;
+                break;
+            }
+        }
+        Ok(page)
     }
 }

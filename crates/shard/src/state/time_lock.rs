@@ -1,4 +1,4 @@
-//! The wait of an approved rotation or recovery.
+//! The wait of an approved rotation or recovery, and the alarms that tell of it.
 //!
 //! The time of day is not enough to end it. Three clocks of five that jump a week ahead would open
 //! every lock at once, and a shard that comes back from a week's outage would open them before anyone
@@ -6,8 +6,8 @@
 //! log in steps.
 
 use super::{Serial, ShardState};
-use quorate_protocol::Millis;
-use quorate_protocol::reply::Outcome;
+use quorate_protocol::reply::{Change, Outcome};
+use quorate_protocol::{Alarm, AlarmCause, Millis, Name, Subject};
 
 /// A delay is logged in at least this many steps.
 const STEPS: u64 = 16;
@@ -55,6 +55,25 @@ impl ShardState {
         let timer = Timer::new(self.saved.time_ms);
         self.proposal_mut(serial).timer = Some(timer);
         self.next_step_ms = Some(0);
+        self.raise_alarm(serial, AlarmCause::Waiting);
+    }
+
+    /// Older entries raise none, or a replica that replays them would number its events otherwise
+    /// than one that has their checkpoint.
+    pub(super) fn raise_alarm(&mut self, serial: Serial, cause: AlarmCause) {
+        let state = &self.saved.proposals[&serial];
+        let Some(lock) = state.lock().filter(|_| self.saved.has_v3_entry) else { return };
+        let change =
+            Change::Item { subject: Subject::Proposal, id: state.id, outcome: Outcome::Open };
+        let (parent, next) = (state.parent.clone(), state.next().clone());
+        self.announce(parent, Some(next), change, Some(Alarm { cause, lock }));
+    }
+
+    /// The alarms of open proposals, each with its committee.
+    pub fn alarms(&self) -> impl Iterator<Item = (AlarmCause, Name)> {
+        self.saved.proposals.values().flat_map(|proposal| {
+            proposal.alarms().map(|alarm| (alarm.cause, proposal.parent.committee()))
+        })
     }
 
     /// Of rivals that are due together, the one that was proposed first executes.

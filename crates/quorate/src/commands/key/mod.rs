@@ -1,5 +1,6 @@
 //! `quorate key`.
 
+mod admissions;
 mod plan;
 mod retire;
 mod signed;
@@ -38,7 +39,8 @@ pub enum Command {
     /// Propose, or approve, removing a key from every committee that holds it
     ///
     /// Every member runs this same command, with the same options. It first shows what it would
-    /// sign in each committee, and where the key cannot be removed.
+    /// sign in each committee, and where the key cannot be removed. It also votes against every open
+    /// proposal that would admit the key, and exits with 10 while any is left.
     Revoke(retire::Revoke),
     /// List every founding, proposal, decision and change of the roster that a key has signed
     Signed(signed::Args),

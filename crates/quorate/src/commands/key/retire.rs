@@ -3,11 +3,12 @@
 //! Committees share nothing, so each has its own [`Plan`] and its own result. A plan looks at what
 //! is pending before it proposes, which makes the command safe to run again and the same for everyone.
 
+use super::admissions::{Admission, Admissions};
 use super::each;
 use super::plan::{Goal, Plan, Planner};
 use crate::commands::{all_reached, nothing};
 use crate::describe::{self, count};
-use crate::exit::{self, usage};
+use crate::exit::{self, Stop, usage};
 use crate::session::Session;
 use crate::signing::{Act, Done, Offline, Signable};
 use crate::{edits, terminal};
@@ -16,6 +17,7 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Millis, Name};
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 
 #[derive(clap::Args)]
 pub struct Replace {
@@ -77,14 +79,21 @@ async fn run(session: &Session, old: PublicKey, goal: Goal, common: &Common) -> 
     let Common { life, offline } = common;
     let keys = offline.out.is_none().then(|| session.signing_keys()).transpose()?;
     let planner = Planner { session, old, goal, keys, life: *life, offline };
+    // In this order, a proposal that executes meanwhile is found as one or the other.
+    let admissions = planner.admissions().await?;
     let holders = session.client()?.committees(Some(old)).await?;
+    let mut unreachable =
+        BTreeSet::from_iter(holders.unreachable.into_iter().chain(admissions.unreachable));
+    let (opposed, unopposed): (Vec<_>, Vec<_>) =
+        admissions.found.into_iter().partition(Admission::has_votes);
     let names: Vec<_> = holders.epochs.iter().map(|epoch| epoch.committee()).collect();
     let plans = each("checking committees", &names, |name| planner.plan(*name)).await;
-    let signing = review(&planner, &plans.iter().flatten().collect::<Vec<_>>());
+    let signing = review(&planner, &plans.iter().flatten().collect::<Vec<_>>(), &opposed);
     if let Some(path) = &offline.out {
         let items =
             plans.iter().flatten().flat_map(|plan| plan.votes.iter().chain(&plan.rejections));
-        match items.cloned().collect::<Vec<_>>().as_slice() {
+        let items = opposed.iter().flat_map(Admission::signables).chain(items.cloned());
+        match items.collect::<Vec<_>>().as_slice() {
             [] => session.print(&json!({"items": 0}), || "there is nothing to sign".into())?,
             items => session.write_unsigned(path, items)?,
         }
@@ -93,40 +102,114 @@ async fn run(session: &Session, old: PublicKey, goal: Goal, common: &Common) -> 
         {
             terminal::note(format!("{name} {}: {why:#}", exit::label(why)));
         }
-        all_reached(&holders.unreachable)?;
+        unopposed.iter().for_each(|it| terminal::note(it.warning(&old).trim_end()));
+        all_reached(&Vec::from_iter(unreachable))?;
+        all_examined(&admissions.unexamined)?;
+        none_left(unopposed.len())?;
         let code = |plan: &Result<Plan>| plan.as_ref().map_or_else(exit::code, Plan::code);
         return exit::conclude(plans.iter().map(code));
     }
     if signing > 0 {
         session.confirm(&format!("Sign in {}?", count(signing, "committee")))?;
     }
+    let opposition = each("opposing", &opposed, |it| planner.oppose(it)).await;
     let reports = each("signing", plans, async |plan| Ok(carry_out(&planner, plan?).await)).await;
+    let opposition = opposed.iter().zip(&opposition);
+    let opposition = Vec::from_iter(
+        opposition.flat_map(|(it, all)| all.iter().map(|vote| (it.committee(), vote))),
+    );
+    // What was done is printed even if this fails.
+    let left = Left::find(&planner, &names).await.unwrap_or_else(|why| Left {
+        admissions: Admissions { unexamined: vec![why], ..<_>::default() },
+        ..<_>::default()
+    });
+    unreachable.extend(&left.admissions.unreachable);
+    let unreachable = Vec::from_iter(unreachable);
 
     let rows = || names.iter().zip(&reports);
     let json = rows().map(|(name, report): (_, &Result<Report>)| match report {
         Ok(report) => report.json(*name),
         Err(why) => json!({"committee": name, "failure": exit::to_json(why)}),
     });
-    let json = json!({"results": json.collect::<Vec<_>>(), "unreachable": holders.unreachable});
+    let json = json!({
+        "results": json.collect::<Vec<_>>(),
+        "opposed": Value::from_iter(opposition.iter().map(|(name, vote)| result_json(*name, vote))),
+        "admissions": Value::from_iter(left.admissions.found.iter().map(|it| it.json(&old))),
+        "admitted": left.admitted,
+        "unreachable": unreachable,
+    });
     session.print(&json, || {
         let lines = rows().map(|(name, report)| match report {
             Ok(report) => report.text(*name),
             Err(why) => failed(*name, why),
         });
-        match names.len() {
-            0 => nothing("no committee holds the old key", &holders.unreachable).into(),
+        let held = match names.len() {
+            0 => format!("{}\n", nothing("no committee holds the old key", &unreachable)),
             _ => lines.collect(),
-        }
+        };
+        let votes: String =
+            opposition.iter().map(|(name, vote)| result_text(*name, vote)).collect();
+        held + &votes + &left.warnings(&old)
     })?;
-    all_reached(&holders.unreachable)?;
-    exit::conclude(reports.iter().filter_map(|report| match report {
+    all_examined(&left.admissions.unexamined)?;
+    all_reached(&unreachable)?;
+    let concluded = exit::conclude(reports.iter().filter_map(|report| match report {
         Ok(report) => report.code(),
         Err(why) => Some(exit::code(why)),
-    }))
+    }));
+    if exit::code_of(&concluded) != exit::UNKNOWN {
+        none_left(left.admissions.found.len() + left.admitted.len())?;
+    }
+    concluded
 }
 
-/// Shows the plans, and returns how many have something to sign.
-fn review(planner: &Planner<'_>, plans: &[&Plan]) -> usize {
+/// The ways in that the key still has, looked for anew once everything is signed.
+#[derive(Default)]
+struct Left {
+    admissions: Admissions,
+    /// Committees that have admitted it since they were listed.
+    admitted: Vec<Name>,
+}
+
+impl Left {
+    async fn find(planner: &Planner<'_>, planned: &[Name]) -> Result<Self> {
+        let mut admissions = planner.admissions().await?;
+        let holders = planner.session.client()?.committees(Some(planner.old)).await?;
+        admissions.unreachable.extend(holders.unreachable);
+        let names = holders.epochs.iter().map(|epoch| epoch.committee());
+        let admitted = names.filter(|name| planned.binary_search(name).is_err()).collect();
+        Ok(Self { admissions, admitted })
+    }
+
+    fn warnings(&self, old: &PublicKey) -> String {
+        let admitted =
+            |name| format!("WARNING: {name} has just ADMITTED the key. Run this again.\n");
+        let open = self.admissions.found.iter().map(|it| it.warning(old));
+        open.chain(self.admitted.iter().map(admitted)).collect()
+    }
+}
+
+fn all_examined(failures: &[anyhow::Error]) -> Result<()> {
+    let whys = describe::list(failures.iter().map(|why| format!("{why:#}")));
+    let summary = format!("it is not known whether a proposal would admit the key: {whys}");
+    if failures.is_empty() {
+        Ok(())
+    } else {
+        Err(Stop::Partly { code: exit::UNKNOWN, summary }.into())
+    }
+}
+
+fn none_left(ways_in: usize) -> Result<()> {
+    let summary = format!("the key still has {} to a seat", count(ways_in, "way"));
+    if ways_in == 0 {
+        Ok(())
+    } else {
+        Err(Stop::Partly { code: exit::PARTLY_DONE, summary }.into())
+    }
+}
+
+/// Shows what would be signed, and returns in how many committees.
+fn review(planner: &Planner<'_>, plans: &[&Plan], opposed: &[Admission]) -> usize {
     let row = |plan: &&Plan| {
         let live = &*plan.live;
         [
@@ -138,9 +221,10 @@ fn review(planner: &Planner<'_>, plans: &[&Plan]) -> usize {
         ]
     };
     let is_idle = |plan: &Plan| plan.votes.is_empty() && plan.rejections.is_empty();
-    let rows: Vec<_> = plans.iter().filter(|plan| !is_idle(plan)).map(row).collect();
+    let rows = plans.iter().filter(|plan| !is_idle(plan)).map(row);
+    let rows: Vec<_> = rows.chain(opposed.iter().map(Admission::row)).collect();
     let warnings: String = plans.iter().map(|plan| &*plan.warnings).collect();
-    let signing = rows.len();
+    let signing = BTreeSet::from_iter(rows.iter().map(|[committee, ..]| committee)).len();
     if signing == 0 {
         warnings.lines().for_each(terminal::note);
         return 0;
@@ -212,6 +296,17 @@ fn failed(committee: Name, why: &anyhow::Error) -> String {
     format!("{committee} {}: {why:#}\n", exit::label(why))
 }
 
+fn result_json(committee: Name, result: &Result<Done>) -> Value {
+    match result {
+        Ok(done) => done.json(),
+        Err(why) => json!({"committee": committee, "failure": exit::to_json(why)}),
+    }
+}
+
+fn result_text(committee: Name, result: &Result<Done>) -> String {
+    result.as_ref().map_or_else(|why| failed(committee, why), Done::text)
+}
+
 impl Report {
     fn results(&self) -> impl Iterator<Item = &Result<Done>> {
         self.rotation.iter().chain(&self.rejections)
@@ -225,10 +320,7 @@ impl Report {
     }
 
     fn json(&self, committee: Name) -> Value {
-        let result = |result: &Result<Done>| match result {
-            Ok(done) => done.json(),
-            Err(why) => json!({"committee": committee, "failure": exit::to_json(why)}),
-        };
+        let result = |result| result_json(committee, result);
         let skipped = || json!({"committee": committee, "skipped": self.plan.skipped});
         let mut json = self.rotation.as_ref().map_or_else(skipped, result);
         json["frozen"] = self.plan.live.config().frozen.into();
@@ -243,9 +335,7 @@ impl Report {
     }
 
     fn text(&self, committee: Name) -> String {
-        let line =
-            |it: &Result<Done>| it.as_ref().map_or_else(|why| failed(committee, why), Done::text);
-        let mut text: String = self.results().map(line).collect();
+        let mut text: String = self.results().map(|it| result_text(committee, it)).collect();
         match &self.plan.obstacle {
             Some(why) => text += &failed(committee, why),
             None if self.rotation.is_none() => {

@@ -1,0 +1,66 @@
+//! Proposals that wait, recoveries, and proposals with a veto. All of it is the server's word.
+
+use super::{all_reached, nothing};
+use crate::describe::{self, short};
+use crate::session::{IN_FLIGHT, Session};
+use anyhow::Result;
+use futures_util::{StreamExt, stream};
+use quorate_protocol::reply::ProposalView;
+use quorate_protocol::{Epoch, Name, Proposals};
+use serde_json::json;
+use std::time::Duration;
+
+/// An epoch can be read while its shard has no quorum, and its proposals cannot.
+const PATIENCE_BESIDE_AN_EPOCH: Duration = Duration::from_secs(3);
+
+/// `quorate rotation alarms`.
+pub async fn run(session: &Session, committee: Option<Name>) -> Result<()> {
+    let client = session.client()?;
+    let Proposals { mut proposals, unreachable, .. } = match committee {
+        Some(name) => {
+            Proposals { proposals: client.proposals_of(name, true).await?, ..<_>::default() }
+        }
+        None => client.proposals(None, true).await?,
+    };
+    proposals.sort_by_key(|view| view.executes_ms().unwrap_or(u64::MAX));
+    let described = stream::iter(&proposals).map(async |view| {
+        let live = client.committee(view.proposal.body.next.committee()).await;
+        describe(view, live.as_ref().ok().map(|it| &*it.epoch))
+    });
+    let text: String = match session.options.json {
+        true => String::new(),
+        false => described.buffered(IN_FLIGHT).collect().await,
+    };
+    session.print(&json!({"proposals": proposals, "unreachable": unreachable}), || {
+        if text.is_empty() { nothing("no alarms", &unreachable).into() } else { text }
+    })?;
+    all_reached(&unreachable)
+}
+
+/// Those of a live epoch, with their text. There is no list if the shard did not answer.
+pub async fn of_epoch(
+    session: &Session,
+    live: &Epoch,
+) -> Result<(Option<Vec<ProposalView>>, String)> {
+    if live.config().safeguards.is_none() {
+        return Ok((Some(Vec::new()), String::new()));
+    }
+    let client = session.client()?.with_deadline(PATIENCE_BESIDE_AN_EPOCH);
+    Ok(match client.proposals_of(live.committee(), true).await {
+        Ok(views) => {
+            let text = views.iter().map(|view| describe(view, Some(live))).collect();
+            (Some(views), text)
+        }
+        Err(why) => (None, format!("WARNING: it is not known whether a proposal waits: {why}\n")),
+    })
+}
+
+fn describe(view: &ProposalView, live: Option<&Epoch>) -> String {
+    let next = &view.proposal.body.next;
+    let kind = if view.lock.is_some_and(|lock| lock.recovery) { "RECOVERY" } else { "proposal" };
+    let (committee, id, standing) = (next.committee(), short(view.id), describe::standing(view));
+    let change = live.filter(|live| next.follows(live)).map(|live| {
+        format!("  it changes: {}\n", describe::change_summary(live.config(), next.config()))
+    });
+    format!("ALARM: {committee} {kind} {id} is {standing}\n{}", change.unwrap_or_default())
+}
