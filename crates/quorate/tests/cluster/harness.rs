@@ -191,6 +191,10 @@ impl Committee {
     }
 
     async fn decide(&mut self, client: &Client, approvals: u32) {
+        self.decide_on(client, Payload("pay".into()), approvals).await;
+    }
+
+    pub async fn decide_on(&mut self, client: &Client, payload: Payload, approvals: u32) {
         let epoch = &self.live.epoch.clone();
         let (id, opened) = loop {
             let open = Open {
@@ -198,7 +202,7 @@ impl Committee {
                 genesis: epoch.genesis(),
                 opener: self.keys[0].public_key(),
                 terms: quorate_client::terms(&self.live, LIFE_MS),
-                payload: Payload("pay".into()),
+                payload: payload.clone(),
             };
             let (id, answer) = (open.id(), client.open(open.sign(&self.keys[0])).await);
             if let Some(opened) = self.unless_interrupted(client, answer).await {

@@ -1,7 +1,8 @@
-//! What an operator sets: the network's retention, and who may read the files.
+//! What an operator sets: the network's retention, a node's memory, and who may read the files.
 
 use crate::harness::{BINARY, Network, fleet_file, run, until};
 use quorate_cluster::LocalCluster;
+use quorate_protocol::Payload;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -135,5 +136,32 @@ fn a_node_names_stand_ins_that_are_damaged_or_of_another_restore() {
         drop(restored.cluster.start(0));
         until(complaint, || restored.log(0).contains(complaint));
         restored.cluster.down().unwrap();
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn what_a_stopped_node_misses_does_not_take_the_others_past_their_memory() {
+    const BUDGET_KIB: u64 = 128 << 10;
+    let network = Network::up(3, 3);
+    network.cluster.down().unwrap();
+    for id in 0..3 {
+        let config = network.cluster.node(id).unwrap().config;
+        let settings = fs::read_to_string(&config).unwrap();
+        fs::write(&config, format!("memory_mib = {}\n{settings}", BUDGET_KIB >> 10)).unwrap();
+    }
+    network.heal();
+    let mut committees = network.found_committees();
+    network.kill([2]);
+    network.with_client(async |client| {
+        let payload = Payload(vec![7; 128 << 10].into());
+        for turn in (0..committees.len()).cycle().take(2000) {
+            committees[turn].decide_on(client, payload.clone(), 0).await;
+        }
+    });
+    for pid in network.cluster.status().iter().filter_map(|node| node.pid) {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let peak = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
+        assert!(peak.parse::<u64>().unwrap() < BUDGET_KIB, "{peak} KiB");
     }
 }
