@@ -69,9 +69,9 @@ pub struct ShardHealth {
     pub unsure: Vec<NodeId>,
     /// Replicas that vote, but are no copy of its history yet.
     pub copying: Vec<NodeId>,
-    /// Replicas that must come back, or be written off, before it can serve.
+    /// Nodes that must come back, or be written off, before it can serve.
     pub waiting_for: Vec<NodeId>,
-    /// Replicas that are up, but that another replica does not hear.
+    /// Nodes that are up, but that one of its replicas does not hear.
     pub unheard: Vec<NodeId>,
     /// It is not yet on the nodes, or witnessed by the roster, that the last order asks for.
     pub moving: bool,
@@ -87,7 +87,7 @@ pub enum ShardState {
     AwaitingWitnesses,
     /// It has no leader, and waits for no replica.
     Electing,
-    /// It needs replicas to come back, or to be written off.
+    /// It needs nodes to come back, or to be written off.
     Waiting,
     /// A majority of its replicas are written off.
     Lost,
@@ -99,6 +99,8 @@ struct Nodes {
     roster: BTreeSet<NodeId>,
     up: BTreeSet<NodeId>,
     gone: BTreeSet<NodeId>,
+    /// Too few witnesses are sure, so a sweep needs every node. Enough are up to write off the rest.
+    sweeps_need_all: bool,
 }
 
 #[derive(Default)]
@@ -111,7 +113,10 @@ impl Health {
     /// Judges the answer to a `Fleet` request.
     pub fn of(fleet: &FleetView) -> Self {
         let FleetView { network, reports, down, .. } = fleet;
+        let are_most = |count: usize| 2 * count > network.nodes.len();
+        let sure = reports.iter().filter(|report| report.witness_sure).count();
         let nodes = Nodes {
+            sweeps_need_all: are_most(reports.len()) && !are_most(sure),
             roster_version: network.roster_version,
             roster: network.nodes.iter().map(|node| node.id).collect(),
             up: reports.iter().map(|report| report.node).collect(),
@@ -163,6 +168,11 @@ impl Health {
             && !health.bare_majority
             && health.shards.iter().all(ShardHealth::is_sound);
         health
+    }
+
+    /// Every node for which some shard waits. One order can write them all off.
+    pub fn awaited(&self) -> BTreeSet<NodeId> {
+        self.shards.iter().flat_map(|shard| &shard.waiting_for).copied().collect()
     }
 
     pub(crate) fn is_removed(&self, node: NodeId) -> bool {
@@ -227,18 +237,22 @@ impl ShardHealth {
         let leader =
             reports.iter().filter(|(_, it)| it.leads).max_by_key(|(_, it)| (it.serving, it.term));
         let sure = |node: &NodeId| reports.iter().any(|(by, it)| by == node && it.sure);
-        let named = |node: &NodeId| reports.iter().any(|(_, it)| it.waiting_for.contains(node));
         let is_missing = |node: &NodeId| roster.contains(node) && !up.contains(node);
         // Only nodes that are down: the advice is to write them off, and one that is up may just be
         // slow. Of a removed node, only its fellow replicas can say that it is down.
         let mut waiting_for = BTreeSet::from_iter(among(&is_missing));
-        let awaited = reports.iter().flat_map(|(_, it)| &it.waiting_for);
-        waiting_for.extend(awaited.filter(|node| !up.contains(node)));
+        let awaited =
+            BTreeSet::from_iter(reports.iter().flat_map(|(_, it)| it.waiting_for.clone()));
+        waiting_for.extend(&awaited - up);
+        if nodes.sweeps_need_all {
+            waiting_for.extend(roster - up);
+        }
         waiting_for.retain(|node| !gone.contains(node));
         // A leader may not have noticed yet that it has lost its majority.
         let state = match leader.filter(|_| !are_most(among(&is_missing))) {
             _ if view.lost => ShardState::Lost,
             Some((_, report)) if report.serving => ShardState::Serving,
+            Some(_) if nodes.sweeps_need_all && !waiting_for.is_empty() => ShardState::Waiting,
             Some(_) => ShardState::AwaitingWitnesses,
             None if waiting_for.is_empty() || !are_most(among(&|node| !sure(node))) => {
                 ShardState::Electing
@@ -251,6 +265,9 @@ impl ShardHealth {
             reports.iter().any(|(by, it)| by == node && it.sure && it.entries_to_copy > 0)
         };
         let (copying, unsure) = lacking.into_iter().partition(copies);
+        let matters =
+            |node: &NodeId| replicas.contains(node) || state == ShardState::AwaitingWitnesses;
+        let unheard = awaited.intersection(up).copied().filter(matters).collect();
         let leaving = among(&|node| !roster.contains(node));
         let is_behind = |it: &ReplicaReport| it.moving || it.roster_version < nodes.roster_version;
         Self {
@@ -261,7 +278,7 @@ impl ShardHealth {
             unsure,
             copying,
             waiting_for: waiting_for.into_iter().collect(),
-            unheard: among(&|node| up.contains(node) && named(node)),
+            unheard,
             moving: !leaving.is_empty() || leader.is_some_and(|(_, report)| is_behind(report)),
             leaving,
             replicas,

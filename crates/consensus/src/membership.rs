@@ -1,16 +1,4 @@
 //! Who is in the group, and what counts as a quorum of them.
-//!
-//! # Excusing a dead voter
-//!
-//! A unanimous election needs E because a commit may be on C, D and E alone, with C and D rolled back. It
-//! need not once E has stopped counting. So a leader first *narrows* the group: a joint membership whose
-//! second set lacks E, so that a commit is on three of the other four. Only then does it *excuse* E.
-//! The way back has the same two steps, and each is committed before the next.
-//!
-//! - **Narrow before excusing.** Otherwise A holds an excuse that nobody else has seen, while C, D and E
-//!   commit x. C and D roll back, and A is elected without E.
-//! - **Recall before widening.** A membership holds from when it is appended. Otherwise C, D and E commit
-//!   the wide one and x, while A and B still excuse E.
 
 use std::collections::BTreeSet;
 
@@ -25,7 +13,6 @@ pub const MAX_LEARNERS: usize = 9;
 
 /// The replicas of a group.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(from = "Stored", into = "Stored")]
 pub struct Membership {
     /// Rises by one with each step of a change.
     pub version: u64,
@@ -35,47 +22,13 @@ pub struct Membership {
     pub outgoing: BTreeSet<NodeId>,
     /// They receive the log, and count only in a unanimous election.
     pub learners: BTreeSet<NodeId>,
-    /// Whether a unanimous election does without the [uncounted](Self::uncounted) voter.
-    pub excuses: bool,
-}
-
-/// It lists an excused voter among the learners, which no other voter is.
-#[derive(Serialize, Deserialize)]
-struct Stored {
-    version: u64,
-    voters: BTreeSet<NodeId>,
-    outgoing: BTreeSet<NodeId>,
-    learners: BTreeSet<NodeId>,
-}
-
-impl From<Membership> for Stored {
-    fn from(membership: Membership) -> Self {
-        let excused = membership.excused();
-        let Membership { version, voters, outgoing, mut learners, .. } = membership;
-        learners.extend(excused);
-        Self { version, voters, outgoing, learners }
-    }
-}
-
-impl From<Stored> for Membership {
-    fn from(Stored { version, voters, outgoing, learners }: Stored) -> Self {
-        let mut it = Self { version, voters, outgoing, learners, excuses: false };
-        it.excuses = it.uncounted().is_some_and(|node| it.learners.remove(&node));
-        it
-    }
 }
 
 impl Membership {
     /// The first membership of a group: version 0, and voters only.
     pub fn founding(voters: impl IntoIterator<Item = NodeId>) -> Self {
         let voters = voters.into_iter().collect();
-        Self {
-            version: 0,
-            voters,
-            outgoing: BTreeSet::new(),
-            learners: BTreeSet::new(),
-            excuses: false,
-        }
+        Self { version: 0, voters, outgoing: BTreeSet::new(), learners: BTreeSet::new() }
     }
 
     /// Whether it has a voter, keeps to the limits, and lists no voter as a learner.
@@ -83,22 +36,26 @@ impl Membership {
         (1..=MAX_VOTERS).contains(&self.voters.len())
             && self.outgoing.len() <= MAX_VOTERS
             && self.learners.len() <= MAX_LEARNERS
-            && !self.learners.iter().any(|&node| self.is_voter(node))
-            && (!self.excuses || self.uncounted().is_some())
+            && (self.is_narrowed() || !self.learners.iter().any(|&node| self.is_voter(node)))
     }
 
-    /// In a narrowed group, the one voter that every quorum would be a quorum without.
-    pub fn uncounted(&self) -> Option<NodeId> {
-        let is_narrow = self.is_joint()
+    /// Whether it is joint with itself less one voter. Release 0.2.0 did that about a dead voter,
+    /// which it then listed as a learner too.
+    fn is_narrowed(&self) -> bool {
+        self.is_joint()
             && self.voters.len() % 2 == 1
             && self.voters.len() == self.outgoing.len() + 1
-            && self.outgoing.is_subset(&self.voters);
-        self.voters.difference(&self.outgoing).next().copied().filter(|_| is_narrow)
+            && self.outgoing.is_subset(&self.voters)
     }
 
-    /// The voter that a unanimous election does not wait for.
-    pub fn excused(&self) -> Option<NodeId> {
-        self.uncounted().filter(|_| self.excuses)
+    /// What a unanimous election leads to. It ends a narrowing, which is safe in one step: the
+    /// quorums before and after are all majorities of the same voters.
+    pub(crate) fn widened(&self) -> Self {
+        if !self.is_narrowed() {
+            return self.clone();
+        }
+        let learners = &self.learners - &self.voters;
+        Self { version: self.version + 1, learners, ..Self::founding(self.voters.clone()) }
     }
 
     /// Whether a quorum needs two majorities.
@@ -118,7 +75,7 @@ impl Membership {
 
     /// Every voter and learner, once each.
     pub fn members(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.voters.union(&self.outgoing).chain(&self.learners).copied()
+        self.voters.union(&self.outgoing).chain(self.learners.difference(&self.voters)).copied()
     }
 
     /// The greatest number that a quorum has reached, given what each voter has.
@@ -139,46 +96,14 @@ impl Membership {
     }
 
     /// Whose votes a unanimous election needs. A write-off is a lost disk, so once write-offs reach
-    /// half of a voter set, the rest may lack a committed entry and nobody is excused.
+    /// half of a voter set, the rest may lack a committed entry and the election waits for ever.
     pub(crate) fn electors(&self, written_off: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-        if let Some(widened) = self.widened(written_off) {
-            return widened.electors(written_off);
-        }
-        let are_few = self.voter_sets().all(|set| is_minority(written_off, set));
-        let is_needed = |node: &NodeId| {
-            Some(*node) != self.excused() && !(are_few && written_off.contains(node))
-        };
-        self.members().filter(is_needed).collect()
-    }
-
-    /// What a unanimous election leads to, if write-offs have left a narrowed group no quorum though they
-    /// are a minority of its voters. The uncounted voter is an elector then, so nothing is missed.
-    pub(crate) fn widened(&self, written_off: &BTreeSet<NodeId>) -> Option<Self> {
-        let is_stuck = self.uncounted().is_some()
-            && !is_minority(written_off, &self.outgoing)
-            && is_minority(written_off, &self.voters);
-        let (version, outgoing) = (self.version + 1, BTreeSet::new());
-        is_stuck.then(|| Self { version, outgoing, excuses: false, ..self.clone() })
-    }
-
-    /// Whether electors that have forgotten nothing show that no committed entry is lost, whatever the
-    /// others forgot. Two of four do where the fifth is excused, since no quorum is without them.
-    pub(crate) fn is_vouched_for(&self, is_intact: impl Fn(NodeId) -> bool) -> bool {
-        match self.uncounted() {
-            None => self.is_quorum(is_intact),
-            Some(_) if self.excuses => !self.is_quorum(|node| !is_intact(node)),
-            // The wide membership may be in force, unknown to these electors.
-            Some(_) => {
-                2 * self.voters.iter().filter(|it| is_intact(**it)).count() > self.voters.len()
-            }
-        }
+        let is_minority = |set: &BTreeSet<NodeId>| 2 * (set & written_off).len() < set.len();
+        let are_few = self.widened().voter_sets().all(is_minority);
+        self.members().filter(|node| !(are_few && written_off.contains(node))).collect()
     }
 
     fn voter_sets(&self) -> impl Iterator<Item = &BTreeSet<NodeId>> {
         [&self.voters, &self.outgoing].into_iter().filter(|set| !set.is_empty())
     }
-}
-
-fn is_minority(nodes: &BTreeSet<NodeId>, of: &BTreeSet<NodeId>) -> bool {
-    2 * of.intersection(nodes).count() < of.len()
 }

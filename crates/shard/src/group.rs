@@ -46,7 +46,6 @@ impl Group {
             voters: set(voters),
             outgoing: set(outgoing),
             learners: set(&[]),
-            excuses: false,
         };
         (*lineage == self.lineage && membership.is_valid()).then_some(membership)
     }

@@ -87,6 +87,24 @@ fn written_off_nodes_in_the_roster_count_against_the_next_failure() {
     assert!(bare.serving && bare.bare_majority && !bare.healthy);
 }
 
+#[test]
+fn after_a_power_cut_a_shard_waits_for_every_missing_node() {
+    let without_node_4 = |witness_sure, unheard: &[NodeId]| {
+        health_after(|it| {
+            it.down = vec![it.reports.remove(4).node];
+            it.reports.iter_mut().for_each(|report| report.witness_sure = witness_sure);
+            let leader = &mut it.reports[0].replicas[0];
+            (leader.serving, leader.waiting_for) = (false, unheard.into());
+        })
+    };
+    assert_eq!(without_node_4(false, &[]).awaited(), [4].into());
+    assert_eq!(without_node_4(false, &[4, 5]).awaited(), [4, 5].into(), "node 5 was removed");
+    let with_sure_majority = without_node_4(true, &[3, 4]);
+    assert_eq!(with_sure_majority.shards[0].state, ShardState::AwaitingWitnesses);
+    assert_eq!(with_sure_majority.shards[0].unheard, [3]);
+    assert!(with_sure_majority.awaited().is_empty());
+}
+
 fn start_copying(fleet: &mut FleetView, node: usize) {
     (fleet.reports[node].lacks, fleet.reports[node].replicas[0].entries_to_copy) = (vec![0], 7);
 }

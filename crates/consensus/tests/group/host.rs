@@ -18,7 +18,7 @@ pub struct Disk {
     base: Option<Base>,
     checkpoint: Option<Base>,
     /// Everything after the base.
-    entries: Vec<Entry>,
+    pub entries: Vec<Entry>,
     pub unreadable: bool,
     /// Reads so far. Every third is not ready, as if another thread were doing it.
     pub reads: Cell<u64>,

@@ -1,6 +1,6 @@
 //! Schedules that break simpler restart protocols. The checker watches every step of each.
 
-use quorate_consensus::{Refusal, Role};
+use quorate_consensus::{Entry, Membership, Payload, Refusal, Role};
 
 use crate::host::Disk;
 use crate::network::{Fate, Group, Packet};
@@ -264,7 +264,7 @@ fn a_write_off_and_a_rollback_out_of_three_lose_data() {
 }
 
 #[test]
-fn write_offs_are_excused_only_while_they_are_a_minority() {
+fn an_election_does_without_write_offs_only_while_they_are_a_minority() {
     let mut group = Group::led_by_a(3, 3);
     group.connect(&[A, B]);
     group.commit(A, "x");
@@ -280,6 +280,52 @@ fn write_offs_are_excused_only_while_they_are_a_minority() {
     group.write_off(B);
     group.run(LONG);
     assert_eq!(group.leader(), None);
+}
+
+/// A group of five whose logs say, as release 0.2.0 put it, that E is excused. Only A, C and D have x.
+fn group_that_had_excused_e() -> Group {
+    let stored = [2, 5, 0, 1, 2, 3, 4, 4, 0, 1, 2, 3, 1, 4];
+    let excused: Membership = postcard::from_bytes(&stored).unwrap();
+    assert!(excused.is_valid() && excused.members().eq([A, B, C, D, E]));
+    assert_eq!(postcard::to_stdvec(&excused).unwrap(), stored);
+
+    let mut group = Group::led_by_a(5, 5);
+    group.connect(&[A, C, D]);
+    group.commit(A, "x");
+    group.run(SHORT);
+    for id in group.ids() {
+        let mut disk = group.copy_disk(id);
+        if [A, C, D].contains(&id) {
+            let (last, payload) =
+                (disk.entries.last().unwrap(), Payload::Membership(excused.clone()));
+            disk.entries.push(Entry { index: last.index + 1, term: last.term, payload });
+        }
+        group.restore(id, disk);
+    }
+    group
+}
+
+#[test]
+fn a_replica_that_an_older_release_excused_is_waited_for_and_counts_again() {
+    let mut group = group_that_had_excused_e();
+    group.connect(&[A, B, C, D]);
+    group.run(LONG);
+    assert_eq!((group.leader(), group.raft(A).status().waiting_for), (None, vec![E]));
+    group.elect(A, &[A, B, C, D, E]);
+    group.run(SHORT);
+    group.connect(&[A, B, E]);
+    group.commit(A, "y");
+    assert!(group.is_committed("x"));
+}
+
+#[test]
+fn a_group_that_an_older_release_narrowed_can_write_off_any_two() {
+    let mut group = group_that_had_excused_e();
+    group.write_off(C);
+    group.write_off(D);
+    group.elect(A, &[A, B, E]);
+    group.commit(A, "y");
+    assert!(group.is_committed("x"));
 }
 
 #[test]

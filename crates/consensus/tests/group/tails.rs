@@ -246,9 +246,9 @@ fn only_what_was_written_without_claims_is_kept_without_proof() {
 }
 
 #[test]
-fn a_narrowed_group_waits_for_a_record_though_every_voter_answers() {
+fn a_joint_group_waits_for_a_record_though_every_voter_answers() {
     let mut group = Group::led_by_a(5, 5);
-    group.raft(A).excuse(E).unwrap();
+    group.raft(A).enter_joint([A, B, C]).unwrap();
     group.run(SHORT);
     // Records never land, and entries do.
     group.raft(A).delay_records(None);

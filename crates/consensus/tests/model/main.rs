@@ -6,7 +6,7 @@
 //! step, which covers loss, delay and repetition. An outsider stands for a removed replica, which
 //! can campaign but is never asked to vote.
 //!
-//! Each entry has a [`Rule`], which says how the last replica counts. That is the one change of membership here.
+//! Each entry has a [`Rule`], which says how the last replica counts. That stands for a joint membership.
 //!
 //! A backup is not a step. Each campaign notes every claim that a disk has ever made about its
 //! entries, which covers a recovery from disks of any moments.
@@ -38,11 +38,6 @@ enum Guard {
     SureOnlyWithFirstEntry,
     VotingGivesUpSureness,
     MinorityOfDisks,
-    NarrowBeforeExcusing,
-    RecallBeforeWidening,
-    OneStepAtATime,
-    ExcusedDoesNotCount,
-    IntactMeetEveryQuorum,
     // Those from here on are of stability.
     WinnerDropsTail,
     IntactQuorumKeepsTail,
@@ -64,11 +59,9 @@ enum Rule {
     Full,
     /// A quorum needs a majority of the others.
     Narrow,
-    /// So, and a unanimous election does without it.
-    Excused,
 }
 
-const RULES: [Rule; 3] = [Rule::Full, Rule::Narrow, Rule::Excused];
+const RULES: [Rule; 2] = [Rule::Full, Rule::Narrow];
 
 #[derive(Clone)]
 struct Protocol {
@@ -81,8 +74,6 @@ struct Protocol {
     has_outsider: bool,
     /// The rule of the first entry, if leaders may change it.
     first_rule: Option<Rule>,
-    /// Any number of disks may be lost, but the only unanimous elections are those that need no sweep.
-    has_no_sweep: bool,
     /// If not, a commit is stable and no tail is dropped. That takes a tenth of the states.
     has_claims: bool,
     without: Vec<Guard>,
@@ -301,8 +292,7 @@ impl Protocol {
     }
 
     fn is_majority<T>(&self, rule: Rule, peers: &[T], agrees: impl Fn(&T) -> bool) -> bool {
-        let is_narrow = rule != Rule::Full && self.has(Guard::ExcusedDoesNotCount);
-        let counted = self.replicas - usize::from(is_narrow);
+        let counted = self.replicas - usize::from(rule == Rule::Narrow);
         2 * peers[..counted].iter().filter(|peer| agrees(peer)).count() > counted
     }
 
@@ -315,7 +305,7 @@ impl Protocol {
     /// Merges states that differ only in what no later step can see.
     fn forget_details(&self, state: &mut State) {
         let votes_linger = !self.has(Guard::OneVoteATerm) || !self.has(Guard::RepliesNameTheStart);
-        state.replicas.iter_mut().for_each(|it| it.intact &= self.has_no_sweep || self.has_claims);
+        state.replicas.iter_mut().for_each(|it| it.intact &= self.has_claims);
         for it in &mut state.campaigns {
             for (peer, replica) in it.peers.iter_mut().zip(&state.replicas) {
                 peer.has_voted &= votes_linger || !(it.has_won || it.is_over);
@@ -346,20 +336,8 @@ impl Protocol {
         let replica = *state.replicas.get(candidate).unwrap_or(&outsider);
         require(term > replica.term && (unanimous || replica.sure))?;
         let mut peers = [Peer { is_elector: unanimous, ..Peer::default() }; MAX_REPLICAS];
-        let mut is_recovery = false;
-        if unanimous {
-            peers[self.replicas - 1].is_elector =
-                replica.log.rule() != Rule::Excused || candidate == self.replicas - 1;
-            let meets_every_quorum = replica.log.rule() == Rule::Excused
-                && !self.is_majority(Rule::Excused, &state.replicas, |it| !it.intact);
-            is_recovery = match replica.log.rule() {
-                Rule::Excused => !meets_every_quorum,
-                _ => !self.is_majority(Rule::Full, &state.replicas, |it| it.intact),
-            };
-            require(
-                !self.has_no_sweep || meets_every_quorum || !self.has(Guard::IntactMeetEveryQuorum),
-            )?;
-        }
+        let is_recovery =
+            unanimous && !self.is_majority(Rule::Full, &state.replicas, |it| it.intact);
         for earlier in
             state.campaigns.iter().filter(|it| (it.candidate, it.term) == (candidate, term))
         {
@@ -477,8 +455,7 @@ impl Protocol {
     fn win(&self, state: &mut State, campaign: usize) -> Option<()> {
         let Campaign { candidate, unanimous, has_won, is_over, peers, log, .. } =
             state.campaigns[campaign];
-        let electors = self.replicas - usize::from(log.rule() == Rule::Excused);
-        let has_all = peers[..electors].iter().all(|peer| peer.has_voted);
+        let has_all = peers[..self.replicas].iter().all(|peer| peer.has_voted);
         let has_enough =
             has_all || (!unanimous && self.is_majority(log.rule(), &peers, |peer| peer.has_voted));
         require(has_enough && !has_won && !is_over)?;
@@ -503,7 +480,7 @@ impl Protocol {
             }
         }
         (it.has_won, it.first, it.commit) = (true, it.log.len() + 1, it.proven);
-        self.extend_log(state, campaign, log.rule());
+        self.extend_log(state, campaign, if unanimous { Rule::Full } else { log.rule() });
         Some(())
     }
 
@@ -512,12 +489,7 @@ impl Protocol {
         if rule != it.log.rule() {
             let is_same = |len| it.log.prefix(len).rule() == it.log.rule();
             let is_settled = it.commit >= it.first && (it.commit..it.log.len()).all(is_same);
-            require(self.first_rule.is_some() && (is_settled || !self.has(Guard::OneStepAtATime)))?;
-            require(match (it.log.rule(), rule) {
-                (Rule::Full, Rule::Excused) => !self.has(Guard::NarrowBeforeExcusing),
-                (Rule::Excused, Rule::Full) => !self.has(Guard::RecallBeforeWidening),
-                _ => true,
-            })?;
+            require(self.first_rule.is_some() && is_settled)?;
         }
         require(it.has_won && !it.is_over && it.log.len() < self.entries)?;
         for (peer, replica) in it.peers.iter_mut().zip(&state.replicas[..self.replicas]) {
@@ -612,10 +584,7 @@ impl Protocol {
         let sure = !self.has(Guard::StartsAreUnsure);
         state.replicas[id] = Replica { term, log, recorded, accepted, sure, intact: sure, damaged };
         let is_minority = 2 * state.replicas.iter().filter(|it| it.damaged).count() < self.replicas;
-        require(
-            term >= log.end().0
-                && (is_minority || self.has_no_sweep || !self.has(Guard::MinorityOfDisks)),
-        )?;
+        require(term >= log.end().0 && (is_minority || !self.has(Guard::MinorityOfDisks)))?;
         state.restarts += 1;
         state.end_campaigns_of(id);
         for campaign in &mut state.campaigns {
@@ -726,7 +695,6 @@ const SMALL: Protocol = Protocol {
     entries: 2,
     has_outsider: true,
     first_rule: None,
-    has_no_sweep: false,
     has_claims: false,
     without: Vec::new(),
 };
@@ -762,40 +730,16 @@ fn sized(protocol: Protocol) -> Protocol {
     })
 }
 
-fn excusing(first_rule: Rule, campaigns: usize, entries: u8, without: &[Guard]) -> Protocol {
-    let (first_rule, without) = (Some(first_rule), without.to_vec());
-    Protocol { has_outsider: false, first_rule, campaigns, entries, without, ..SMALL }
-}
-
+/// A unanimous winner's first entry goes back to the full rule, whatever its log ended in.
 #[test]
-fn excusing_a_replica_is_safe() {
+fn changing_the_rule_is_safe() {
     for rule in RULES {
-        assert_eq!(violation(sized(excusing(rule, 1, 4, &[]))), None, "{rule:?}");
-        assert_eq!(violation(sized(excusing(rule, 2, 2, &[]))), None, "{rule:?}");
+        for (campaigns, entries) in [(1, 4), (2, 2)] {
+            let (has_outsider, first_rule) = (false, Some(rule));
+            let protocol = Protocol { has_outsider, first_rule, campaigns, entries, ..SMALL };
+            assert_eq!(violation(sized(protocol)), None, "{rule:?}");
+        }
     }
-}
-
-#[test]
-fn each_guard_of_an_excuse_is_needed() {
-    for (rule, campaigns, entries, guard) in [
-        (Rule::Full, 2, 2, Guard::NarrowBeforeExcusing),
-        (Rule::Excused, 1, 2, Guard::RecallBeforeWidening),
-        (Rule::Excused, 1, 3, Guard::OneStepAtATime),
-        (Rule::Excused, 1, 2, Guard::ExcusedDoesNotCount),
-    ] {
-        assert!(violation(excusing(rule, campaigns, entries, &[guard])).is_some(), "{guard:?}");
-    }
-}
-
-#[test]
-fn electors_that_forgot_nothing_make_an_election_safe_whatever_the_others_lost() {
-    let unswept = |without| Protocol {
-        has_no_sweep: true,
-        restarts: 2,
-        ..excusing(Rule::Excused, 1, 4, without)
-    };
-    assert_eq!(violation(sized(unswept(&[]))), None);
-    assert!(violation(unswept(&[Guard::IntactMeetEveryQuorum])).is_some());
 }
 
 #[test]

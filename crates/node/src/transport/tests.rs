@@ -27,7 +27,7 @@ impl Host for Recorder {
         frames.into_iter().for_each(|frame| drop(self.0.send(Event::Frame(from, frame))));
     }
 
-    fn peer_down(&self, peer: NodeId, _: bool) {
+    fn peer_down(&self, peer: NodeId) {
         drop(self.0.send(Event::Down(peer)));
     }
 }

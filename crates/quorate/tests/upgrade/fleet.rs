@@ -136,7 +136,7 @@ impl Fleet {
             for (to, frame) in output.frames {
                 match self.running.get_mut(&to) {
                     Some(peer) => peer.handle_frame(now, id, frame),
-                    None => core.handle_peer_down(now, to, true),
+                    None => core.handle_peer_down(now, to),
                 }
             }
             answer = output.responses.into_iter().map(|(_, it)| it.answer).next().or(answer);

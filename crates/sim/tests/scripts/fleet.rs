@@ -181,7 +181,7 @@ fn retired_replicas_that_are_rolled_back_do_not_revive_their_shard() {
 }
 
 #[test]
-fn after_a_power_cut_only_the_shards_of_a_missing_node_wait_for_its_write_off() {
+fn after_a_power_cut_every_shard_waits_for_a_missing_node_until_it_is_written_off() {
     for holds_the_committee in [false, true] {
         let (mut script, shard, others) = fifteen();
         let missing = if holds_the_committee { shard[1] } else { others[1] };
@@ -190,7 +190,7 @@ fn after_a_power_cut_only_the_shards_of_a_missing_node_wait_for_its_write_off() 
         script.cut_power(&script.others(&[]));
         script.start(&script.others(&[missing]));
         script.world.sleep(8000);
-        assert_eq!(script.world.call(others[0], open.clone()).is_ok(), !holds_the_committee);
+        assert!(matches!(script.world.call(others[0], open.clone()), Err(Failure::Unknown(_))));
         script.order(others[0], Order::WriteOff { nodes: vec![missing] }).unwrap();
         script.insist(others[0], open).unwrap();
         script.decide(others[0]);

@@ -10,7 +10,6 @@ use quorate_store::SimImage;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use crate::world::shard::Phase;
 use crate::world::{Link, World};
 
 const STEPS: usize = 150;
@@ -28,9 +27,8 @@ fn fleets_stay_safe_and_recover() {
 struct Run {
     world: World,
     backups: BTreeMap<NodeId, SimImage>,
-    /// Nodes that stopped, and whether they lost data. Each stays here until it has caught up and
-    /// no sweep can still remember it as unsure.
-    restarted: BTreeMap<NodeId, bool>,
+    /// Nodes that have lost data, and have not caught up since.
+    lost: BTreeSet<NodeId>,
     /// The members of every roster that was ever ordered.
     rosters: Vec<BTreeSet<NodeId>>,
 }
@@ -41,7 +39,7 @@ impl Run {
         let mut world = World::founded(seed, nodes, 1 + (seed % 3) as u32);
         world.noise = *[0.0, 0.01, 0.1].choose(&mut world.rng).unwrap();
         let rosters = vec![world.nodes().collect()];
-        Self { world, backups: BTreeMap::new(), restarted: BTreeMap::new(), rosters }
+        Self { world, backups: BTreeMap::new(), lost: BTreeSet::new(), rosters }
     }
 
     fn play(mut self) {
@@ -72,7 +70,7 @@ impl Run {
             // A provisional leader that has not heard that it was deposed.
             44 if world.is_up(node) && world.shards[shard as usize].leader != Some(node) => {
                 let (now, placement) = (world.now, world.shards[shard as usize].placement.clone());
-                world.call(node).sweep(now, shard, placement);
+                world.call(node).sweep(now, shard, placement, 0);
             }
             45..50 => drop(self.backups.insert(node, world.hosts[node as usize].disk.snapshot())),
             50..60 => self.crash(node),
@@ -110,12 +108,12 @@ impl Run {
 
     fn crash(&mut self, node: NodeId) {
         let loses_data = self.world.rng.random_bool(0.7);
-        if !self.is_within_bounds(&[node], loses_data) {
+        if loses_data && !self.is_within_bounds(&[node]) {
             return;
         }
         self.world.stop(node);
-        *self.restarted.entry(node).or_default() |= loses_data;
         if loses_data {
+            self.lost.insert(node);
             let disk = &self.world.hosts[node as usize].disk;
             match self.backups.get(&node) {
                 Some(backup) => disk.restore(backup),
@@ -128,14 +126,11 @@ impl Run {
     }
 
     fn cut_power(&mut self) {
-        let everyone: Vec<_> = self.world.nodes().collect();
-        if self.is_within_bounds(&everyone, false) {
-            everyone.into_iter().for_each(|node| self.world.stop(node));
-            for shard in 0..self.world.shards.len() {
-                self.world.lose_records(shard as ShardId, u64::MAX);
-            }
-            self.start_stopped(self.world.hosts.len() - 1);
+        self.world.nodes().for_each(|node| self.world.stop(node));
+        for shard in 0..self.world.shards.len() {
+            self.world.lose_records(shard as ShardId, u64::MAX);
         }
+        self.start_stopped(self.world.hosts.len() - 1);
     }
 
     fn start_stopped(&mut self, most: usize) {
@@ -144,29 +139,16 @@ impl Run {
         chosen.into_iter().for_each(|&node| self.world.start(node));
     }
 
-    /// Whether the promise still applies once `stopping` have stopped: in every roster, either
-    /// fewer than half are unsure, or few enough lost data for the three-quarters rule.
-    fn is_within_bounds(&mut self, stopping: &[NodeId], lose_data: bool) -> bool {
+    /// Whether the lost disks, with those of `losing`, are a minority of every roster.
+    fn is_within_bounds(&mut self, losing: &[NodeId]) -> bool {
         let world = &self.world;
         let is_sure = |node| {
             world.is_up(node)
                 && (0..world.shards.len()).all(|at| world.witness(node).is_sure(at as u32))
         };
-        let is_sweeping = world.shards.iter().any(|shard| shard.phase == Phase::Sweeping);
-        self.restarted.retain(|&node, _| is_sweeping || !is_sure(node));
-        for node in world.nodes().filter(|&node| !is_sure(node)) {
-            self.restarted.entry(node).or_default();
-        }
-        self.rosters.iter().all(|roster| {
-            let count =
-                |test: &dyn Fn(NodeId) -> bool| roster.iter().filter(|&&node| test(node)).count();
-            let unsure =
-                count(&|node| stopping.contains(&node) || self.restarted.contains_key(&node));
-            let lost = count(&|node| {
-                self.restarted.get(&node) == Some(&true) || lose_data && stopping.contains(&node)
-            });
-            2 * unsure < roster.len() || lost + roster.len() / 4 <= roster.len() / 2
-        })
+        self.lost.retain(|&node| !is_sure(node));
+        let is_lost = |node: &&NodeId| self.lost.contains(node) || losing.contains(node);
+        self.rosters.iter().all(|roster| 2 * roster.iter().filter(is_lost).count() < roster.len())
     }
 
     /// Admits a few nodes and removes a few. Removed nodes keep running, as replicas if they are.
@@ -190,7 +172,7 @@ impl Run {
         members.extend(&put);
         put.iter().for_each(|&node| self.world.start(node));
         self.rosters.push(members);
-        if self.is_within_bounds(&[], false) {
+        if self.is_within_bounds(&[]) {
             self.world.order_roster(&put, &remove);
         } else {
             self.rosters.pop();

@@ -31,6 +31,16 @@ fn order(world: &mut World, node: NodeId, order: Order) {
     world.call(node).add_order(now, fixtures::signed(order));
 }
 
+/// Node 0 is cut off, nodes 1 and 2 are wiped, and the shard loses its log.
+fn lose_all_but_node_0(world: &mut World) {
+    world.isolate([0]);
+    (1..5).for_each(|node| world.stop(node));
+    (1..3).for_each(|node| world.hosts[node].disk.wipe());
+    (1..5).for_each(|node| world.start(node));
+    world.lose_records(0, 0);
+    world.elect_unanimously(0, 3);
+}
+
 fn superseded_by(world: &World, node: NodeId) -> Option<&Placement> {
     world.events.iter().find_map(|(at, event)| match event {
         Event::Superseded { placement, .. } if *at == node => Some(placement),
@@ -120,14 +130,78 @@ fn a_sweep_does_not_settle_for_half_the_roster() {
     assert_eq!(world.shards[0].phase, Phase::Sweeping);
 
     world.isolate([0]);
+    world.run(5_000);
+    assert_eq!(world.shards[0].phase, Phase::Sweeping);
+    assert_eq!(world.witness(3).unheard(0), [0].into());
+
+    order(&mut world, 3, Order::WriteOff { nodes: vec![0] });
     world.expect_within(5_000, "the sweep", |world| world.shards[0].is_serving());
     assert_eq!(world.shards[0].head(), head);
 }
 
-/// Three quarters are no substitute for a sure majority while the faults are still a minority.
+/// N is on nodes 0, 1 and 2. Everyone restarts, 1 and 2 with empty disks, and 0 is heard last.
+#[test]
+fn after_a_power_cut_a_sweep_waits_for_the_last_node() {
+    let mut world = five_nodes();
+    world.isolate([0, 1, 2]);
+    let head = world.rotate_and_wait(0);
+    lose_all_but_node_0(&mut world);
+    world.run(20_000);
+    assert_eq!(world.shards[0].phase, Phase::Sweeping);
+
+    world.heal();
+    world.expect_within(10_000, "the sweep", World::is_settled);
+    assert_eq!(world.shards[0].head(), head);
+}
+
+/// A sure majority can lack what a log has marked as witnessed only past the bounds. It is not believed.
+#[test]
+fn below_its_floor_a_sweep_waits_for_everyone() {
+    let mut world = five_nodes();
+    let (now, shard) = (world.now, &mut world.shards[0]);
+    let (placement, floor) = (shard.placement.clone(), shard.head().length + 1);
+    shard.phase = Phase::Sweeping;
+    world.isolate([4]);
+    world.call(0).sweep(now, 0, placement, floor);
+    world.run(5_000);
+    assert_eq!(world.shards[0].phase, Phase::Sweeping);
+    world.heal();
+    world.expect_within(10_000, "the sweep", World::is_settled);
+}
+
+/// A wiped witness tells the sweep that it has nothing, and only then hears from the old leader. If that
+/// made it sure, its disk would stop counting as lost, and the other holders could be wiped in turn.
+#[test]
+fn a_witness_that_answers_a_sweep_drops_its_catch_up() {
+    let mut world = five_nodes();
+    let [relay, leader, wiped, sweeper, silent] = relay_first(&world);
+    world.elect(0, leader);
+    let links = move |late: Link| {
+        move |from, to| match (from, to) {
+            _ if from == silent || to == silent => Link::Cut,
+            _ if from == sweeper || to == sweeper || from == wiped => Link::Open,
+            _ if to == wiped => late,
+            _ => Link::Open,
+        }
+    };
+    world.set_links(links(Link::Held));
+    world.restart_wiped(wiped);
+    world.run(20);
+    assert!(!world.witness(wiped).is_sure(0));
+
+    world.restart(relay);
+    world.restart(leader);
+    world.elect_unanimously(0, sweeper);
+    world.run(50);
+    assert_eq!(world.witness(sweeper).unheard(0), [silent].into());
+    world.set_links(links(Link::Open));
+    world.run(5_000);
+    assert!(!world.witness(wiped).is_sure(0));
+}
+
 /// Here 7 of 15 lose their disks, and the one other node that has N is cut off.
 #[test]
-fn three_quarters_count_only_past_a_minority() {
+fn fourteen_of_fifteen_are_no_substitute_for_a_sure_majority() {
     let mut world = World::founded(1, 15, 1);
     let voters = world.shards[0].placement.voters.clone();
     let others = world.nodes().filter(|node| !voters.contains(node));
@@ -172,7 +246,7 @@ fn written_off_replicas_neither_witness_nor_return() {
     assert_eq!(world.shards[0].reported, head);
 
     let now = world.now;
-    world.call(0).sweep(now, 0, old);
+    world.call(0).sweep(now, 0, old, 0);
     world.heal();
     world.expect_within(10_000, "recovery", World::has_converged);
     assert_eq!(superseded_by(&world, 0).map(|placement| placement.lineage), Some(1));
@@ -280,7 +354,7 @@ fn retired_replicas_are_superseded_without_disturbing_the_leader() {
 
     world.restart_wiped(4);
     let now = world.now;
-    world.call(4).sweep(now, 0, old);
+    world.call(4).sweep(now, 0, old, 0);
     world.expect_within(1_000, "the sweep", |world| superseded_by(world, 4) == Some(&new));
     world.isolate([3, 4]);
     world.rotate(0);
@@ -310,7 +384,7 @@ fn an_acknowledgement_waits_for_the_disk() {
     let head = world.rotate_and_wait(0);
     (0..5).for_each(|node| world.restart(node));
     world.lose_records(0, 0);
-    world.stop(0);
+    world.restart_wiped(0);
     world.elect_unanimously(0, 1);
     world.expect_within(5_000, "the sweep", World::is_settled);
     assert_eq!(world.shards[0].head(), head);
@@ -371,8 +445,8 @@ fn a_witness_does_not_catch_up_during_a_sweep() {
     assert!(!world.witness(1).is_sure(0));
 }
 
-/// Past the bound of the three-quarters rule: N's only surviving copy is cut off while everyone else
-/// restarts. N is lost, but the node that had it must not stay on a chain of its own.
+/// Past the bound: N's only surviving copy is written off while everyone else restarts.
+/// N is lost, but the node that had it must not stay on a chain of its own.
 #[test]
 fn past_the_bound_a_witness_drops_its_history_for_the_shards() {
     let mut world = five_nodes();
@@ -380,13 +454,9 @@ fn past_the_bound_a_witness_drops_its_history_for_the_shards() {
     world.isolate([0, 1, 2]);
     let lost = world.rotate_and_wait(0);
 
-    world.isolate([0]);
-    (1..5).for_each(|node| world.stop(node));
-    (1..3).for_each(|node| world.hosts[node].disk.wipe());
-    (1..5).for_each(|node| world.start(node));
-    world.lose_records(0, 0);
     world.shards[0].reported = parent;
-    world.elect_unanimously(0, 3);
+    lose_all_but_node_0(&mut world);
+    order(&mut world, 3, Order::WriteOff { nodes: vec![0] });
     world.expect_within(5_000, "the sweep", World::is_settled);
     world.rotate_and_wait(0);
 
@@ -404,7 +474,7 @@ fn of_two_rebuilds_for_one_lineage_every_node_keeps_the_same() {
     order(&mut world, 0, Order::Rebuild { shard: 0, lineage: 1, replicas: vec![0, 1, 2] });
     order(&mut world, 4, Order::Rebuild { shard: 0, lineage: 1, replicas: vec![2, 3, 4] });
     let (now, loser) = (world.now, world.witness(0).placement(0));
-    world.call(0).sweep(now, 0, loser);
+    world.call(0).sweep(now, 0, loser, 0);
     world.run(1_000);
     assert!(world.nodes().all(|node| world.witness(node).placement(0).voters == [2, 3, 4]));
     assert_eq!(superseded_by(&world, 0), world.witness(4).rebuild(0));

@@ -1,6 +1,6 @@
 //! `quorate fleet status`: what an operator must act on.
 
-use crate::describe::{count, fields, numbered};
+use crate::describe::{count, fields, numbered, ranges};
 use crate::exit::Stop;
 use crate::session::Session;
 use crate::{edits, terminal};
@@ -87,6 +87,11 @@ fn describe(health: &Health) -> String {
     }
     for ((_, trouble), shards) in troubles {
         text += &format!("  {}: {trouble}\n", numbered("shard", &shards));
+    }
+    let awaited = Vec::from_iter(health.awaited());
+    if !awaited.is_empty() {
+        let nodes = ranges(&awaited);
+        text += &format!("  if they are gone for good, run `quorate fleet write-off {nodes}`\n");
     }
     text
 }

@@ -99,8 +99,8 @@ impl World {
         let (now, shard) = (self.now, &mut self.shards[id as usize]);
         (shard.leader, shard.term) = (Some(leader), shard.term + 1);
         if shard.phase == Phase::Sweeping {
-            let placement = shard.placement.clone();
-            self.call(leader).sweep(now, id, placement);
+            let (placement, floor) = (shard.placement.clone(), shard.marked.length);
+            self.call(leader).sweep(now, id, placement, floor);
         } else {
             self.call(leader).stop_leading(id);
             self.publish(id);
