@@ -175,6 +175,20 @@ def test_a_watch_resumes_on_another_node(cluster, client, committee, rotate, ali
     assert next(event for event in watch if not event.item).epoch_hash == committee.epoch.hash
 
 
+def test_a_position_that_is_damaged_or_of_another_network_is_refused(client, committee, alice):
+    watch = committee.watch()
+    committee.open(b"pay", alice)
+    assert watch.poll(30)
+    saved = quorate.to_json(watch.position)
+    assert quorate.from_json(saved, Position) == watch.position
+    for place in range(len(saved)):
+        flipped = saved[:place] + bytes([saved[place] ^ 1]) + saved[place + 1 :]
+        with pytest.raises(quorate.Invalid, match=r"(?i)position"):
+            quorate.from_json(flipped, Position)
+    with pytest.raises(quorate.Invalid, match="another network"):
+        client.watch(watch.position.sealed("0" * 64))
+
+
 def test_no_new_epoch_holds_a_number_that_json_readers_round(
     client, committee, config, alice, bob, carol
 ):

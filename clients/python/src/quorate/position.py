@@ -7,10 +7,11 @@ restarted, so a cursor alone is not enough.
 
 from __future__ import annotations
 
+from hashlib import sha256
 from typing import Literal
 
-from msgspec import Struct
-from msgspec.structs import replace
+from msgspec import Struct, json
+from msgspec.structs import astuple, replace
 
 from .encoding import Hash, Id, Name, PublicKey
 from .errors import Invalid
@@ -96,12 +97,24 @@ class Position(Struct, frozen=True, forbid_unknown_fields=True):
     version: Literal[1, 2] = 2
     memories: tuple[Memory, ...] = ()
     """One for each cursor. Version 1 has none."""
+    network: Hash | None = None
+    checksum: str | None = None
+    """Of all the rest. Release 0.2.0 saved neither of these two."""
 
     def __post_init__(self) -> None:
         if (self.committee is None) == (self.key is None) or not self.cursors:
             raise Invalid("a position has cursors, and either a committee or a key")
         if len(self.memories) not in (0, len(self.cursors)):
             raise Invalid("a position has one memory for each cursor")
+        if self.checksum is not None and self.checksum != self._digest():
+            raise Invalid("the position is damaged: its checksum does not match")
+
+    def sealed(self, network: str) -> Position:
+        named = replace(self, network=network, checksum=None)
+        return replace(named, checksum=named._digest())
+
+    def _digest(self) -> str:
+        return sha256(json.encode(astuple(self)[:-1], order="deterministic")).hexdigest()
 
 
 def submit_by_ms(id: str) -> int:

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import TYPE_CHECKING
 
-from .errors import CursorExpired, Unknown
+from .errors import CursorExpired, Invalid, Unknown
 from .position import Memory, Position
 from .recovery import Recovered, Recovery
 from .streams import FULL_PAGE, Directory, InboxStream, Stream
@@ -87,7 +87,9 @@ class Watch:
     """
 
     def __init__(self, client: Client, position: Position) -> None:
-        self._topic = position
+        self._topic, self._network = position, client.trust.network
+        if position.network not in (None, self._network):
+            raise Invalid(f"the position is of another network, {position.network}")
         directory = Directory(client)
         memories = position.memories or [Memory()] * len(position.cursors)
         self._followers = [
@@ -114,7 +116,7 @@ class Watch:
             self._topic.committee,
             self._topic.key,
             memories=tuple(follower.memory.copy() for follower in self._followers),
-        )
+        ).sealed(self._network)
 
     @property
     def restarts(self) -> int:
