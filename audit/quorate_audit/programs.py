@@ -9,6 +9,7 @@ from .cluster import CommandFailed
 from .record import NAME_PREFIX, Execution, Export, Verdict, now
 from .stage import Stage
 
+_FOLLOWED = ("--prefix", NAME_PREFIX, "--trust-prefix")
 _NOTE = 'while read -r line; do printf "%s\\n" "$line" >> "$0"; '
 _ONE_SHOT = _NOTE + "done"
 _LONG_LIVED = _NOTE + """id=${line#*'"id":"'}; echo "${id%%'"'*}"; done"""
@@ -20,7 +21,7 @@ async def execute(stage: Stage, state: str, kill_after_s: float | None = None) -
     """One life of the executor. Unless it is to be killed, it ends when it has caught up."""
     cluster, start, long_lived = stage.cluster, now(), stage.rng.random() < 0.5
     (given := cluster.beside(f"given-{start}")).touch()
-    options = ["--cluster", cluster.file, "--state", cluster.beside(state), "--prefix", NAME_PREFIX]
+    options = ["--cluster", cluster.file, "--state", cluster.beside(state), *_FOLLOWED]
     options += ["--long-lived"] if long_lived else []
     options += [] if kill_after_s else ["--once"]
     program = ("/bin/sh", "-c", _LONG_LIVED if long_lived else _ONE_SHOT, given)
@@ -105,7 +106,7 @@ async def kill_the_executor(stage: Stage) -> None:
 async def join_the_feed(stage: Stage, state: str) -> None:
     """Leaves the state of an executor that has caught up, and that then stays off."""
     options = ("--cluster", stage.cluster.file, "--state", stage.cluster.beside(state))
-    joining = ("executor", *options, "--prefix", NAME_PREFIX, "--from-now", "--once", "--", "true")
+    joining = ("executor", *options, *_FOLLOWED, "--from-now", "--once", "--", "true")
     await stage.expect("the executor joins", stage.cluster.quorate(*joining))
 
 

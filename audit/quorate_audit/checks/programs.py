@@ -61,7 +61,8 @@ def _check_lines(history: History, findings: Findings, lives: list[Execution]) -
         done.update(ids)
         may_repeat.difference_update(ids)
         if life.exit_code is None:
-            may_repeat.update(ids if life.long_lived else ids[-1:])
+            last_of_each = {line["committee"]: line["id"] for line in life.lines}
+            may_repeat.update(ids if life.long_lived else last_of_each.values())
 
 
 def _check_complete(history: History, findings: Findings, lives: list[Execution]) -> None:

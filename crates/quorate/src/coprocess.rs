@@ -22,11 +22,18 @@ pub struct Coprocess {
     running: Mutex<Option<Running>>,
 }
 
-type Waiting = Arc<Mutex<HashMap<Id, oneshot::Sender<Result<String>>>>>;
+/// The program ended while it still owed an earlier answer, so this line is probably not the cause.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Bystander(String);
+
+/// Each with its place among the lines that were sent.
+type Waiting = Arc<Mutex<HashMap<Id, (u64, oneshot::Sender<Result<String>>)>>>;
 
 /// Dropping it kills the program.
 struct Running {
     lines: mpsc::UnboundedSender<String>,
+    sent: u64,
     waiting: Waiting,
     _task: JoinSet<()>,
 }
@@ -62,12 +69,16 @@ impl Coprocess {
             let Err(why) =
                 tokio::select! { read = read_all(output, &asked) => read, never = write => never };
             drop((child, unwritten));
-            for (_, asker) in lock(&asked).drain() {
+            let mut asked = lock(&asked);
+            let oldest = asked.values().map(|(place, _)| *place).min();
+            for (_, (place, asker)) in asked.drain() {
+                let why = format!("{why:#}");
+                let why = if Some(place) == oldest { anyhow!(why) } else { Bystander(why).into() };
                 // One that has given up needs no answer.
-                let _ = asker.send(Err(anyhow!("{why:#}")));
+                let _ = asker.send(Err(why));
             }
         });
-        *running = Some(Running { lines, waiting, _task: task });
+        *running = Some(Running { lines, sent: 0, waiting, _task: task });
         Ok(())
     }
 
@@ -75,10 +86,11 @@ impl Coprocess {
     /// ended, everything fails until it is started again.
     pub fn ask(&self, id: Id, line: String) -> impl Future<Output = Result<String>> + use<> {
         let (asker, answer) = oneshot::channel();
-        if let Some(Running { lines, waiting, .. }) = &*lock(&self.running) {
+        if let Some(Running { lines, sent, waiting, .. }) = &mut *lock(&self.running) {
             let mut waiting = lock(waiting);
             if lines.send(line).is_ok() {
-                waiting.insert(id, asker);
+                *sent += 1;
+                waiting.insert(id, (*sent, asker));
             }
         }
         async { answer.await.context("the program has stopped")? }
@@ -109,7 +121,7 @@ async fn read_all(output: ChildStdout, waiting: &Waiting) -> Result<Infallible> 
         );
         let (id, answer) = line.trim().split_once(char::is_whitespace).unwrap_or((line.trim(), ""));
         let id = id.parse::<Id>().ok().filter(|_| line.ends_with('\n'));
-        let Some(asker) = id.and_then(|id| lock(waiting).remove(&id)) else {
+        let Some((_, asker)) = id.and_then(|id| lock(waiting).remove(&id)) else {
             bail!(
                 "the program printed {line:?}, which does not start with an id that it was asked about"
             );

@@ -1,5 +1,7 @@
 //! What the commands that run for ever share.
 
+pub mod monitor;
+
 use anyhow::Result;
 use std::time::Duration;
 use tokio::signal::unix::{SignalKind, signal};

@@ -15,11 +15,12 @@ Exit codes:
   0 done         4 not found                  8 ended, but not approved
   1 local error  5 stale                      9 declined at the prompt
   2 usage        6 unknown, or incomplete    10 partly done
-  3 refused      7 does not verify";
+  3 refused      7 does not verify           11 approvals are held";
 
 pub const USAGE: u8 = 2;
 pub const UNKNOWN: u8 = 6;
 pub const PARTLY_DONE: u8 = 10;
+pub const HELD: u8 = 11;
 /// What a shell reports for a program whose reader went away.
 const BROKEN_PIPE: u8 = 141;
 
@@ -33,6 +34,9 @@ pub enum Stop {
     Unverified(String),
     #[error("{0}")]
     NotApproved(String),
+    /// What is known does not settle the question.
+    #[error("{0}")]
+    Undecided(String),
     #[error("nothing was signed")]
     Declined,
     /// The service has no record of a request, and cannot say that it never had one.
@@ -69,6 +73,7 @@ fn classify(error: &anyhow::Error) -> (u8, &'static str) {
         Some(Stop::NoVoteCounted(votes)) => classify(votes.gravest()),
         Some(Stop::Unverified(_)) => (7, "unverified"),
         Some(Stop::NotApproved(_)) => (8, "not_approved"),
+        Some(Stop::Undecided(_)) => (UNKNOWN, "undecided"),
         Some(Stop::Declined) => (9, "declined"),
         Some(Stop::Partly { code, .. }) => (*code, "partly_done"),
         None => (1, "local"),

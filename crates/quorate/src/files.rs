@@ -3,6 +3,7 @@
 //! What we create is its owner's alone: it may hold a PIN or a payload, or decide what is trusted.
 
 use anyhow::{Context, Result, anyhow};
+use quorate_protocol::checked;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::fs::{self, DirBuilder, Permissions};
 use std::io::{BufRead, BufReader, BufWriter, Write};
@@ -35,6 +36,23 @@ impl<'de> Deserialize<'de> for Version {
 
 pub fn read_json<T: de::DeserializeOwned>(path: &Path) -> Result<T> {
     parse_json(&quorate_keys::read_text(path)?).with_context(|| path.display().to_string())
+}
+
+/// Reads a file with a checksum, or one from before release 0.3.0 that has none.
+pub fn read_checked<T: de::DeserializeOwned>(path: &Path) -> Result<T> {
+    // Straight to a value, so that an error can still name the field at fault.
+    let read = |text: &str| {
+        let json: serde_json::Value = checked::open(text)?.value;
+        serde_path_to_error::deserialize(json).map_err(|why| anyhow!("{why}"))
+    };
+    read(&quorate_keys::read_text(path)?).with_context(|| path.display().to_string())
+}
+
+/// Returns once the file would survive a power cut.
+pub fn write_checked(path: &Path, value: &impl Serialize) -> Result<()> {
+    write(path, checked::seal(value))?;
+    let folder = fs::canonicalize(path)?.with_file_name("");
+    fs::File::open(folder)?.sync_all().with_context(|| cannot_write(path))
 }
 
 /// For a file too large to hold in memory.

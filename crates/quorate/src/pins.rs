@@ -2,6 +2,7 @@
 //!
 //! The genesis stops a server from passing off another committee under the same name. The last
 //! verified epoch saves checking a long chain again, and exposes a rewind or a fork.
+//! A mere look at a committee pins it, so a pin also says whether the user chose it.
 //! Beside them lies the last history of the roster, which is checked again whenever it is read.
 
 use crate::exit::unverified;
@@ -9,7 +10,7 @@ use crate::files::{self, Draft, Version};
 use anyhow::{Context, Result};
 use quorate_crypto::Hash;
 use quorate_protocol::fleet::RosterHistory;
-use quorate_protocol::{Epoch, Name};
+use quorate_protocol::{Epoch, Name, checked};
 use serde::{Deserialize, Serialize};
 use std::{path::PathBuf, sync::Arc};
 
@@ -20,6 +21,9 @@ pub struct Pin {
     pub genesis: Hash,
     /// Absent on a machine that has only signed files.
     pub verified: Option<Arc<Epoch>>,
+    /// The genesis is only what a server showed first: it was neither founded here nor given with `--genesis`.
+    #[serde(default)]
+    pub is_first_sight: bool,
 }
 
 pub struct Pins {
@@ -29,18 +33,24 @@ pub struct Pins {
 }
 
 impl Pins {
-    fn path(&self, network: Hash, committee: Name) -> PathBuf {
-        self.folder.join(format!("{network}/{committee}.json"))
+    /// Where it is written, and where release 0.2.0 wrote it with no checksum. A daemon of that
+    /// release may still be using the second, and could not read the first.
+    fn paths(&self, network: Hash, committee: Name) -> [PathBuf; 2] {
+        ["pin", "json"].map(|kind| self.folder.join(format!("{network}/{committee}.{kind}")))
     }
 
     pub fn get(&self, network: Hash, committee: Name) -> Result<Option<Pin>> {
-        let path = self.path(network, committee);
-        let read = || {
-            files::read_json(&path).with_context(|| {
+        let read = |path: PathBuf| {
+            files::read_checked(&path).with_context(|| {
                 format!("the pin is unreadable; `quorate committee forget {committee}` drops it")
             })
         };
-        path.exists().then(read).transpose()
+        self.paths(network, committee).into_iter().find(|it| it.exists()).map(read).transpose()
+    }
+
+    /// Whether the committee was founded on this machine, or its genesis was given by hand.
+    pub fn is_chosen(&self, network: Hash, committee: Name) -> Result<bool> {
+        Ok(self.get(network, committee)?.is_some_and(|pin| !pin.is_first_sight))
     }
 
     /// Checks the genesis that `epoch` names. Returns false if there was nothing to check it against.
@@ -58,18 +68,26 @@ impl Pins {
     }
 
     /// Pins the genesis that `epoch` names, without vouching for the epoch.
-    pub fn pin_genesis(&self, epoch: &Epoch) -> Result<()> {
-        self.save(epoch, None)
+    pub fn pin_genesis(&self, epoch: &Epoch, is_founder: bool) -> Result<()> {
+        self.save(epoch, None, is_founder)
     }
 
     pub fn pin_verified(&self, epoch: &Arc<Epoch>) -> Result<()> {
-        self.save(epoch, Some(epoch.clone()))
+        let is_chosen = self.is_chosen(epoch.network(), epoch.committee())?;
+        self.save(epoch, Some(epoch.clone()), is_chosen)
     }
 
-    fn save(&self, epoch: &Epoch, verified: Option<Arc<Epoch>>) -> Result<()> {
-        let pin = Pin { version: Version, genesis: epoch.genesis(), verified };
-        let mut file = Draft::new(&self.path(epoch.network(), epoch.committee()))?;
-        file.append(&serde_json::to_vec(&pin)?)?;
+    /// The user has founded it. `verified` is the newest of its epochs that is known here.
+    pub fn pin_founded(&self, verified: &Arc<Epoch>) -> Result<()> {
+        self.save(verified, Some(verified.clone()), true)
+    }
+
+    fn save(&self, epoch: &Epoch, verified: Option<Arc<Epoch>>, is_chosen: bool) -> Result<()> {
+        let is_first_sight = !is_chosen && self.demanded.is_none();
+        let pin = Pin { version: Version, genesis: epoch.genesis(), verified, is_first_sight };
+        let [path, _] = self.paths(epoch.network(), epoch.committee());
+        let mut file = Draft::new(&path)?;
+        file.append(checked::seal(&pin).as_bytes())?;
         file.publish_unsynced()
     }
 
@@ -88,7 +106,10 @@ impl Pins {
     }
 
     pub fn forget(&self, network: Hash, committee: Name) -> Result<()> {
-        std::fs::remove_file(self.path(network, committee))
-            .with_context(|| format!("cannot forget {committee}"))
+        let found =
+            Vec::from_iter(self.paths(network, committee).into_iter().filter(|it| it.exists()));
+        anyhow::ensure!(!found.is_empty(), "cannot forget {committee}: it is not pinned");
+        let removed = found.iter().rev().try_for_each(std::fs::remove_file);
+        removed.with_context(|| format!("cannot forget {committee}"))
     }
 }

@@ -1,7 +1,8 @@
 //! `profiles.toml`: a cluster file and a key, saved under a name.
 
 use crate::files::{self, Version};
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
+use quorate_crypto::Hash;
 use quorate_protocol::Name;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -32,6 +33,12 @@ impl Profile {
 
 impl Profiles {
     const FILE: &str = "profiles.toml";
+    /// In a comment, so that release 0.2.0 can still read the file.
+    const CHECKSUM: &str = "# Delete this line if you edit the file. Checksum: ";
+
+    fn checksum(&self) -> Result<String> {
+        Ok(Hash::of(toml::to_string(self)?.as_bytes()).to_string())
+    }
 
     pub fn load(home: &Path) -> Result<Self> {
         let path = home.join(Self::FILE);
@@ -40,14 +47,23 @@ impl Profiles {
         }
         let text = quorate_keys::read_text(&path)?;
         // The library's own message quotes the line, which may hold a PIN.
-        toml::from_str(&text).map_err(|why| {
+        let profiles: Self = toml::from_str(&text).map_err(|why| {
             let line = text[..why.span().map_or(0, |span| span.start)].split('\n').count();
             anyhow!("{}, line {line}: {}", path.display(), why.message())
-        })
+        })?;
+        if let Some(stated) = text.lines().find_map(|line| line.strip_prefix(Self::CHECKSUM)) {
+            let path = path.display();
+            ensure!(
+                stated.trim() == profiles.checksum()?,
+                "{path} is damaged; if you edited it, delete its checksum's line"
+            );
+        }
+        Ok(profiles)
     }
 
     pub fn save(&self, home: &Path) -> Result<()> {
-        files::write_private(&home.join(Self::FILE), toml::to_string(self)?)
+        let text = format!("{}\n{}{}\n", toml::to_string(self)?, Self::CHECKSUM, self.checksum()?);
+        files::write_private(&home.join(Self::FILE), text)
     }
 
     pub fn get(&self, name: Name) -> Result<&Profile> {

@@ -2,8 +2,8 @@
 //! each id is recomputed from the request that it names.
 
 pub mod epochs;
-pub mod feed;
 pub mod portable;
+pub mod timeline;
 
 use crate::describe::SHOWN_DIGITS;
 use crate::exit::{failure, unverified, usage};
@@ -30,8 +30,13 @@ impl Session {
         self.check_name(&view.epoch, committee)?;
         self.remember_roster().await?;
         let pinned = self.pins.check(&view.epoch, pin.as_ref())?;
+        let is_confirmed =
+            self.pins.demanded.is_some() && pin.as_ref().is_some_and(|it| it.is_first_sight);
         let known = pin.and_then(|pin| pin.verified);
         match &known {
+            Some(known) if *known == view.epoch && is_confirmed => {
+                return self.pins.pin_verified(known).map(|()| view);
+            }
             Some(known) if *known == view.epoch => return Ok(view),
             Some(known) if known.number() >= view.epoch.number() => {
                 return Err(contradiction(&view.epoch, known));
@@ -49,12 +54,7 @@ impl Session {
         Ok(CommitteeView { epoch, ..view })
     }
 
-    /// The whole chain, from the genesis.
-    pub async fn chain(&self, committee: Name) -> Result<Chain> {
-        self.whole_chain(committee, false).await
-    }
-
-    /// With `times`, each link says when it was activated.
+    /// From the genesis. With `times`, each link says when it was activated.
     pub async fn whole_chain(&self, committee: Name, times: bool) -> Result<Chain> {
         let pin = self.pins.get(self.cluster()?.network, committee)?;
         let progress = terminal::progress(format!("verifying the chain of {committee}"), None);
@@ -115,14 +115,25 @@ impl Session {
                 "{committee} has epochs 1 to {live}, and no epoch {number}"
             )));
         }
-        let mut child = anchor;
+        self.walk_back(anchor, number, |_| ()).await
+    }
+
+    /// Visits the ancestors of the verified epoch `child`, newest first, and returns that with `number`.
+    pub async fn walk_back(
+        &self,
+        mut child: Arc<Epoch>,
+        number: EpochNumber,
+        mut visit: impl FnMut(&Arc<Epoch>),
+    ) -> Result<Arc<Epoch>> {
         while child.number() > number {
             let count = (child.number() - number).min(MAX_PAGE.into());
-            for link in self.links(committee, child.number() - count, count).await?.iter().rev() {
-                if !child.follows(link) {
-                    return Err(contradiction(link, &child));
+            let links = self.links(child.committee(), child.number() - count, count).await?;
+            for link in links.into_iter().rev() {
+                if !child.follows(&link) {
+                    return Err(contradiction(&link, &child));
                 }
-                child = link.clone();
+                visit(&link);
+                child = link;
             }
         }
         Ok(child)
@@ -220,12 +231,16 @@ impl Session {
 pub struct IdPrefix(String);
 
 impl IdPrefix {
+    pub fn starts(&self, id: Id) -> bool {
+        id.to_string().starts_with(&self.0)
+    }
+
     fn among(&self, items: &Items, subject: Subject) -> Vec<Id> {
         let mut ids: Vec<_> = match subject {
             Subject::Decision => items.decisions.iter().map(|item| item.id).collect(),
             Subject::Proposal => items.proposals.iter().map(|item| item.id).collect(),
         };
-        ids.retain(|id| id.to_string().starts_with(&self.0));
+        ids.retain(|id| self.starts(*id));
         ids
     }
 }

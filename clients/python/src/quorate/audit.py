@@ -19,7 +19,7 @@ from .views import Gap
 
 
 class Coverage(Struct, frozen=True):
-    """The opening times of which an export holds every decision, on the service's word."""
+    """The opening times of which an export claims to hold every decision. It is not verified."""
 
     complete_from_ms: int
     complete_until_ms: int
@@ -66,7 +66,7 @@ def verify_audit(
 ) -> Audit:
     """Checks the chain and every certificate.
 
-    No signature shows that none was left out, so see the result's `coverage`.
+    Whoever holds the file can cut a decision out of it, so the result's `coverage` is only a claim.
     """
     number = 0
 

@@ -12,12 +12,12 @@ use crate::hindsight::Hindsight;
 use crate::session::Session;
 use crate::terminal;
 use crate::verified::portable::{learn_roster, unpack};
-use crate::verified::{contradiction, epoch_in, proof_error};
+use crate::verified::{contradiction, epoch_in, proof_error, timeline};
 use anyhow::{Context, Result};
 use quorate_crypto::{BulkVerifier, Hash, PublicKey};
 use quorate_protocol::proof::{Certificate, Chain, Trust};
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Epoch, Id, Millis, Name};
+use quorate_protocol::{Epoch, EpochNumber, Id, Link, Millis, Name};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::{json, value::RawValue};
@@ -34,6 +34,9 @@ pub struct Args {
     /// Exit with code 8 unless every certificate is an approval; needs --genesis or a pin
     #[arg(long)]
     approved: bool,
+    /// Also show who could sign at this time, such as 2027-01-01T09:30:00Z
+    #[arg(long, value_name = "TIME", value_parser = super::audit::time)]
+    at: Option<Millis>,
 }
 
 /// Tells the kinds of value apart.
@@ -59,6 +62,16 @@ struct Findings {
     last_signed_ms: BTreeMap<PublicKey, Millis>,
     /// What each export says of its own completeness, if anything. No signature vouches for it.
     exports: Vec<Option<Coverage>>,
+    /// Always false: whoever holds an export can cut a decision out of it.
+    completeness_verified: bool,
+    /// When each epoch was activated, if a receipt says so.
+    activated_ms: Vec<Option<Millis>>,
+    /// With `--at`, the epoch that was live then, as far as these files go.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    at: Option<Arc<Epoch>>,
+    /// When the first decision under each epoch was opened.
+    #[serde(skip)]
+    first_opened_ms: BTreeMap<EpochNumber, Millis>,
     #[serde(skip)]
     chain: Chain,
 }
@@ -88,7 +101,7 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     for path in &args.files {
         verifier.read(path).with_context(|| path.display().to_string())?;
     }
-    let Verifier { committees, seen, latest, unproven, not_approved, .. } = verifier;
+    let Verifier { mut committees, seen, latest, unproven, not_approved, .. } = verifier;
     if committees.is_empty() {
         return Err(unverified("these files hold no proof"));
     }
@@ -101,6 +114,13 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
             "--approved needs --genesis, or a pin of {}",
             stranger.committee
         )));
+    }
+    for findings in committees.values_mut() {
+        let links = &findings.chain.links;
+        findings.activated_ms = links.iter().map(|link| link.activated_ms()).collect();
+        let seen_live = |number| findings.first_opened_ms.get(&number).copied();
+        let place = args.at.map(|at| timeline::live_at(links, at, seen_live)).transpose()?;
+        findings.at = place.map(|place| links[place].epoch().clone());
     }
     let only = latest.filter(|_| seen.len() == 1);
     let json = json!({
@@ -200,12 +220,14 @@ impl Verifier<'_> {
         if let Some(earlier) = self.committees.get_mut(&committee) {
             agrees(&earlier.chain, &last)?;
             agrees(&chain, earlier.last())?;
-            if chain.links.len() > earlier.epochs {
+            let worth = |it: &Chain| (it.links.len(), it.time_receipts.len());
+            if worth(&chain) > worth(&earlier.chain) {
                 (earlier.epochs, earlier.chain) = (chain.links.len(), chain);
             }
             return Ok(());
         }
-        let (decisions, last_signed_ms, exports) = Default::default();
+        let (decisions, last_signed_ms, exports, activated_ms, first_opened_ms) =
+            Default::default();
         let epochs = chain.links.len();
         self.committees.insert(
             committee,
@@ -217,6 +239,10 @@ impl Verifier<'_> {
                 decisions,
                 last_signed_ms,
                 exports,
+                completeness_verified: false,
+                activated_ms,
+                at: None,
+                first_opened_ms,
                 chain,
             },
         );
@@ -241,6 +267,8 @@ impl Verifier<'_> {
         if self.seen.insert(open.id()) {
             *findings.decisions.entry(outcome.to_string()).or_default() += 1;
         }
+        let first = findings.first_opened_ms.entry(number).or_insert(certificate.opened_ms);
+        *first = certificate.opened_ms.min(*first);
         for key in decision::votes(&certificate).iter().map(|cast| cast.key).chain([open.opener]) {
             let last = findings.last_signed_ms.entry(key).or_default();
             *last = certificate.opened_ms.max(*last);
@@ -291,15 +319,52 @@ impl Findings {
             let headings = ["MEMBER", "EPOCHS", "LAST DECISION SIGNED", "KEY"];
             signers = terminal::indent(&terminal::listing(headings, self.signers(), ""));
         }
-        let silent = || vec![("complete", "NOT STATED by this export".into())];
+        if !self.exports.is_empty() {
+            facts.push((
+                "completeness",
+                "NOT VERIFIED: no signature shows that no decision was cut out".into(),
+            ));
+        }
+        let claim = "claims to be whole";
+        let silent = || vec![(claim, "NOT STATED by this export".into())];
         facts.extend(
-            self.exports.iter().flat_map(|it| it.as_ref().map_or_else(silent, Coverage::facts)),
+            self.exports
+                .iter()
+                .flat_map(|it| it.as_ref().map_or_else(silent, |it| it.facts(claim))),
         );
+        let (epochs, times) =
+            (count(self.epochs, "epoch"), if with_signers { self.times() } else { String::new() });
+        let at = self.at.as_ref().map(|it| self.describe_at(it)).unwrap_or_default();
+        format!("verified {}: {epochs}\n{}{times}{signers}{at}", self.committee, fields(facts))
+    }
+
+    fn times(&self) -> String {
+        if self.chain.time_receipts.is_empty() {
+            return String::new();
+        }
+        let row = |link: &Arc<Link>| {
+            let epoch = link.epoch();
+            [
+                epoch.number().to_string(),
+                timeline::activation(link),
+                describe::quorum(epoch.config()),
+            ]
+        };
+        let rows = self.chain.links.iter().map(row);
+        terminal::indent(&terminal::listing(["EPOCH", "ACTIVATED", "DECIDES BY"], rows, ""))
+    }
+
+    fn describe_at(&self, epoch: &Arc<Epoch>) -> String {
+        // Nothing under a receipt says how long the last epoch stayed live.
+        let unless = if epoch == self.last() {
+            ", unless a later one is missing from these files"
+        } else {
+            ""
+        };
         format!(
-            "verified {}: {}\n{}{signers}",
-            self.committee,
-            count(self.epochs, "epoch"),
-            fields(facts)
+            "At that time epoch {} was live{unless}:\n{}",
+            epoch.number(),
+            describe::epoch(epoch)
         )
     }
 }

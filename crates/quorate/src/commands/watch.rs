@@ -9,7 +9,7 @@ use anyhow::Result;
 use quorate_client::{Missing, Position, Progress};
 use quorate_crypto::Hash;
 use quorate_protocol::reply::{Change, Event, Outcome};
-use quorate_protocol::{Failure, Name, Subject};
+use quorate_protocol::{Failure, Name, Subject, checked};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use std::path::PathBuf;
@@ -45,7 +45,7 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     };
     let old_state = args.state.as_deref().filter(|path| path.exists());
     let position = match (old_state, args.committee) {
-        (Some(path), _) => match files::read_json::<State>(path)? {
+        (Some(path), _) => match files::read_checked::<State>(path)? {
             state if (state.network, &state.about) == (network, &about) => state.position,
             _ => return Err(usage(format!("{} belongs to another watch", path.display()))),
         },
@@ -54,13 +54,13 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     };
     // Only here has nothing answered yet, so a wrong address is not retried for ever.
     let is_untried = old_state.is_none() && args.committee.is_some();
-    let (mut watch, mut saved) = (client.watch(position), Vec::new());
+    let (mut watch, mut saved) = (client.watch(position), String::new());
     let (mut printed, mut has_started, mut is_gapless) = (0, false, true);
     loop {
         // Saved after printing, so a crash in between repeats events rather than losing them.
         if let Some(path) = &args.state {
             let (about, position) = (about.clone(), watch.position().clone());
-            let state = serde_json::to_vec(&State { version: Version, network, about, position })?;
+            let state = checked::seal(&State { version: Version, network, about, position });
             if state != saved {
                 files::write_private(path, &state)?;
                 saved = state;

@@ -74,7 +74,7 @@ pub struct Bundle {
 
 impl Bundle {
     pub fn read(path: &Path) -> Result<Vec<Signable>> {
-        let Self { items, .. } = files::read_json(path)?;
+        let Self { items, .. } = files::read_checked(path)?;
         anyhow::ensure!(!items.is_empty(), "{} holds nothing to sign", path.display());
         items.iter().try_for_each(Signable::check).with_context(|| path.display().to_string())?;
         Ok(items)
@@ -88,7 +88,8 @@ impl Bundle {
     /// run again, so those are not worth an fsync each.
     fn keep(path: &Path, item: &Signable) -> Result<()> {
         let mut file = Draft::new(path)?;
-        file.append(&serde_json::to_vec(&Self { version: Version, items: vec![item.clone()] })?)?;
+        let bundle = Self { version: Version, items: vec![item.clone()] };
+        file.append(quorate_protocol::checked::seal(&bundle).as_bytes())?;
         if item.approve { file.publish_unsynced() } else { file.publish() }
     }
 }

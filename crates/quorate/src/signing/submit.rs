@@ -113,10 +113,9 @@ impl Session {
 
     fn pin_founded(&self, item: &Signable) -> Result<()> {
         let pin = self.pins.get(item.epoch.network(), item.epoch.committee())?;
-        match pin.filter(|pin| pin.verified.is_some()) {
-            Some(pin) => self.pins.check(&item.epoch, Some(&pin)).map(drop),
-            None => self.pins.pin_verified(&item.epoch),
-        }
+        let pin = pin.filter(|pin| pin.verified.is_some());
+        self.pins.check(&item.epoch, pin.as_ref())?;
+        self.pins.pin_founded(&pin.and_then(|pin| pin.verified).unwrap_or(item.epoch.clone()))
     }
 
     /// Prints each result, and fails if any did.

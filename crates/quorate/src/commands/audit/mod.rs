@@ -1,7 +1,7 @@
 //! `quorate audit export`: a committee's chain and every decision's certificate, one JSON value a line.
 //!
-//! An export claims to hold every decision of its period. If the service has dropped or lost part
-//! of that period, none is written unless the user asks for one with gaps.
+//! An export holds every decision of its period, though no signature proves that. If the service has
+//! dropped or lost part of that period, none is written unless the user asks for one with gaps.
 //!
 //! The history says what belongs in it. Most certificates are taken from the feed meanwhile, which reads
 //! the disk in order; those that the feed did not give are then fetched one by one.
@@ -111,8 +111,8 @@ impl Coverage {
         )))
     }
 
-    /// Pairs of a label and a value.
-    pub fn facts(&self) -> Vec<(&'static str, String)> {
+    /// Pairs of a label and a value. `label` is that of the period, and says whose word it is.
+    pub fn facts(&self, label: &'static str) -> Vec<(&'static str, String)> {
         let until = exact_time(self.complete_until_ms);
         let complete = match self.complete_from_ms {
             from if from >= self.complete_until_ms => "for NO period".into(),
@@ -120,7 +120,7 @@ impl Coverage {
             from => format!("from {} until {until}", exact_time(from)),
         };
         let gap = |gap: &Gap| (if is_certain(gap) { "GAP" } else { "restart" }, describe::gap(gap));
-        std::iter::once(("complete", complete)).chain(self.gaps.iter().map(gap)).collect()
+        std::iter::once((label, complete)).chain(self.gaps.iter().map(gap)).collect()
     }
 }
 
@@ -253,12 +253,14 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         return Err(usage("--since must be before --until"));
     }
     let client = session.client()?;
-    let chain = session.chain(committee).await?;
+    let chain = session.whole_chain(committee, true).await?;
     let epochs = chain.links.len();
     let mut export =
         Export { file: Draft::new(&out)?, lines: 0, shown: HashSet::new(), history: None };
     export.add(&Entry::Export { version: Version, committee, since_ms: since, until_ms: until })?;
-    export.introduce(session, &chain.receipt).await?;
+    for receipt in chain.time_receipts.iter().map(|it| &it.receipt).chain([&chain.receipt]) {
+        export.introduce(session, receipt).await?;
+    }
     export.add(&chain)?;
 
     let progress = terminal::progress("exporting", None);
@@ -317,7 +319,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             count(proposals, "proposal"),
         ];
         parts.extend((unproven > 0).then(|| count(unproven, "decision") + " past retention"));
-        let coverage = describe::fields(coverage.facts());
+        let coverage = describe::fields(coverage.facts("complete"));
         format!("wrote {}: {}\n{coverage}", out.display(), parts.join(", "))
     })
 }

@@ -1,0 +1,44 @@
+//! A daemon's `/healthz` and `/metrics`.
+
+use anyhow::{Context, Result};
+use axum::{Router, extract::State, http::StatusCode, routing::get};
+use std::{net::SocketAddr, sync::Arc};
+use tokio::net::TcpListener;
+
+/// A name, its help and its value. A name that ends in `_total` is a counter, and any other a gauge.
+pub type Sample = (&'static str, &'static str, u64);
+
+pub trait Monitored: Send + Sync + 'static {
+    /// What its metrics are named for.
+    const DAEMON: &str;
+
+    /// Why it is not healthy.
+    fn trouble(&self) -> Option<&'static str>;
+
+    fn samples(&self) -> Vec<Sample>;
+}
+
+/// Returns the address that it serves on.
+pub async fn serve<M: Monitored>(daemon: Arc<M>, address: SocketAddr) -> Result<SocketAddr> {
+    let listener =
+        TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+    let address = listener.local_addr()?;
+    let health = async |State(it): State<Arc<M>>| match it.trouble() {
+        None => (StatusCode::OK, "ok\n".into()),
+        Some(trouble) => (StatusCode::SERVICE_UNAVAILABLE, format!("{trouble}\n")),
+    };
+    let metrics = async |State(it): State<Arc<M>>| metrics(&*it);
+    let routes = Router::new().route("/healthz", get(health)).route("/metrics", get(metrics));
+    tokio::spawn(axum::serve(listener, routes.with_state(daemon)).into_future());
+    Ok(address)
+}
+
+fn metrics<M: Monitored>(daemon: &M) -> String {
+    let healthy = ("healthy", "1 if /healthz says ok", daemon.trouble().is_none().into());
+    let show = |(name, help, value): Sample| {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        let name = format!("quorate_{}_{name}", M::DAEMON);
+        format!("# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}\n")
+    };
+    daemon.samples().into_iter().chain([healthy]).map(show).collect()
+}

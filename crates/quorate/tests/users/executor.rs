@@ -1,0 +1,305 @@
+//! What the executor pays, what it holds, and what it leaves alone.
+
+use crate::desk::{Desk, ONE_NODE, Running, treasury};
+use quorate_client::{Client, ClusterFile, Options};
+use quorate_crypto::SecretKey;
+use quorate_protocol::{Choice, Config, Epoch, Link, Member, Open, Payload, Subject, Vote};
+use serde_json::{Value, json};
+use std::io::Write;
+use std::time::Duration;
+
+const EXECUTOR: &str = "quorate executor --state state.json";
+const NOTHING: [&str; 0] = [];
+const HELD: i32 = 11;
+/// Fails on the payload `bad`, and notes any other line.
+const PAY: &str = r#"read -r line; case $line in *'"bad"'*) exit 1;; esac; echo "$line" >> given"#;
+/// The same for a program that is started once. It dies on `bad`.
+const PAY_MANY: &str = r#"while read -r line; do case $line in *'"bad"'*) exit 1;; esac
+    echo "$line" >> given; id=${line#*'"id":"'}; echo "${id%%'"'*}"; done"#;
+
+impl Desk {
+    /// `keys` are those of the opener and then the other voters.
+    fn approve(&self, committee: &str, payload: &str, keys: &str) -> String {
+        let keys: String = keys.split(' ').map(|it| format!(" -k {it}.key")).collect();
+        self.id(&format!("quorate decision open {committee} {payload} --approve{keys}"))
+    }
+
+    fn rotate(&self, changes: &str) {
+        self.json(&format!(
+            "quorate rotation propose treasury {changes} --approve -k alice.key -k bob.key"
+        ));
+    }
+
+    fn given(&self) -> Vec<Value> {
+        let text = self.read("given");
+        text.split_inclusive('\n')
+            .filter_map(|line| line.strip_suffix('\n')?.parse().ok())
+            .collect()
+    }
+
+    fn paid(&self) -> Vec<String> {
+        self.given().iter().map(|it| it["payload_text"].as_str().unwrap().into()).collect()
+    }
+
+    /// The payloads that one more run pays.
+    #[track_caller]
+    fn execute(&self, code: i32, options: &str, saying: &str) -> Vec<String> {
+        self.write("given", "");
+        self.write("pay", if options.contains("--long-lived") { PAY_MANY } else { PAY });
+        self.exits(code, &format!("{EXECUTOR} --once {options} -- sh pay"), saying);
+        self.paid()
+    }
+
+    fn order(&self, order: &str) {
+        self.json(&format!("quorate executor {order} --state state.json"));
+    }
+
+    /// Has a key of the test's own found each committee, and approve these payloads in it.
+    fn flood(&self, committees: impl IntoIterator<Item = String>, payloads: &[String]) {
+        let (key, file) = (SecretKey::from_seed([7; 32]), self.path("net/cluster.toml"));
+        let found = async |client: &Client, name: String| {
+            let config =
+                Config::new(vec![Member::voter("a".parse().unwrap(), key.public_key())], 1);
+            let epoch =
+                Epoch::first(client.trust().network, name.parse().unwrap(), config).unwrap();
+            let view = client.found(Link::found(epoch, [&key])).await.unwrap();
+            for payload in payloads {
+                let open = Open {
+                    committee: view.epoch.committee(),
+                    genesis: view.epoch.genesis(),
+                    opener: key.public_key(),
+                    terms: quorate_client::terms(&view, 600_000),
+                    payload: Payload(payload.clone().into()),
+                };
+                let vote =
+                    Vote::sign(Subject::Decision, &view.epoch, open.id(), Choice::Approve, &key);
+                client.open(open.sign(&key)).await.unwrap();
+                client.vote(vote).await.unwrap();
+            }
+        };
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let options = Options { deadline: Duration::from_secs(90), ..Options::default() };
+            let client = Client::new(&ClusterFile::load(file).unwrap(), options).unwrap();
+            futures_util::future::join_all(committees.into_iter().map(|it| found(&client, it)))
+                .await;
+        });
+    }
+}
+
+#[track_caller]
+fn until(what: &str, mut holds: impl FnMut() -> bool) {
+    let is_met = (0..2400).any(|_| {
+        std::thread::sleep(Duration::from_millis(50));
+        holds()
+    });
+    assert!(is_met, "it never happened that {what}");
+}
+
+fn read(address: &str, path: &str) -> String {
+    let mut socket = std::net::TcpStream::connect(address.trim_start_matches("http://")).unwrap();
+    write!(socket, "GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
+    std::io::read_to_string(socket).unwrap()
+}
+
+fn numbers(count: usize) -> Vec<String> {
+    (0..count).map(|it| it.to_string()).collect()
+}
+
+#[test]
+fn a_stranger_is_not_paid_until_its_genesis_is_given_and_then_misses_nothing() {
+    let desk = treasury(ONE_NODE);
+    desk.flood(["treasury-2".into()], &numbers(3));
+    desk.approve("treasury", "ours", "alice bob");
+    assert_eq!(desk.execute(0, "", "treasury-2 is not pinned"), ["ours"]);
+
+    // Looking into it pins what the server shows, and that is no choice.
+    let genesis = desk.json("quorate committee show treasury-2")["genesis"].take();
+    assert_eq!(desk.execute(0, "", "left alone: 1 committee"), NOTHING);
+    desk.json(&format!("quorate committee show treasury-2 --genesis {genesis}"));
+    assert_eq!(desk.execute(0, "", ""), numbers(3));
+
+    desk.ok("rm -r state.json home/pins");
+    assert_eq!(desk.execute(0, "--prefix treasury-", "not pinned"), NOTHING);
+    assert_eq!(desk.execute(0, "--prefix treasury- --trust-prefix", ""), numbers(3));
+    desk.ok("rm state.json");
+    assert_eq!(desk.execute(0, "--committee treasury", ""), ["ours"]);
+}
+
+#[test]
+fn a_freeze_holds_every_approval_and_those_of_the_revoked_key_wait_for_an_operator() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate committee found other alice.pub --threshold 1");
+    let opened = desk.approve("treasury", "opened", "carol alice");
+    desk.approve("treasury", "honest", "alice bob");
+    let voted = desk.approve("treasury", "voted", "alice carol");
+    let late = desk.id("quorate decision open treasury late --approve -k carol.key");
+    desk.json("quorate key revoke carol.pub --freeze -k alice.key -k bob.key");
+    desk.json(&format!("quorate decision approve treasury {late} -p bob"));
+    desk.approve("other", "elsewhere", "alice");
+    assert_eq!(desk.execute(HELD, "", "frozen in epoch 2"), ["elsewhere"]);
+    desk.order(&format!("release treasury {voted}"));
+    assert_eq!(desk.execute(HELD, "", "frozen in epoch 2"), NOTHING);
+
+    desk.rotate("--unfreeze");
+    desk.approve("treasury", "new", "alice bob");
+    assert_eq!(
+        desk.execute(HELD, "", "opened by a key that epoch 2 retired"),
+        ["honest", "voted", "new"]
+    );
+    let status = desk.json("quorate executor status --state state.json");
+    let held =
+        status["approvals"].as_array().unwrap().iter().map(|it| json!([it["id"], it["status"]]));
+    assert_eq!(Vec::from_iter(held), [json!([opened, "held"]), json!([late, "held"])]);
+
+    desk.order(&format!("skip treasury {}", &opened[..12]));
+    desk.exits(
+        2,
+        &format!("quorate executor release treasury {opened} --state state.json -y"),
+        "is final",
+    );
+    desk.order("release treasury --all-held");
+    assert_eq!(desk.execute(0, "", ""), ["late"]);
+    assert_eq!(desk.given()[0]["retired_keys"], json!([desk.read("carol.pub").trim()]));
+
+    // An executor that was off throughout has only the chain to go by.
+    desk.ok("rm state.json state.json.orders");
+    let mut paid = desk.execute(HELD, "--long-lived", "");
+    paid.sort();
+    assert_eq!(paid, ["elsewhere", "honest", "new"]);
+}
+
+#[test]
+fn only_a_key_that_left_before_a_thaw_holds_an_approval() {
+    let desk = treasury(ONE_NODE);
+    desk.approve("treasury", "routine", "carol alice");
+    desk.rotate("--freeze");
+    desk.rotate("--unfreeze");
+    desk.json("quorate rotation propose treasury --rekey carol=dana.pub --approve -k alice.key -k bob.key -k dana.key");
+    assert_eq!(desk.execute(0, "", ""), ["routine"]);
+    let line = desk.given().remove(0);
+    assert_eq!(
+        json!([line["live_epoch"], line["opener_retired"], line["retired_keys"]]),
+        json!([4, true, [desk.read("carol.pub").trim()]])
+    );
+
+    // The freeze comes as an afterthought, and a release knows nothing of a later incident.
+    let id = desk.approve("treasury", "suspect", "dana alice");
+    desk.order(&format!("release treasury {id}"));
+    desk.rotate("--remove carol");
+    desk.rotate("--freeze");
+    desk.rotate("--unfreeze");
+    assert_eq!(desk.execute(HELD, "", "epoch 5 retired"), NOTHING);
+}
+
+#[test]
+fn a_failing_payment_blocks_only_its_committee_until_it_is_skipped() {
+    let desk = treasury(ONE_NODE);
+    let payloads = [vec!["bad".into()], numbers(300)].concat();
+    desk.flood(["a-stuck".into()], &payloads);
+    desk.flood((0..8).map(|it| format!("a-{it}")), &["fine".into()]);
+    for mode in ["", "--long-lived"] {
+        desk.ok("rm -f state.json*");
+        let options = format!("--prefix a- --trust-prefix {mode}");
+        assert_eq!(desk.execute(1, &options, "a-stuck: decision"), ["fine"; 8]);
+        assert_eq!(desk.execute(1, &options, "a-stuck: decision"), NOTHING);
+        let status = desk.json("quorate executor status --state state.json");
+        assert_eq!(status["approvals"][0]["status"], "failing");
+        desk.order(&format!("skip a-stuck {}", status["approvals"][0]["id"]));
+        assert_eq!(desk.execute(0, &options, ""), numbers(300));
+    }
+}
+
+#[test]
+fn a_running_executor_goes_round_a_program_that_hangs_and_reports_what_it_holds() {
+    let desk = treasury(ONE_NODE);
+    // More than the reader's window, so the payment after them is out of its sight.
+    desk.flood(["t-hung".into()], &[vec!["bad".into()], numbers(300)].concat());
+    desk.approve("treasury", "first", "alice bob");
+    desk.write("pay", PAY.replace("exit 1", "exec sleep 600"));
+    desk.write("given", "");
+    let options = "--prefix t --trust-prefix --listen 127.0.0.1:0";
+    let _executor = Running::start(&desk, &format!("{EXECUTOR} {options} -- sh pay 2> notes"));
+    until("the other committee is paid", || desk.paid() == ["first"]);
+    let notes = desk.read("notes");
+    let address =
+        notes.lines().find_map(|it| it.strip_prefix("health and metrics are at ")).unwrap();
+    let reports = |sample: &str| {
+        until(sample, || {
+            read(address, "/metrics").contains(&format!("\nquorate_executor_{sample}\n"))
+        });
+    };
+    reports("done_total 1");
+
+    let late = desk.id("quorate decision open treasury late --approve -k carol.key");
+    desk.rotate("--remove carol --freeze");
+    desk.json(&format!("quorate decision approve treasury {late} -p bob"));
+    reports("frozen_committees 1");
+    desk.rotate("--unfreeze");
+    reports("held 1");
+    desk.order("release treasury --all-held");
+    until("the release is paid", || desk.paid() == ["first", "late"]);
+
+    let status = desk.json("quorate executor status --state state.json");
+    desk.order(&format!("skip t-hung {}", status["approvals"][0]["id"]));
+    reports("done_total 302");
+    assert_eq!(desk.paid()[2..], numbers(300));
+    reports("healthy 1");
+    desk.write("pay", "exit 1");
+    desk.approve("treasury", "doomed", "alice bob");
+    until("it is unhealthy", || read(address, "/healthz").contains("payment is failing"));
+}
+
+#[test]
+fn many_committees_are_each_paid_once_and_leave_nothing_in_the_state() {
+    let desk = treasury(ONE_NODE);
+    desk.flood((0..500).map(|it| format!("c{it}")), &numbers(2));
+    assert_eq!(desk.execute(0, "--prefix c --long-lived", "left alone: 500 committees"), NOTHING);
+    desk.execute(0, "--prefix c --long-lived --trust-prefix", "");
+    let mut paid = std::collections::BTreeMap::<_, Vec<_>>::new();
+    for (line, payload) in desk.given().iter().zip(desk.paid()) {
+        paid.entry(line["committee"].to_string()).or_default().push(payload);
+    }
+    assert!(paid.len() == 500 && paid.values().all(|it| *it == numbers(2)));
+    assert!(desk.read("state.json").len() < 1000);
+}
+
+#[test]
+fn a_changed_scope_or_another_shards_bookmark_is_refused_and_skips_nothing() {
+    let desk = treasury(ONE_NODE);
+    desk.json("quorate committee found other alice.pub --threshold 1");
+    let node = desk.cluster().node(0).unwrap();
+    let page = read(&node.http, "/v1/outcomes/0");
+    let bookmark =
+        page.split_once("\r\n\r\n").unwrap().1.parse::<Value>().unwrap()["bookmark"].take();
+    let answer = read(&node.http, &format!("/v1/outcomes/1?after={}", bookmark.as_str().unwrap()));
+    assert!(
+        answer.contains(" 400 ") && answer.contains("of shard 0, and this is shard 1"),
+        "{answer}"
+    );
+
+    desk.write(
+        "who.toml",
+        "[wide]\ntokens = ['wide-0123456789abcdef']\nread = ['*']\nwrite = ['*']\n\
+         [narrow]\ntokens = ['narrow-0123456789abcdef']\nread = ['treas']\n",
+    );
+    let (config, who) = (node.config.display(), desk.path("who.toml"));
+    desk.ok(&format!(
+        "sed -i \"1i credentials_file = '{}'\" '{config}' && kill -HUP {}
+         for it in narrow wide; do sed \"1i token = '$it-0123456789abcdef'\" net/cluster.toml > $it.toml; done
+         cp wide.toml net/cluster.toml",
+        who.display(),
+        node.pid.unwrap(),
+    ));
+    until("it reloads", || read(&node.http, "/v1/network").contains(" 401 "));
+    assert_eq!(desk.execute(0, "", ""), NOTHING);
+    desk.approve("other", "hidden", "alice");
+    assert_eq!(desk.execute(3, "-c narrow.toml", "another scope"), NOTHING);
+    assert_eq!(desk.execute(0, "", ""), ["hidden"]);
+
+    desk.order("rescope");
+    desk.approve("treasury", "seen", "alice bob");
+    assert_eq!(desk.execute(0, "-c narrow.toml", ""), ["seen"]);
+    assert_eq!(desk.execute(3, "", "another scope"), NOTHING);
+    desk.ok("rm state.json");
+    desk.execute(3, "-c narrow.toml --prefix oth", "no committee that starts with `oth`");
+}
