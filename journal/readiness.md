@@ -21,13 +21,16 @@ With it, the review's script shows each node ready only when it holds 175 of 175
 A wrong guess: that a sure witness knows the true placement. Sure means that it holds the leader's ledger, but the mark of what is
 *witnessed* is saved lazily, and the placement is read at that mark. So a shard also counts if the accepted ledger or the replica's own log names the node.
 
-**Sure never lapses,** so three more states had to be told apart from ready:
+**Sure never lapses,** so four more states had to be told apart from ready:
 
 - *Cut off, with no replica.* A replica misses its leader; a pure witness misses nothing. Gossip picks a random neighbour, so its gaps have no bound.
   Hearing a majority of the fleet takes 1,500 connections at 3,000 nodes, and a fallback read costs a message to every node. Such a
   node now pings the five replicas of one shard. The price: it is unready while that shard is down.
 - *Paused.* The last report outlived the pause. Dating the report is not enough, because frames that waited in the kernel then
   look fresh, and consensus discounts pauses on purpose. So a node doubts itself for 3 s after waking, longer than any of its timeouts. Both clocks are read, since the monotonic one may stop in a suspend.
+- *Far behind.* A replica that was paused or cut off comes back sure. With two others still copying their history, `can-stop` let the only two current
+  copies go, and nobody left could send it what it had missed. A count of entries is no measure, since 64 are a blink on one shard and an hour on another. So a follower
+  is behind once it lacks what its leader called stable 3 s ago. The older test for catching up could not see this: it compared with the follower's own commit index, which never passes its log.
 - *A hung disk.* The replica answers heartbeats and acknowledges nothing. The first version timed the disk threads, which mended `/readyz`
   and left `fleet status` healthy. It moved into the replica, where both see it and the simulator can test it.
 

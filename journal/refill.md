@@ -50,8 +50,8 @@ leader hands over at once, so this shows only when no whole replica is running.
 
 Voting early has a price. An operator who wipes each disk as soon as the last one *votes* now destroys the history without ever stalling the
 shard. Before, the third wipe would have left no sure majority. Nothing can stop a person deleting disks, so there are three guards short of that:
-the node is not ready, `fleet can-stop --wipe` says no, and a move keeps the old replica until the new one is whole. A dead replica is replaced at once,
-since it has no copy to offer and its vote is missed.
+the node is not ready, `fleet can-stop --wipe` says no, and a move keeps the old replica until the new one is whole. That holds for a
+dead replica too: see [last-copy.md](last-copy.md).
 
 If it happens anyway, no election marks the loss with a new generation, and promise F still forbids "no such item". When every other
 holder has said three times that it lacks the next piece, the replica answers `interrupted` for whatever it does not find, and lists a gap. I kept
@@ -76,14 +76,6 @@ The target for everybody else is a p99 of 40 ms in every second of the refill.
 I had taken the disk for the only thing that a copy can fill. On crowded hosts the network filled first. Forwarded reads waited 350 ms, about what a link's queue of 16 MiB
 holds, and then some were lost. The copy has a window of 2 MiB, so it was the live log that queued, for the share of the network that the copy left it. Frames already measure the round trip,
 queues included, so the rate now falls when that rises by 10 ms. The copy got no slower. The 73 that is left is no worse than seconds before any fault, which reached 89.
-
-### A long absence needs room
-
-A node that came back after five minutes, under a retention, filled its 24.4 GB in 41 s, where its peers held 21.5. It then stayed full. A node trims only as it applies the entries that say so,
-and a segment goes only once every shard has trimmed past it. Leaders send at equal rates, so probably the quiet shards ran minutes ahead of the busy ones, which held the old segments.
-
-This is not mended. Sending the oldest entries first would need the leaders to agree on an order, and the follower may not drop its log to make room, for the reason at the top.
-The storage page says how much room to leave.
 
 ## How much is in doubt
 

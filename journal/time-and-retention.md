@@ -37,12 +37,23 @@ What the wrong time expired stays expired.
 ## Age
 
 Trimming by the log's time, as the review suggested, still lets a short spell of wrong clocks erase everything. So a shard has an
-*age*: the leader logs how long it has run since the last such entry, and the age rises by the lesser of that and the change in the
-log's time. A step of the monotonic clock of over a second is not counted. To delete early, the leader's monotonic clock and most
+*age*: the leader logs how long it has served since the last such entry, and the age rises by the lesser of that and the change in the
+log's time. To delete early, the leader's monotonic clock and most
 wall clocks would have to run fast together for most of the retention.
 
 The log also says which checkpoints are past the retention, and remembers the latest `submit_by_ms` among what they archived. That
 is what lets every replica answer `past_retention` for the same ids.
+
+At first every replica counted the time for which its process ran, so that a change of leader lost none. That also counted time in which nobody
+could read: after 65 s of service and 600 s without a quorum, a retention of 600 s dropped an outcome at once.
+
+| Count | Why not, or why |
+|---|---|
+| On every replica, while it knows a leader | A follower cannot see that the gate is stuck, or that the leader lacks the history |
+| On the leader, in fixed steps of a minute | A shard whose leader crashes every 20 s never ages, and its disks fill |
+| **On the leader, by the clock that time locks use** | Chosen. It counts slices in which a read could have been answered, and a new leader logs short steps |
+
+The shortest step is 1 s here and 50 ms for locks. By calculation, an idle shard then logs about 80 entries in the first quarter of an hour after an election.
 
 Two things that were nearly missed:
 

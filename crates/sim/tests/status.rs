@@ -5,7 +5,7 @@ mod script;
 
 use quorate_protocol::fleet::Order;
 use quorate_protocol::{Reply, Request};
-use quorate_sim::Scenario;
+use quorate_sim::{Lane, Scenario};
 use script::Script;
 
 /// The shard enters a move that the fleet never witnesses, and then loses most of its new voters.
@@ -57,6 +57,31 @@ fn a_loss_that_only_a_survey_can_find_shows_in_the_map_until_the_rebuild() {
 #[test]
 fn a_survivor_that_has_left_the_roster_does_not_hide_a_loss() {
     lose_a_shard_in_mid_move(true);
+}
+
+#[test]
+fn a_replica_that_is_sure_but_far_behind_is_not_ready_and_the_status_says_so() {
+    let mut scenario = Scenario::calm(3, 3, 1);
+    (scenario.tuning.spare_log_bytes, scenario.tuning.consensus.tail_bytes) = (0, 0);
+    let mut script = Script::new(scenario);
+    let replicas = script.replicas(0);
+    let (leader, away) = (replicas[0], replicas[1]);
+    let standing = |script: &mut Script| {
+        let report = script.fleet(leader).reports.remove(away as usize);
+        (script.world.metrics(away).unwrap().unready, report.lacks, report.replicas[0].sure)
+    };
+    script.world.isolate(&[away]);
+    (0..10).for_each(|_| script.decide(leader));
+    script.world.sleep(5000);
+    // What it missed is slow to come.
+    script.world.machine(leader).slow_lanes_ms.insert(Lane::Reader, 10_000);
+    script.world.cuts.clear();
+    script.world.sleep(1000);
+    assert_eq!(standing(&mut script), (Some("replicas_unsure"), vec![0], false));
+
+    script.world.machine(leader).slow_lanes_ms.clear();
+    script.world.sleep(12_000);
+    assert_eq!(standing(&mut script), (None, vec![], true));
 }
 
 #[test]

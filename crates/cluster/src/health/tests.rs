@@ -123,6 +123,19 @@ fn a_replica_without_its_history_votes_but_is_no_copy() {
 }
 
 #[test]
+fn the_only_current_copies_may_not_stop_while_a_third_is_behind() {
+    let health = health_after(|it| {
+        (it.network.replicas, it.network.shards[0].replicas) = (5, ALL.into());
+        let follower = it.reports[1].replicas.clone();
+        it.reports[3..].iter_mut().for_each(|report| report.replicas = follower.clone());
+        [3, 4].into_iter().for_each(|node| start_copying(it, node));
+        (it.reports[2].lacks, it.reports[2].replicas[0].sure) = (vec![0], false);
+    });
+    assert_eq!(health.obstacles_to_stopping(&[0, 1], false), [Obstacle::FewVoters { shard: 0 }]);
+    assert_eq!(health.obstacles_to_stopping(&[1], false), []);
+}
+
+#[test]
 fn nodes_may_stop_while_every_majority_stays() {
     let sound = health_after(|_| ());
     assert_eq!(sound.obstacles_to_stopping(&[0, 3], true), []);

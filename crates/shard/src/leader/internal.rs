@@ -1,7 +1,7 @@
 //! What a serving leader logs unasked.
 
 use super::gate::Gate;
-use super::lock_clock::LockClock;
+use super::service_clock::ServiceClock;
 use crate::Context;
 use crate::replicated::Replicated;
 use crate::state::{Command, PARTS_OF_RETENTION};
@@ -15,6 +15,10 @@ const LEASE_MS_PER_SHARD: u64 = 50;
 const MARK_GAP_MS_PER_SHARD: u64 = 1;
 /// The longest between two entries that make a shard with a retention older.
 const MAX_AGE_STEP_MS: u64 = 60_000;
+/// The shortest, unless the retention is so short that it needs more.
+const MIN_AGE_STEP_MS: u64 = 1000;
+/// Comparing clocks loses a little of each step of the locks, so a neighbour must not make them tiny.
+const MIN_LOCK_STEP_MS: u64 = 50;
 /// How long most clocks must stay behind the log's time before it is set back.
 const BEHIND_FOR_MS: u64 = 1000;
 
@@ -25,8 +29,8 @@ pub(super) struct InternalCommands {
     /// By the monotonic clock.
     next_mark_at: u64,
     behind_since: Option<u64>,
-    lock_clock: LockClock,
-    is_step_due: bool,
+    lock_clock: ServiceClock,
+    age_clock: ServiceClock,
 }
 
 /// An entry that the shard needs even if no request does. It may be for its time alone.
@@ -64,15 +68,10 @@ impl InternalCommands {
         if limits != *state.limits() && is_roster_current(cx, shard) {
             commands.push(Command::Limits(limits));
         }
-        let lived_ms = shard.lifetime.lived_since(state.age_ms());
-        if let Some(retention_ms) = current_retention_ms(cx, shard)
-            && lived_ms >= MAX_AGE_STEP_MS.min(retention_ms / PARTS_OF_RETENTION)
-        {
-            commands.push(Command::Age { lived_ms, retention_ms });
-        }
-        let step = self.lock_clock.advance(cx, shard, gate);
-        self.is_step_due = step.is_some();
-        commands.extend(step);
+        commands.extend(self.step_of_age(cx, shard, gate));
+        let lengths_ms = state.next_step_ms().map(|longest_ms| MIN_LOCK_STEP_MS..=longest_ms);
+        let served_ms = self.lock_clock.advance(cx, shard, gate, lengths_ms);
+        commands.extend(served_ms.map(|span_ms| Command::Served { span_ms }));
         if self.has_time_been_ahead(cx, shard) {
             commands.push(Command::SetTimeBack);
         }
@@ -85,9 +84,8 @@ impl InternalCommands {
     /// Notes that what was [due](Self::due) is in the log.
     pub fn logged(&mut self, cx: &Context<'_>, shard: &Replicated, index: Index, has_mark: bool) {
         self.logged_at = index;
-        if self.is_step_due {
-            self.lock_clock.logged(cx, shard);
-        }
+        self.lock_clock.logged(cx, shard);
+        self.age_clock.logged(cx, shard);
         if has_mark {
             let gap_ms = MARK_GAP_MS_PER_SHARD * u64::from(cx.settings.charter.shards);
             self.next_mark_at = cx.clock() + gap_ms;
@@ -98,8 +96,9 @@ impl InternalCommands {
     pub fn next_deadline(&self, cx: &Context<'_>, shard: &Replicated, gate: &Gate) -> u64 {
         let expiry =
             shard.state.next_deadline().and_then(|it| it.checked_sub(shard.time_reached(cx)));
-        let step = self.lock_clock.next_deadline(shard);
-        let due = expiry.map(|span| cx.clock() + span).into_iter().chain(step);
+        let steps = [&self.lock_clock, &self.age_clock].map(ServiceClock::next_deadline);
+        let due =
+            expiry.map(|span| cx.clock() + span).into_iter().chain(steps.into_iter().flatten());
         let due = due.chain([self.mark_at(shard, gate)]);
         due.filter(|at| *at > cx.clock()).min().unwrap_or(u64::MAX)
     }
@@ -109,6 +108,20 @@ impl InternalCommands {
         let (ledger, length) = (shard.state.ledger(), shard.state.ledger().head().length);
         let is_wanted = ledger.owes_mark() || gate.waits_for() > length;
         if is_wanted && gate.witnessed().length >= length { self.next_mark_at } else { u64::MAX }
+    }
+
+    /// A leader that lacks the history cannot give old outcomes, so they grow no older meanwhile.
+    fn step_of_age(
+        &mut self,
+        cx: &Context<'_>,
+        shard: &Replicated,
+        gate: &Gate,
+    ) -> Option<Command> {
+        let retention_ms = current_retention_ms(cx, shard).filter(|_| shard.is_whole);
+        let longest_ms = retention_ms.map(|it| MAX_AGE_STEP_MS.min(it / PARTS_OF_RETENTION));
+        let lengths_ms = longest_ms.map(|it| MIN_AGE_STEP_MS.min(it)..=it);
+        let lived_ms = self.age_clock.advance(cx, shard, gate, lengths_ms)?;
+        Some(Command::Age { lived_ms, retention_ms: retention_ms? })
     }
 
     fn has_time_been_ahead(&mut self, cx: &Context<'_>, shard: &Replicated) -> bool {

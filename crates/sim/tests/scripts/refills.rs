@@ -54,7 +54,7 @@ impl Script {
     }
 
     /// Nodes 1 and 2 vote, and only node 0, which is then killed, has the history.
-    fn leave_the_history_on_a_dead_node(&mut self) {
+    pub fn leave_the_history_on_a_dead_node(&mut self) {
         for node in [1, 2] {
             self.replace_disk(node);
             self.await_standing(node, Some("copying_history"));

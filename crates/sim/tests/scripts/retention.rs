@@ -1,6 +1,7 @@
 //! History goes when the network's retention has really passed, and is then said to be gone.
 
 use crate::items::{DAY_MS, FIVE};
+use crate::refills::with_history;
 use crate::script::Script;
 use quorate_protocol::fleet::Order;
 use quorate_protocol::reply::{GapCause, Outcome};
@@ -48,6 +49,56 @@ fn a_spell_in_which_every_clock_is_wrong_deletes_no_history() {
     script.world.sleep(120_000);
     assert_eq!(script.outcome(0, &item), Ok(Outcome::Approved));
     script.world.sleep(480_000);
+    assert_eq!(script.outcome(0, &item), Err(Refusal::PastRetention));
+}
+
+#[test]
+fn time_without_a_quorum_does_not_count_towards_the_retention() {
+    let mut script = keeping(Some(600_000));
+    let (replicas, item) = (script.replicas(0), script.approved(0));
+    script.world.sleep(60_000);
+    replicas[2..].iter().for_each(|id| script.world.isolate(&[*id]));
+    script.world.sleep(600_000);
+    script.world.cuts.clear();
+    script.world.sleep(500_000);
+    assert_eq!(script.outcome(0, &item), Ok(Outcome::Approved));
+    script.world.sleep(200_000);
+    assert_eq!(script.outcome(0, &item), Err(Refusal::PastRetention));
+}
+
+#[test]
+fn time_in_which_the_gate_is_stuck_does_not_count_towards_the_retention() {
+    let mut scenario = Scenario { retention_ms: Some(60_000), ..Scenario::calm(7, 3, 1) };
+    scenario.tuning.checkpoint_ms = 1000;
+    let mut script = Script::new(scenario);
+    let (replicas, item) = (script.replicas(0), script.approved(0));
+    let rotation = script.propose(0, |it| it.max_life_ms -= 1);
+    script.world.isolate(&replicas);
+    assert!(script.world.call(replicas[0], rotation.vote(Choice::Approve)).is_err());
+    script.world.sleep(120_000);
+    script.world.cuts.clear();
+    assert_eq!(script.outcome(0, &item), Ok(Outcome::Approved));
+}
+
+#[test]
+fn time_in_which_only_a_dead_node_has_the_history_does_not_count_towards_the_retention() {
+    let (mut script, oldest) = with_history(3, 3, 600);
+    set_retention(&mut script, 0, Some(60_000));
+    script.leave_the_history_on_a_dead_node();
+    script.world.sleep(120_000);
+    script.world.start(0);
+    assert_eq!(script.certify(1, &oldest), Ok(Outcome::Approved));
+}
+
+#[test]
+fn the_retention_runs_on_though_every_leader_soon_crashes() {
+    let mut script = keeping(Some(1_000_000));
+    let item = script.approved(0);
+    while script.world.now() < 1_400_000 {
+        script.world.sleep(20_000);
+        let leader = script.replicas(0)[0];
+        script.restart(&[leader]);
+    }
     assert_eq!(script.outcome(0, &item), Err(Refusal::PastRetention));
 }
 

@@ -1,4 +1,4 @@
-//! Measures the time that a leader serves while a proposal waits, for [`Command::Served`].
+//! Measures the time that a leader serves. Time locks and the retention each run by one such clock.
 //!
 //! It measures in short *slices*, each of which is a probe. A slice ends only once a read made at its
 //! start could have been answered: the log is applied, and the ledger witnessed, as far as they then
@@ -12,24 +12,25 @@ use super::gate::Gate;
 use crate::Context;
 use crate::clocks::Span;
 use crate::replicated::Replicated;
-use crate::state::Command;
 use quorate_consensus::Index;
 use quorate_protocol::Millis;
+use std::ops::RangeInclusive;
 
 /// A service that takes longer than this to answer is not counted as up.
 const LONGEST_SLICE_MS: u64 = 1000;
 const SLICE_MS: u64 = LONGEST_SLICE_MS / 2;
-/// Comparing clocks loses a little of each slice, so a neighbour must not make them tiny.
-const SHORTEST_STEP_MS: u64 = 50;
 /// A change of leader loses at most one part in this many.
 const STEPS_IN_A_TENURE: u64 = 16;
 
 #[derive(Default)]
-pub(super) struct LockClock {
+pub(super) struct ServiceClock {
     /// By the monotonic clock, as are the other times here.
     serving_since: Option<u64>,
-    /// Present while any proposal waits.
+    /// Present while it runs.
     step: Option<Step>,
+    step_due_at: Option<u64>,
+    /// Whether the last advance gave a step.
+    is_due: bool,
 }
 
 struct Step {
@@ -69,45 +70,46 @@ impl Step {
     }
 }
 
-impl LockClock {
-    /// The step that is due, if one is. It stays due until it is [logged](Self::logged).
+impl ServiceClock {
+    /// The time served in the step that is due, if one is. It stays due until it is [logged](Self::logged).
+    /// The clock runs only while it is given the lengths that a step may have.
     pub fn advance(
         &mut self,
         cx: &Context<'_>,
         shard: &Replicated,
         gate: &Gate,
-    ) -> Option<Command> {
-        self.serving_since.get_or_insert(cx.clock());
-        self.step = shard
-            .state
-            .next_step_ms()
-            .map(|_| self.step.take().unwrap_or_else(|| Step::begin(cx, shard)));
-        let is_due = self.step_due_at(shard)? <= cx.clock();
-        let step = self.step.as_mut().filter(|step| step.slice.may_end(cx, shard, gate))?;
-        if is_due {
-            let span_ms = step.served_ms + step.slice.served_ms(cx, shard);
-            return Some(Command::Served { span_ms });
+        lengths_ms: Option<RangeInclusive<Millis>>,
+    ) -> Option<Millis> {
+        let serving_since = *self.serving_since.get_or_insert(cx.clock());
+        let under_way = self.step.take();
+        (self.step_due_at, self.is_due) = (None, false);
+        let (shortest_ms, longest_ms) = lengths_ms?.into_inner();
+        let step = self.step.insert(under_way.unwrap_or_else(|| Step::begin(cx, shard)));
+        let share_ms = (step.began_at - serving_since) / STEPS_IN_A_TENURE;
+        let due_at = step.began_at + share_ms.min(longest_ms).max(shortest_ms);
+        self.step_due_at = Some(due_at);
+        let is_due = due_at <= cx.clock();
+        if !is_due && cx.clock() < step.slice.span.began_at + SLICE_MS
+            || !step.slice.may_end(cx, shard, gate)
+        {
+            return None;
         }
-        if cx.clock() >= step.slice.span.began_at + SLICE_MS {
-            step.served_ms += step.slice.served_ms(cx, shard);
-            step.slice = Slice::begin(cx, shard);
+        let served_ms = step.served_ms + step.slice.served_ms(cx, shard);
+        self.is_due = is_due;
+        if !is_due {
+            (step.served_ms, step.slice) = (served_ms, Slice::begin(cx, shard));
         }
-        None
+        is_due.then_some(served_ms)
     }
 
     /// The next step begins as the last is sealed, so no time is counted twice, and none is dropped.
     pub fn logged(&mut self, cx: &Context<'_>, shard: &Replicated) {
-        self.step = Some(Step::begin(cx, shard));
+        if std::mem::take(&mut self.is_due) {
+            (self.step, self.step_due_at) = (Some(Step::begin(cx, shard)), None);
+        }
     }
 
-    pub fn next_deadline(&self, shard: &Replicated) -> Option<u64> {
-        let slice_ends_at = self.step.as_ref()?.slice.span.began_at + SLICE_MS;
-        Some(self.step_due_at(shard)?.min(slice_ends_at))
-    }
-
-    fn step_due_at(&self, shard: &Replicated) -> Option<u64> {
-        let began_at = self.step.as_ref()?.began_at;
-        let longest_ms = (began_at - self.serving_since?) / STEPS_IN_A_TENURE;
-        Some(began_at + shard.state.next_step_ms()?.min(longest_ms).max(SHORTEST_STEP_MS))
+    pub fn next_deadline(&self) -> Option<u64> {
+        Some(self.step_due_at?.min(self.step.as_ref()?.slice.span.began_at + SLICE_MS))
     }
 }

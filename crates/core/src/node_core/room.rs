@@ -1,0 +1,72 @@
+//! How a follower that is short of space gets some back, without first having to write more.
+//!
+//! A replica normally trims as it applies the entries that say so. One that is far behind, or has reached
+//! its [headroom](crate::headroom), may never get that far. So its leader tells it what has expired.
+
+use super::Core;
+use crate::Stop;
+use crate::frame::Message;
+use crate::host::Host;
+use crate::shard::{Group, Shards};
+use crate::stop::unless_damaged;
+use quorate_consensus::Entry;
+use quorate_consensus::message::{Body, Content};
+
+pub(super) fn tell_what_has_expired(host: &mut Host, shards: &Shards) {
+    for shard in shards.values().filter(|it| it.serves() && it.state().forgotten_before() > 0) {
+        let (group, store) = (shard.group(), &host.disk.store);
+        let stamps_before = shard.state().forgotten_before();
+        // What it has yet to copy, or has lost, has not expired.
+        let entries_before =
+            if store.is_whole(group.id()) { store.first_index(group.id()) } else { 0 };
+        let members = shard.raft().membership().into_iter().flat_map(|it| it.members());
+        for follower in members.filter(|node| host.peers.disk_is_low(*node)) {
+            host.outbox.send(follower, Message::Expired { group, stamps_before, entries_before });
+        }
+    }
+}
+
+impl Core {
+    /// Whether a message of consensus may be taken. To its leader, a follower without room is silent.
+    pub(super) fn has_room_for(&mut self, group: Group, body: &Body) -> bool {
+        let Body::Append(append) = body else { return true };
+        let (headroom, shards) = (&mut self.host.disk.headroom, &self.shards);
+        let holds =
+            |index| shards.get(&group.shard).is_some_and(|it| index <= it.raft().last_index());
+        match &append.content {
+            // To report the gap would only bring the same entries again.
+            Content::Entries { previous, entries } if entries.is_empty() => {
+                !headroom.is_reached() || holds(previous.index)
+            }
+            Content::Entries { entries, .. } => {
+                headroom.admit(entries.iter().map(Entry::size).sum::<usize>() as u64)
+            }
+            // It is written all at once, after its last piece.
+            Content::Chunk(chunk) if chunk.offset + (chunk.data.len() as u64) < chunk.total => {
+                !headroom.is_reached()
+            }
+            Content::Chunk(chunk) => holds(chunk.summary.index) || headroom.admit(chunk.total),
+        }
+    }
+
+    pub(super) fn drop_expired(
+        &mut self,
+        group: Group,
+        stamps_before: u64,
+        entries_before: u64,
+    ) -> Result<(), Stop> {
+        let Some(local) = self.shards.get(&group.shard).filter(|it| it.group() == group) else {
+            return Ok(());
+        };
+        // A trim keeps the entries after the last checkpoint, and with them whole segments.
+        let has_all_expired = (2..entries_before).contains(&(local.raft().last_index() + 1));
+        if has_all_expired && self.host.disk.headroom.is_reached() {
+            tracing::warn!(shard = group.shard, "this replica's log has expired; copying it anew");
+            self.close(group.shard)?;
+            self.host.disk.store.drop_group(group.id());
+            return self.host_group(group).map(drop);
+        }
+        let trimmed = self.host.disk.store.trim(group.id(), stamps_before);
+        unless_damaged(trimmed.map_err(Stop::from)).map(drop)
+    }
+}

@@ -1,0 +1,84 @@
+//! A disk that fills under a retention frees itself.
+
+use crate::script::Script;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::*;
+use quorate_sim::Scenario;
+
+const MIB: u64 = 1 << 20;
+
+fn keeping(retention_ms: u64) -> (Script, [NodeId; 3]) {
+    let mut scenario = Scenario { retention_ms: Some(retention_ms), ..Scenario::calm(3, 3, 1) };
+    (scenario.tuning.checkpoint_ms, scenario.tuning.disk_reserve_bytes) = (1000, 2 * MIB);
+    scenario.tuning.segment_bytes = 16 * MIB;
+    let mut script = Script::new(scenario);
+    let replicas = script.replicas(0).try_into().unwrap();
+    (script, replicas)
+}
+
+impl Script {
+    /// Adds a megabyte a second.
+    fn load_for(&mut self, node: NodeId, seconds: u64) {
+        for _ in 0..seconds {
+            self.add_history(node, 10);
+            self.world.sleep(900);
+        }
+    }
+
+    fn used_bytes(&mut self, node: NodeId) -> u64 {
+        self.world.machine(node).disk.used_bytes()
+    }
+}
+
+#[test]
+fn a_disk_that_a_burst_has_filled_frees_itself() {
+    // Less than a segment, and more.
+    for capacity in [10 * MIB, 24 * MIB] {
+        let (mut script, [leader, _, small]) = keeping(10_000);
+        script.world.machine(small).disk.set_capacity(capacity);
+        script.add_history(leader, 400);
+        script.world.sleep(4000);
+        assert!(!script.world.metrics(small).unwrap().ready);
+        script.world.sleep(30_000);
+        let metrics = script.world.metrics(small).unwrap();
+        assert_eq!((metrics.unready, metrics.disk_low), (None, false));
+    }
+}
+
+#[test]
+fn a_node_that_returns_drops_what_has_expired_to_make_room_for_what_it_missed() {
+    let mut scenario = Scenario { retention_ms: Some(60_000), ..Scenario::calm(3, 3, 2) };
+    (scenario.tuning.checkpoint_ms, scenario.tuning.disk_reserve_bytes) = (1000, 2 * MIB);
+    scenario.tuning.segment_bytes = 4 * MIB;
+    let mut script = Script::new(scenario);
+    script.load_for(0, 70);
+    script.world.kill(2);
+    script.load_for(0, 50);
+    // It cannot write as far as the first entry that would let it trim.
+    let capacity = script.used_bytes(2) + MIB;
+    script.world.machine(2).disk.set_capacity(capacity);
+    script.world.start(2);
+    let took_ms = script.await_standing(2, None);
+    assert!(took_ms < 10_000 && script.used_bytes(2) > 40 * MIB, "{took_ms} ms");
+}
+
+#[test]
+fn decisions_are_refused_before_a_disk_fills_that_the_quorum_needs() {
+    let (mut script, [leader, dead, small]) = keeping(10_000);
+    script.world.machine(small).disk.set_capacity(12 * MIB);
+    let open = script.open(leader, 60_000);
+    script.world.kill(dead);
+    script.world.sleep(2000);
+    let failure = loop {
+        let item = script.sign_open_of(leader, 2000, Payload(vec![7; 100_000].into()));
+        if let Err(failure) = script.world.call(leader, item.request.clone()) {
+            break failure;
+        }
+        script.send(leader, item.vote(Choice::Approve)).unwrap();
+        script.world.sleep(20);
+    };
+    assert_eq!(failure, Unknown::DiskFull { node: small }.into());
+    assert_eq!(script.send(leader, open.vote(Choice::Approve)), Ok(Outcome::Approved));
+    script.world.sleep(20_000);
+    script.approved(leader);
+}
