@@ -191,6 +191,14 @@ fn a_replica_whose_connections_were_long_refused_makes_a_majority_with_any_two()
     script.rotate(nodes[0]);
 }
 
+#[test]
+fn a_sweep_hears_everyone_though_each_of_its_tries_misses_some() {
+    let mut script = Script::new(Scenario { loss: 0.05, sync_ms: 50, ..Scenario::calm(40, 5, 1) });
+    let all = script.others(&[]);
+    script.restart(&all);
+    script.rotate(0);
+}
+
 /// The witnesses have not saved the news that its last epoch passed the gate.
 #[test]
 fn after_a_power_cut_only_the_present_fleet_committee_can_write_off_a_node() {
