@@ -11,7 +11,7 @@ use quorate_shard::state::{
 use quorate_protocol::fleet::{Charter, Node, Order, SignedOrder};
 use quorate_protocol::proof::Receipt;
 use quorate_protocol::*;
-use quorate_protocol::stream::{FeedQuery, Selection, Subscription};
+use quorate_protocol::stream::{BacklogQuery, FeedQuery, Owed, Selection, Subscription};
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::{Arc, LazyLock};
 
@@ -152,6 +152,11 @@ impl Story {
                 committees: None,
                 joining: vec![key],
                 place: Default::default(),
+                backlogs: vec![BacklogQuery {
+                    keys: vec![key],
+                    committees: vec![(committee, Owed::ALL)],
+                    bytes: 1,
+                }],
                 wait_ms: 1,
             })),
             Request::Network,

@@ -7,7 +7,8 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::stream::Notice;
 use quorate_protocol::{Failure, NodeId, Refusal, ShardId, Unknown};
 use rand::seq::SliceRandom;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Status, Streaming};
 use tower::BoxError;
@@ -26,6 +27,7 @@ pub struct InboxStream {
     nodes: Vec<(NodeId, String)>,
     has_asked_map: bool,
     open: Option<Streaming<pb::NoticeBatch>>,
+    heard: Arc<Notify>,
     connections: u64,
 }
 
@@ -43,6 +45,7 @@ impl Client {
             nodes,
             has_asked_map: false,
             open: None,
+            heard: Arc::default(),
             connections: 0,
         }
     }
@@ -66,10 +69,16 @@ impl InboxStream {
     pub async fn next(&mut self) -> Result<Vec<Notice>, Failure> {
         let (give_up_at, mut pause) = (Instant::now() + self.client.deadline, FIRST_PAUSE);
         loop {
-            let why = match timeout(SILENCE, self.read()).await {
-                Ok(Ok(notices)) => return Ok(notices),
-                Ok(Err(why)) => why,
-                Err(_) => "the node is silent".into(),
+            // On a slow link one batch may take longer than that, so it is the bytes that count.
+            let heard = self.heard.clone();
+            let silence = async { while timeout(SILENCE, heard.notified()).await.is_ok() {} };
+            let why = tokio::select! {
+                biased;
+                read = self.read() => match read {
+                    Ok(notices) => return Ok(notices),
+                    Err(why) => why,
+                },
+                () = silence => "the node is silent".into(),
             };
             self.open = None;
             let reason =
@@ -97,7 +106,8 @@ impl InboxStream {
                 (self.nodes, self.has_asked_map) = (self.candidates().await, true);
             }
             let (_, address) = self.nodes.pop().ok_or("no node is known")?;
-            self.open = Some(self.client.dialer.inbox(&address, self.query.clone()).await?);
+            let (query, heard) = (self.query.clone(), self.heard.clone());
+            self.open = Some(self.client.dialer.inbox(&address, query, heard).await?);
             self.connections += 1;
         }
         let batch = self.open.as_mut().expect("it was just opened").message().await?;

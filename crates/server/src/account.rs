@@ -62,7 +62,7 @@ struct Rates {
     foundings: Rate,
     waste: Rate,
     /// By [`Work`].
-    work: [Rate; 2],
+    work: [Rate; 3],
 }
 
 /// A token bucket, kept as the moment at which it will be full again.
@@ -160,6 +160,16 @@ impl Account {
         if !price.is_zero() && self.has_neighbours() {
             self.rates().work[Work::Other as usize].owe(price, LONGEST_PAUSE);
         }
+    }
+
+    /// Charges for work that has been done. If that puts it ahead of its rate, says until when.
+    pub fn rest_after(&self, work: Work, micros: usize) -> Option<Instant> {
+        if !self.has_neighbours() {
+            return None;
+        }
+        let rate = &mut self.rates().work[work as usize];
+        rate.owe(work.price(micros), LONGEST_PAUSE);
+        rate.0.filter(|_| rate.owes_over(work.burst())).map(|full_at| full_at - work.burst())
     }
 
     /// Until when its connections go unread for what it has wasted. Alone on a node, it harms nobody.

@@ -2,6 +2,7 @@
 
 use crate::{ClusterFile, ConfigError, NodeEntry};
 use futures_util::stream;
+use http_body_util::BodyExt;
 use hyper_util::rt::TokioIo;
 use quorate_api::NETWORK_HEADER;
 use quorate_api::pb::{
@@ -11,12 +12,13 @@ use quorate_protocol::NodeId;
 use rustls::{ClientConfig, pki_types::ServerName};
 use std::{convert::Infallible, error::Error, sync::Arc, time::Duration};
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio_rustls::TlsConnector;
 use tonic::metadata::MetadataMap;
 use tonic::transport::{Channel, Endpoint, Uri};
 use tonic::{Code, Extensions, Status, Streaming};
-use tower::{BoxError, service_fn};
+use tower::{BoxError, ServiceExt, service_fn};
 
 /// The largest batch of responses. A node ends a batch long before, unless one page is this large.
 const MAX_RESPONSE_BYTES: usize = 128 << 20;
@@ -71,20 +73,27 @@ impl Dialer {
         &self.file.nodes
     }
 
-    /// Opens an inbox on a connection of its own.
+    /// Opens an inbox on a connection of its own. `heard` is told of each piece of a batch.
     pub async fn inbox(
         &self,
         address: &str,
         query: InboxQuery,
+        heard: Arc<Notify>,
     ) -> Result<Streaming<NoticeBatch>, BoxError> {
         let call = tonic::Request::from_parts(metadata(&self.file)?, Extensions::new(), query);
-        Ok(self.connect(address).await?.inbox(call).await?.into_inner())
+        let note = move |frame| {
+            heard.notify_one();
+            frame
+        };
+        let channel = (self.connect(address).await?)
+            .map_response(move |response| response.map(|body| body.map_frame(note)));
+        let mut client = QuorateClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
+        Ok(client.inbox(call).await?.into_inner())
     }
 
     /// The token and the authorities are read for each stream, so that a running client follows a change of them.
-    async fn connect(&self, address: &str) -> Result<QuorateClient<Channel>, BoxError> {
-        let channel = connect(address, self.file.read_tls()?.map(connector)).await?;
-        Ok(QuorateClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES))
+    async fn connect(&self, address: &str) -> Result<Channel, BoxError> {
+        connect(address, self.file.read_tls()?.map(connector)).await
     }
 
     /// Runs one stream until it breaks.
@@ -116,7 +125,8 @@ impl Dialer {
         deliver: impl Fn(ResponseBatch),
     ) -> Result<Infallible, BoxError> {
         let metadata = metadata(&self.file)?;
-        let mut client = self.connect(address).await?;
+        let channel = self.connect(address).await?;
+        let mut client = QuorateClient::new(channel).max_decoding_message_size(MAX_RESPONSE_BYTES);
         let requests = stream::poll_fn(move |cx| batches.poll_recv(cx));
         let call = tonic::Request::from_parts(metadata, Extensions::new(), requests);
         *extent = Extent::Open;

@@ -2,6 +2,7 @@
 
 mod commands;
 mod harness;
+mod inboxes;
 #[cfg(feature = "outside-tools")]
 mod monitoring;
 mod readiness;

@@ -63,7 +63,13 @@ pub(super) fn parse_parameters<'a, T: DeserializeOwned>(
     path: impl IntoIterator<Item = (&'a str, &'a str)>,
     query: &str,
 ) -> Result<T, Refusal> {
-    let all = form_urlencoded::Serializer::new(query.to_owned()).extend_pairs(path).finish();
+    // A loop that passes on where the last page ended has nothing to pass the first time.
+    let given = form_urlencoded::parse(query.as_bytes())
+        .filter(|(name, value)| name != "after" || !value.trim().is_empty());
+    let all = form_urlencoded::Serializer::new(String::new())
+        .extend_pairs(given)
+        .extend_pairs(path)
+        .finish();
     let pairs = serde_urlencoded::Deserializer::new(form_urlencoded::parse(all.as_bytes()));
     serde_path_to_error::deserialize(pairs).map_err(invalid)
 }

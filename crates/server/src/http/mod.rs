@@ -23,6 +23,7 @@ use serde::Serialize;
 use std::sync::{Arc, LazyLock};
 
 pub(crate) use problem::denial;
+pub(crate) use streams::turn_away;
 
 struct Shared {
     intake: Arc<Intake>,
@@ -52,10 +53,6 @@ pub(crate) fn router(intake: Arc<Intake>, inboxes: Arc<Inboxes>, gauges: Arc<Gau
 static DESCRIPTION: LazyLock<serde_json::Value> = LazyLock::new(|| routes::table().describe());
 
 const ROUTES_HINT: &str = "no route has this method and path; /openapi.json lists them";
-
-pub(crate) fn failure(failure: impl Into<quorate_protocol::Failure>) -> Response {
-    Problem::of(failure).into_response()
-}
 
 async fn readiness(State(app): App) -> (StatusCode, &'static str) {
     if app.intake.is_ready() {

@@ -8,8 +8,8 @@ use crate::inbox::Form;
 use crate::intake::Intake;
 use crate::limits::footprint;
 use axum::extract::{RawQuery, State};
-use axum::http::HeaderMap;
-use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::http::header::{ACCEPT, CACHE_CONTROL, CONTENT_TYPE};
+use axum::http::{HeaderMap, HeaderName};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, body::Body};
 use futures_util::future::{BoxFuture, try_join_all};
@@ -26,6 +26,8 @@ use tokio::time::timeout;
 pub(super) const EVENT_STREAM: &str = "text/event-stream";
 const SIGN_OF_LIFE: &[u8] = b":\n\n";
 const BEAT: Duration = Duration::from_secs(1);
+/// How long an `EventSource` waits before it reconnects.
+const RETRY_MS: u32 = 1000;
 const WAIT_MS: u32 = 20_000;
 /// Their bookmarks must fit in the head of the request that resumes the stream.
 const MOST_SHARDS: usize = 128;
@@ -70,26 +72,43 @@ fn respond(chunks: impl Stream<Item = Result<Vec<u8>, Failure>> + Send + 'static
             Ok(events) if events.is_empty() => SIGN_OF_LIFE.to_vec(),
             Ok(events) => events,
             Err(why) => {
-                let json = serde_json::to_string(&ErrorBody::from(&why));
-                format!("event: failure\ndata: {}\n\n", json.expect("it serialises")).into_bytes()
+                let json = serde_json::to_string(&ErrorBody::from(&why)).expect("it serialises");
+                format!("retry: {RETRY_MS}\nevent: failure\ndata: {json}\n\n").into_bytes()
             }
         })
     });
-    ([(CONTENT_TYPE, EVENT_STREAM), (CACHE_CONTROL, "no-store")], Body::from_stream(chunks))
-        .into_response()
+    // Without the last, nginx holds events back until they fill a buffer.
+    let unbuffered = (HeaderName::from_static("x-accel-buffering"), "no");
+    let headers = [(CONTENT_TYPE, EVENT_STREAM), (CACHE_CONTROL, "no-store"), unbuffered];
+    (headers, Body::from_stream(chunks)).into_response()
+}
+
+/// An `EventSource` reconnects when a stream ends, but closes for good on any status other than 200.
+/// So it is told of a failure that may pass by a stream with that one event.
+pub(crate) fn turn_away(headers: &HeaderMap, failure: Failure) -> Response {
+    let mut accepted = headers.get_all(ACCEPT).iter().filter_map(|it| it.to_str().ok());
+    let may_pass =
+        matches!(failure, Failure::Unknown(_) | Failure::Refused(Refusal::LimitReached { .. }));
+    if may_pass && accepted.any(|types| types.trim().starts_with(EVENT_STREAM)) {
+        respond(stream::iter([Err(failure)]))
+    } else {
+        Problem::of(failure).into_response()
+    }
 }
 
 pub(super) async fn inbox(
     State(app): App,
     Extension(grant): Caller,
+    headers: HeaderMap,
     RawQuery(query): RawQuery,
 ) -> Result<Response, Problem> {
     let InboxParameters { keys } =
         parse_parameters([], &query.unwrap_or_default()).map_err(Problem::of)?;
     let keys = parse_list("keys", &keys, |key| Ok(key.parse()?))?;
-    let batches =
-        app.inboxes.follow(&grant, keys, Vec::new(), Form::Events).await.map_err(Problem::of)?;
-    Ok(respond(batches.map(|batch| Ok(batch?.concat()))))
+    Ok(match app.inboxes.follow(&grant, keys, Vec::new(), Form::Events).await {
+        Ok(batches) => respond(batches.map(|batch| Ok(batch?.concat()))),
+        Err(failure) => turn_away(&headers, failure),
+    })
 }
 
 pub(super) async fn feed(
@@ -100,8 +119,8 @@ pub(super) async fn feed(
 ) -> Result<Response, Problem> {
     let FeedParameters { committee, prefix, shards, proofs, after, from_now } =
         parse_parameters([], &query.unwrap_or_default()).map_err(Problem::of)?;
-    let resumed =
-        headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()).into());
+    let resumed = headers.get("last-event-id").filter(|id| !id.is_empty());
+    let resumed = resumed.map(|id| String::from_utf8_lossy(id.as_bytes()).into());
     let bookmarks = resumed.or(after).map(|list| {
         parse_list("after", &list, |place| {
             let (shard, bookmark) = place.split_once(':').ok_or("it is not an event's id")?;
@@ -112,9 +131,10 @@ pub(super) async fn feed(
     let only = shards.map(|list| parse_list("shards", &list, |shard| Ok(shard.parse()?)));
     let (intake, selection) = (app.intake.clone(), Selection { committee, prefix, proofs });
     let mut feed = Feed { intake, grant, selection, bookmarks, asked: FuturesUnordered::new() };
-    feed.start(only.transpose()?, from_now).await.map_err(Problem::of)?;
-    // A refusal comes with the first page, and deserves a status of its own.
-    let first = feed.next_event().await.map_err(Problem::of)?;
+    let first = match feed.start(only.transpose()?, from_now).await {
+        Ok(first) => first,
+        Err(failure) => return Ok(turn_away(&headers, failure)),
+    };
     let rest = stream::unfold(Some(feed), async |feed| {
         let mut feed = feed?;
         let event = feed.next_event().await;
@@ -137,7 +157,12 @@ struct Feed {
 }
 
 impl Feed {
-    async fn start(&mut self, only: Option<Vec<ShardId>>, from_now: bool) -> Result<(), Failure> {
+    /// Gives the first event too, since a refusal comes with the first page and deserves a status.
+    async fn start(
+        &mut self,
+        only: Option<Vec<ShardId>>,
+        from_now: bool,
+    ) -> Result<Vec<u8>, Failure> {
         let Reply::Network(map) =
             self.intake.call(&self.grant, Ok(Request::Network)).await.answer?
         else {
@@ -163,7 +188,14 @@ impl Feed {
         let nows = try_join_all(unmarked.map(|shard| self.ask(*shard, true, 0))).await?;
         self.bookmarks.extend(nows.iter().map(|(page, _)| (page.shard, page.bookmark)));
         self.asked = shards.into_iter().map(|shard| self.ask(shard, false, 0)).collect();
-        Ok(())
+        let first = self.next_event().await?;
+        // If the stream breaks before its first page, it must still resume from here.
+        Ok(if first.is_empty() { format!("id: {}\n\n", self.id()).into_bytes() } else { first })
+    }
+
+    fn id(&self) -> String {
+        let places = self.bookmarks.iter().map(|(shard, bookmark)| format!("{shard}:{bookmark}"));
+        Vec::from_iter(places).join(",")
     }
 
     fn ask(
@@ -191,8 +223,7 @@ impl Feed {
         let (page, bytes) = page.expect("each shard has a request out")?;
         self.bookmarks.insert(page.shard, page.bookmark);
         self.asked.push(self.ask(page.shard, false, WAIT_MS));
-        let places = self.bookmarks.iter().map(|(shard, bookmark)| format!("{shard}:{bookmark}"));
-        let mut event = format!("id: {}\ndata: ", Vec::from_iter(places).join(",")).into_bytes();
+        let mut event = format!("id: {}\ndata: ", self.id()).into_bytes();
         let encode = move || {
             serde_json::to_writer(&mut event, &page).expect("pages have string keys only");
             event.extend(b"\n\n");

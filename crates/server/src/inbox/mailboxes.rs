@@ -1,98 +1,145 @@
-//! What each inbox stream has yet to be sent.
+//! The streams of one credential: who follows which key, who is to be woken, and what they all hold.
 
-use crate::account::Account;
+use super::letter::{Draft, Form};
+use super::mailbox::{Mailbox, WINDOW_BYTES};
 use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
-use prost::Message;
-use quorate_api::{Wire, pb};
+use foldhash::HashMap;
 use quorate_crypto::PublicKey;
-use quorate_protocol::stream::Notice;
-use quorate_protocol::{Name, Prefixes, ShardId, Unknown};
+use quorate_protocol::stream::{BacklogQuery, MAX_INBOX_KEYS, Stretch};
+use quorate_protocol::{ShardId, Unknown};
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
-use std::{collections::VecDeque, sync::Arc};
-use tokio::time::Instant;
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+use tokio::{sync::Notify, time::Instant};
 
 /// A stream that has been sent nothing for this long gets an empty batch.
 const BEAT: Duration = Duration::from_secs(1);
-/// A batch ends with the notice that takes it past this size.
-const BATCH_BYTES: usize = 256 << 10;
+/// What a stream asks of one shard at a time.
+const QUERY_BYTES: (usize, usize) = (16 << 10, 512 << 10);
+const QUERIES_PER_REQUEST: usize = 128;
 
 /// Never used twice, so a list may go on naming a stream that has closed.
 pub(super) type StreamId = u64;
 
-#[derive(Clone, Copy)]
-pub(crate) enum Form {
-    Protobuf,
-    /// Each notice is a server-sent event.
-    Events,
-}
+/// The streams that follow each key, sorted.
+#[derive(Default)]
+pub(super) struct Followers(HashMap<PublicKey, Vec<StreamId>>);
 
-impl Form {
-    fn encode(self, notice: &Notice) -> Bytes {
-        match self {
-            Self::Protobuf => Wire::<pb::Notice>::to_wire(notice).encode_to_vec().into(),
-            Self::Events => {
-                let json = serde_json::to_string(notice).expect("notices have string keys only");
-                format!("data: {json}\n\n").into()
+impl Followers {
+    pub fn add(&mut self, id: StreamId, keys: &[PublicKey]) {
+        for key in keys {
+            let streams = self.0.entry(*key).or_default();
+            streams.insert(streams.partition_point(|it| *it < id), id);
+        }
+    }
+
+    fn remove(&mut self, id: StreamId, keys: &[PublicKey]) {
+        for key in keys {
+            let streams = self.0.get_mut(key).expect("it was listed when it opened");
+            streams.remove(streams.partition_point(|it| *it < id));
+            if streams.is_empty() {
+                self.0.remove(key);
             }
         }
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
+        self.0.keys()
+    }
+
+    pub fn has(&self, key: &PublicKey) -> bool {
+        self.0.contains_key(key)
+    }
+
+    /// Adds those of any of `keys`. Some may come twice.
+    pub fn find<'a>(&self, keys: impl IntoIterator<Item = &'a PublicKey>, to: &mut Vec<StreamId>) {
+        keys.into_iter().filter_map(|key| self.0.get(key)).for_each(|found| to.extend(found));
     }
 }
 
 #[derive(Default)]
 pub(super) struct Mailboxes {
-    by_id: HashMap<StreamId, Mailbox>,
-    by_key: HashMap<PublicKey, Vec<StreamId>>,
+    by_id: HashMap<StreamId, Stream>,
+    pub followers: Followers,
     last_id: StreamId,
+    /// Counts notices, so that a stream which follows several of one's keys gets it once.
+    last_post: u64,
+    books: Books,
+}
+
+/// What a change to any stream may touch.
+#[derive(Default)]
+struct Books {
     bytes: usize,
-    /// Of unsent notices. Past this, the credential with most loses its fullest stream.
+    /// The credential's part of the node's memory for streams.
     most_bytes: usize,
+    /// A stream asks for what it is owed while it holds less than this.
+    window: usize,
+    askers: HashMap<ShardId, Askers>,
     wakers: Vec<Waker>,
 }
 
-/// What a stream may be told of.
-pub(super) struct Reach {
-    pub account: Arc<Account>,
-    pub scope: Prefixes,
+#[derive(Default)]
+struct Askers {
+    streams: VecDeque<StreamId>,
+    has_work: Arc<Notify>,
+}
+
+struct Stream {
+    mailbox: Mailbox,
+    keys: Vec<PublicKey>,
     /// Sorted, or empty for all.
-    pub shards: Vec<ShardId>,
-}
-
-impl Reach {
-    fn has(&self, shard: ShardId) -> bool {
-        self.shards.is_empty() || self.shards.binary_search(&shard).is_ok()
-    }
-}
-
-struct Mailbox {
-    unsent: VecDeque<Bytes>,
-    bytes: usize,
-    form: Form,
+    shards: Vec<ShardId>,
     waker: Option<Waker>,
+    reader: Reader,
     beat_at: Instant,
+    last_post: u64,
     /// Why it gets nothing more.
     ended: Option<&'static str>,
-    keys: Vec<PublicKey>,
-    reach: Reach,
-    /// Shards that have yet to tell what was waiting.
-    shards_behind: HashSet<ShardId>,
 }
 
-impl Mailbox {
-    /// Returns the bytes that this frees.
-    fn end(&mut self, reason: &'static str, wakers: &mut Vec<Waker>) -> usize {
-        (self.unsent, self.ended) = (VecDeque::new(), Some(reason));
-        wakers.extend(self.waker.take());
-        std::mem::take(&mut self.bytes)
+#[derive(PartialEq)]
+enum Reader {
+    /// It will take whatever comes as soon as it is woken.
+    Waiting,
+    /// Its connection is sending the last batch.
+    Busy,
+    /// Its letters were dropped, and nothing more is kept or fetched until it reads again.
+    Stalled,
+}
+
+impl Stream {
+    fn follows(&self, shard: ShardId) -> bool {
+        self.ended.is_none()
+            && (self.shards.is_empty() || self.shards.binary_search(&shard).is_ok())
+    }
+
+    fn change<T>(&mut self, books: &mut Books, change: impl FnOnce(&mut Mailbox) -> T) -> T {
+        books.bytes -= self.mailbox.bytes();
+        let result = change(&mut self.mailbox);
+        books.bytes += self.mailbox.bytes();
+        if self.mailbox.has_mail() || self.ended.is_some() {
+            books.wakers.extend(self.waker.take());
+        }
+        result
+    }
+
+    fn ask_if_it_has_room(&mut self, id: StreamId, books: &mut Books) {
+        if self.reader != Reader::Stalled && self.mailbox.letter_bytes() <= books.window {
+            self.mailbox.begin_asking(|shard| {
+                let askers = books.askers.entry(shard).or_default();
+                askers.streams.push_back(id);
+                askers.has_work.notify_one();
+            });
+        }
+    }
+
+    fn end(&mut self, reason: &'static str, books: &mut Books) {
+        self.ended = Some(reason);
+        self.change(books, |mailbox| *mailbox = Mailbox::new(Form::Protobuf, &[]));
     }
 }
 
 impl Mailboxes {
-    pub fn new(most_bytes: usize) -> Self {
-        Self { most_bytes, ..Self::default() }
-    }
-
     pub fn is_empty(&self) -> bool {
         self.by_id.is_empty()
     }
@@ -101,123 +148,163 @@ impl Mailboxes {
         self.by_id.len()
     }
 
-    /// Each with its credential.
-    pub fn on_shard(&self, shard: ShardId) -> impl Iterator<Item = (StreamId, Name)> {
-        let all = self.by_id.iter().filter(move |(_, mailbox)| mailbox.reach.has(shard));
-        all.map(|(id, mailbox)| (*id, mailbox.reach.account.name))
+    pub fn bytes(&self) -> usize {
+        self.books.bytes
     }
 
+    pub fn set_most_bytes(&mut self, bytes: usize) {
+        let even_part = bytes / 2 / self.len().max(1);
+        (self.books.most_bytes, self.books.window) = (bytes, WINDOW_BYTES.min(even_part));
+    }
+
+    pub fn on_shard(&self, shard: ShardId) -> impl Iterator<Item = StreamId> {
+        self.by_id.iter().filter(move |(_, it)| it.follows(shard)).map(|(id, _)| *id)
+    }
+
+    /// `shards` is sorted, or empty if `followed` is all of them.
     pub fn open(
         &mut self,
         keys: Vec<PublicKey>,
-        reach: Reach,
+        shards: Vec<ShardId>,
+        followed: &[ShardId],
         form: Form,
-        shards: &[ShardId],
     ) -> StreamId {
         self.last_id += 1;
-        keys.iter().for_each(|key| self.by_key.entry(*key).or_default().push(self.last_id));
-        let mailbox = Mailbox {
-            unsent: VecDeque::new(),
-            bytes: 0,
-            form,
-            waker: None,
-            beat_at: Instant::now(),
-            ended: None,
+        self.followers.add(self.last_id, &keys);
+        let stream = Stream {
+            mailbox: Mailbox::new(form, followed),
             keys,
-            reach,
-            shards_behind: shards.iter().copied().collect(),
+            shards,
+            waker: None,
+            reader: Reader::Busy,
+            beat_at: Instant::now(),
+            last_post: 0,
+            ended: None,
         };
-        self.by_id.insert(self.last_id, mailbox);
+        self.by_id.insert(self.last_id, stream);
         self.last_id
     }
 
     pub fn close(&mut self, id: StreamId) {
-        let Some(Mailbox { keys, bytes, .. }) = self.by_id.remove(&id) else { return };
-        self.bytes -= bytes;
-        for key in keys {
-            let streams = self.by_key.get_mut(&key).expect("it was listed when it opened");
-            streams.retain(|each| *each != id);
-            if streams.is_empty() {
-                self.by_key.remove(&key);
-            }
-        }
+        let Some(Stream { keys, mailbox, .. }) = self.by_id.remove(&id) else { return };
+        self.books.bytes -= mailbox.bytes();
+        self.followers.remove(id, &keys);
     }
 
     /// Empty for a stream that has closed.
     pub fn keys_of(&self, id: StreamId) -> &[PublicKey] {
-        self.by_id.get(&id).map_or(&[], |mailbox| &mailbox.keys)
+        self.by_id.get(&id).map_or(&[], |stream| &stream.keys)
     }
 
-    /// The streams that follow any of `keys` and may read `committee`, sorted.
-    pub fn following<'a>(
-        &self,
-        keys: impl IntoIterator<Item = &'a PublicKey>,
-        shard: ShardId,
-        committee: &Name,
-    ) -> Vec<StreamId> {
-        let all = keys.into_iter().filter_map(|key| self.by_key.get(key)).flatten().copied();
-        let mut streams = Vec::from_iter(all.filter(|id| {
-            let reach = &self.by_id[id].reach;
-            reach.has(shard) && reach.scope.covers(committee)
-        }));
-        streams.sort_unstable();
-        streams.dedup();
+    fn change(&mut self, id: StreamId, change: impl FnOnce(&mut Mailbox)) {
+        if let Some(stream) = self.by_id.get_mut(&id).filter(|it| it.ended.is_none()) {
+            stream.change(&mut self.books, change);
+            stream.ask_if_it_has_room(id, &mut self.books);
+        }
+    }
+
+    pub fn post(&mut self, mut draft: Draft, to: &[StreamId]) {
+        self.last_post += 1;
+        let mut debt = Draft::new(draft.label, None);
+        for id in to {
+            let Some(stream) = self.by_id.get_mut(id) else { continue };
+            if std::mem::replace(&mut stream.last_post, self.last_post) != self.last_post
+                && stream.follows(draft.label.shard)
+            {
+                let draft = if stream.reader == Reader::Stalled { &mut debt } else { &mut draft };
+                stream.change(&mut self.books, |mailbox| mailbox.post(draft));
+                stream.ask_if_it_has_room(*id, &mut self.books);
+            }
+        }
+    }
+
+    pub fn note_joined(&mut self, id: StreamId, shard: ShardId) {
+        self.change(id, |mailbox| mailbox.note_joined(shard));
+    }
+
+    /// Returns the streams that follow the shard.
+    pub fn rejoin(&mut self, shard: ShardId) -> Vec<StreamId> {
+        self.books.askers.entry(shard).or_default().streams.clear();
+        let streams = Vec::from_iter(self.on_shard(shard));
+        streams.iter().for_each(|id| self.change(*id, |mailbox| mailbox.rejoin(shard)));
         streams
     }
 
-    /// Returns whether any of them is still open.
-    pub fn post(&mut self, notice: &Notice, to: impl IntoIterator<Item = StreamId>) -> bool {
-        let mut encoded = [None, None];
-        for id in to {
-            let Some(mailbox) = self.by_id.get_mut(&id).filter(|it| it.ended.is_none()) else {
-                continue;
-            };
-            let form = mailbox.form;
-            let bytes: &Bytes = encoded[form as usize].get_or_insert_with(|| form.encode(notice));
-            mailbox.bytes += bytes.len();
-            self.bytes += bytes.len();
-            mailbox.unsent.push_back(bytes.clone());
-            self.wakers.extend(mailbox.waker.take());
-        }
-        while self.bytes > self.most_bytes {
-            let mut held = HashMap::<Name, usize>::default();
-            for mailbox in self.by_id.values() {
-                *held.entry(mailbox.reach.account.name).or_default() += mailbox.bytes;
-            }
-            let fullest =
-                self.by_id.values_mut().max_by_key(|it| (held[&it.reach.account.name], it.bytes));
-            let fullest = fullest.expect("what is unsent lies in a mailbox");
-            fullest.reach.account.waste(fullest.bytes);
-            self.bytes -= fullest.end("this client reads its inbox too slowly", &mut self.wakers);
-        }
-        encoded != [None, None]
+    /// It is told when a stream has something to ask of the shard.
+    pub fn bell(&mut self, shard: ShardId) -> Arc<Notify> {
+        self.books.askers.entry(shard).or_default().has_work.clone()
     }
 
-    /// A shard has told a stream what was waiting.
-    pub fn note_joined(&mut self, id: StreamId, shard: ShardId) {
-        let Some(Mailbox { shards_behind, .. }) = self.by_id.get_mut(&id) else { return };
-        if shards_behind.remove(&shard) && shards_behind.is_empty() {
-            shards_behind.shrink_to_fit();
-            self.post(&Notice::CaughtUp {}, [id]);
+    pub fn has_askers(&self, shard: ShardId) -> bool {
+        self.books.askers.get(&shard).is_some_and(|it| !it.streams.is_empty())
+    }
+
+    /// Those of the streams that are first in line. Each keeps its place until [`Self::fill`].
+    pub fn queries(&mut self, shard: ShardId) -> Vec<BacklogQuery> {
+        let Some(askers) = self.books.askers.get_mut(&shard) else { return Vec::new() };
+        let (mut queries, mut keys) = (Vec::new(), 0);
+        while queries.len() < QUERIES_PER_REQUEST
+            && keys < MAX_INBOX_KEYS
+            && let Some(id) = askers.streams.get(queries.len())
+        {
+            let Some(stream) = self.by_id.get(id).filter(|it| it.ended.is_none()) else {
+                askers.streams.remove(queries.len());
+                continue;
+            };
+            let bytes = self.books.window / stream.mailbox.shards_in_arrears().max(1);
+            let bytes = bytes.clamp(QUERY_BYTES.0, QUERY_BYTES.1) as u32;
+            let committees = stream.mailbox.owed_by(shard);
+            keys += stream.keys.len();
+            queries.push(BacklogQuery { keys: stream.keys.clone(), committees, bytes });
+        }
+        queries
+    }
+
+    /// Takes the answer for the stream that is first in line.
+    pub fn fill(&mut self, shard: ShardId, asked: &BacklogQuery, stretches: Vec<Stretch>) {
+        if let Some(id) = self.books.askers.get_mut(&shard).and_then(|it| it.streams.pop_front()) {
+            self.change(id, |mailbox| mailbox.fill(shard, &asked.committees, stretches));
+        }
+    }
+
+    /// Brings them back within their memory, which loses no notice. A stream is ended only if the
+    /// mere names of the committees that owe it do not fit.
+    pub fn shed(&mut self) {
+        let (books, streams) = (&mut self.books, &mut self.by_id);
+        if books.bytes <= books.most_bytes {
+            return;
+        }
+        let window = books.window;
+        let is_hoarding =
+            |it: &&mut Stream| it.reader == Reader::Busy && it.mailbox.letter_bytes() > window;
+        for stream in streams.values_mut().filter(is_hoarding) {
+            stream.change(books, |mailbox| mailbox.drop_letters(None));
+            stream.reader = Reader::Stalled;
+        }
+        let debts = |it: &Stream| it.mailbox.bytes() - it.mailbox.letter_bytes();
+        let mut all: usize = streams.values().map(debts).sum();
+        while all > books.most_bytes
+            && let Some(most) = streams.values_mut().max_by_key(|it| debts(it))
+        {
+            all -= debts(most);
+            most.end("this credential's streams are behind in too many committees", books);
         }
     }
 
     /// With a shard, only the streams that follow it.
     pub fn end_all(&mut self, shard: Option<ShardId>, reason: &'static str) {
-        for mailbox in
-            self.by_id.values_mut().filter(|it| shard.is_none_or(|only| it.reach.has(only)))
-        {
-            self.bytes -= mailbox.end(reason, &mut self.wakers);
-        }
+        let streams =
+            self.by_id.values_mut().filter(|it| shard.is_none_or(|only| it.follows(only)));
+        streams.for_each(|stream| stream.end(reason, &mut self.books));
     }
 
     pub fn tick(&mut self, now: Instant) {
-        let quiet = self.by_id.values_mut().filter(|mailbox| mailbox.beat_at <= now);
-        self.wakers.extend(quiet.filter_map(|mailbox| mailbox.waker.take()));
+        let quiet = self.by_id.values_mut().filter(|stream| stream.beat_at <= now);
+        self.books.wakers.extend(quiet.filter_map(|stream| stream.waker.take()));
     }
 
     pub fn take_wakers(&mut self) -> Vec<Waker> {
-        std::mem::take(&mut self.wakers)
+        std::mem::take(&mut self.books.wakers)
     }
 
     pub fn poll(
@@ -225,44 +312,20 @@ impl Mailboxes {
         id: StreamId,
         cx: &Context<'_>,
     ) -> Poll<Option<Result<Vec<Bytes>, Unknown>>> {
-        let Some(mailbox) = self.by_id.get_mut(&id) else { return Poll::Ready(None) };
-        if let Some(reason) = mailbox.ended {
+        let Some(stream) = self.by_id.get_mut(&id) else { return Poll::Ready(None) };
+        if let Some(reason) = stream.ended {
             self.close(id);
             return Poll::Ready(Some(Err(Unknown::Disconnected { reason: reason.into() })));
         }
-        let now = Instant::now();
-        if mailbox.unsent.is_empty() && now < mailbox.beat_at {
-            mailbox.waker = Some(cx.waker().clone());
+        let (batch, now) = (stream.change(&mut self.books, Mailbox::take_batch), Instant::now());
+        let is_due = !batch.is_empty() || now >= stream.beat_at;
+        stream.reader = if is_due { Reader::Busy } else { Reader::Waiting };
+        stream.ask_if_it_has_room(id, &mut self.books);
+        if !is_due {
+            stream.waker = Some(cx.waker().clone());
             return Poll::Pending;
         }
-        let (mut batch, mut bytes) = (Vec::with_capacity(mailbox.unsent.len().min(256)), 0);
-        while let Some(notice) = mailbox.unsent.pop_front_if(|_| bytes < BATCH_BYTES) {
-            bytes += notice.len();
-            batch.push(notice);
-        }
-        mailbox.beat_at = now + BEAT;
-        mailbox.bytes -= bytes;
-        self.bytes -= bytes;
+        stream.beat_at = now + BEAT;
         Poll::Ready(Some(Ok(batch)))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_credential_with_most_unsent_loses_a_stream_though_each_of_its_streams_is_smaller() {
-        let size = Form::Events.encode(&Notice::CaughtUp {}).len();
-        let mut mailboxes = Mailboxes::new(10 * size);
-        let mut open = |name: &str| {
-            let account = Account::new(name.parse().unwrap(), Arc::default());
-            let reach = Reach { account, scope: Prefixes::ALL, shards: Vec::new() };
-            mailboxes.open(Vec::new(), reach, Form::Events, &[])
-        };
-        let (honest, many) = (open("honest"), [(); 20].map(|()| open("many")));
-        mailboxes.post(&Notice::CaughtUp {}, [honest; 3].into_iter().chain(many));
-        let ended = |id: &StreamId| mailboxes.by_id[id].ended.is_some();
-        assert_eq!((ended(&honest), many.into_iter().filter(ended).count()), (false, 13));
     }
 }

@@ -13,7 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tonic::Code;
 
-fn token(name: &str) -> String {
+pub fn token(name: &str) -> String {
     format!("{name}-0123456789abcdef")
 }
 
@@ -29,7 +29,7 @@ fn all_with(quota: Value) -> Value {
     json!({"read": ["*"], "write": ["*"], "found": ["*"], "metrics": true, "quota": quota})
 }
 
-async fn start(named: Value, limits: ServerLimits) -> TestNode {
+pub async fn start(named: Value, limits: ServerLimits) -> TestNode {
     TestNode::with(Setup { security: security(named), limits, ..Setup::default() }).await.unwrap()
 }
 

@@ -12,3 +12,4 @@ mod mock;
 mod overload;
 mod refusals;
 mod roster;
+mod streams;

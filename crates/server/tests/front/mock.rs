@@ -28,6 +28,8 @@ pub struct Mock {
     script: Mutex<Script>,
     held: Mutex<Vec<Ticket>>,
     seen: watch::Sender<Vec<Request>>,
+    /// Of each request that it has seen.
+    pub scopes: Mutex<Vec<Prefixes>>,
 }
 
 pub fn counted(served_by: NodeId) -> Response {
@@ -75,6 +77,7 @@ impl Backend for Mock {
                 self.held.lock().unwrap().push(ticket);
             }
             if *request != Request::Network {
+                self.scopes.lock().unwrap().push(request.scope().clone());
                 self.seen.send_modify(|seen| seen.push(request.into_request()));
             }
             self.responder.respond(response.map(|it| (ticket, it)).into_iter().collect());
@@ -151,6 +154,7 @@ impl TestNode {
             script: Mutex::new(Box::new(|_| Some(counted(0)))),
             held: Mutex::default(),
             seen: watch::Sender::default(),
+            scopes: Mutex::default(),
         });
         let options =
             Options { node: 0, network, security, limits, verifier: Arc::default(), responder };

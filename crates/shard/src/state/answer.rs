@@ -99,7 +99,7 @@ impl ShardState {
                 Ok(Answering::Done(self.answer_events(topic, scope, after)))
             }
             Request::Outcomes(ref query) => Ok(self.answer_feed(query, scope)),
-            Request::Notices(ref asked) => self.answer_subscription(asked),
+            Request::Notices(ref asked) => self.answer_subscription(asked, scope),
             Request::Committees { .. } | Request::Network | Request::Fleet | Request::Roster => {
                 Err(Refusal::invalid("no shard answers this request"))
             }

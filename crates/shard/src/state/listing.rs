@@ -8,7 +8,7 @@
 use super::Serial;
 use quorate_crypto::Hash;
 use quorate_protocol::Id;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 pub(super) const MOST_UNSORTED: usize = if cfg!(test) { 64 } else { 8192 };
@@ -24,6 +24,8 @@ pub(super) struct Listing {
     /// Ascending. A serial that has left or been sorted stays until the vector is full.
     unsorted: Vec<Serial>,
     sorted: BTreeMap<(u64, Hash), Serial>,
+    /// The same, in the order in which they opened.
+    old: BTreeSet<Serial>,
     /// Every sorted serial is before this.
     sorted_before: Serial,
 }
@@ -37,6 +39,7 @@ impl Listing {
             let surplus = self.unsorted.len().saturating_sub(MOST_UNSORTED);
             for old in self.unsorted.drain(..surplus) {
                 self.sorted.extend(id_of(old).map(|id| (order(id), old)));
+                self.old.insert(old);
                 self.sorted_before = self.sorted_before.max(Serial(old.0 + 1));
             }
             self.unsorted.reserve_exact(self.unsorted.len().max(4));
@@ -48,6 +51,7 @@ impl Listing {
     pub fn sort(&mut self, serial: Serial, id: &Id) {
         if serial >= self.sorted_before {
             self.sorted.insert(order(id), serial);
+            self.old.insert(serial);
             self.sorted_before = Serial(serial.0 + 1);
         }
     }
@@ -55,11 +59,19 @@ impl Listing {
     pub fn remove(&mut self, serial: Serial, id: &Id) {
         if serial < self.sorted_before {
             self.sorted.remove(&order(id));
+            self.old.remove(&serial);
         }
     }
 
     pub fn unsorted(&self) -> &[Serial] {
         &self.unsorted[self.unsorted.partition_point(|serial| *serial < self.sorted_before)..]
+    }
+
+    /// Ascending. Some may have left.
+    pub fn serials_from(&self, first: Serial) -> impl Iterator<Item = Serial> {
+        let unsorted = self.unsorted();
+        let unsorted = &unsorted[unsorted.partition_point(|serial| *serial < first)..];
+        self.old.range(first..).chain(unsorted).copied()
     }
 
     pub fn sorted_after(&self, after: Option<&Id>) -> impl Iterator<Item = Serial> + use<'_> {

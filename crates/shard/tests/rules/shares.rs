@@ -3,9 +3,9 @@
 use crate::shard::*;
 use quorate_crypto::{BulkVerifier, Hash, SecretKey};
 use quorate_protocol::reply::Items;
-use quorate_protocol::stream::{Notice, Place, Subscription};
+use quorate_protocol::stream::{BacklogQuery, Notice, Notices, Owed, Subscription};
 use quorate_protocol::*;
-use quorate_shard::state::{Command, Room, ShardState};
+use quorate_shard::state::{Answering, Command, Room, ShardState};
 use std::sync::Arc;
 
 const DAY_MS: Millis = 86_400_000;
@@ -226,6 +226,7 @@ fn a_page_of_a_long_list_looks_at_a_bounded_part_of_it_and_misses_nothing() {
     let mut ids = Vec::from_iter((0..COUNT).map(|number| open(number).body.id()));
     let opens = Vec::from_iter((0..COUNT).map(|number| Request::Open(open(number).into())));
     shard.log(shard.draft(opens.iter()));
+    let mut as_opened = ids.clone();
     ids.sort_by_key(|id| (id.stamp(), id.hash()));
     let vote = Vote::sign(Subject::Decision, &epoch, Id::ZERO, Choice::Approve, key('b'));
     let voted =
@@ -240,27 +241,56 @@ fn a_page_of_a_long_list_looks_at_a_bounded_part_of_it_and_misses_nothing() {
     let one = Request::History { committee: shard.name, after: None, limit: 1 };
     assert!(shard.state.cost(&one).0 < 16 * 17_000, "it scans at most twice 8,192");
 
-    let stream = standing(&mut shard, 'b');
-    assert_eq!(stream.concat(), ids);
-    assert!(stream[0].is_empty(), "a new stream's first page passes over only so many, too");
-    assert_eq!(standing(&mut shard, 'z'), [[]], "a stranger's passes over none");
+    let stream = backlog(&mut shard, 'b');
+    let unvoted = std::collections::HashSet::<Id>::from_iter(ids);
+    as_opened.retain(|id| unvoted.contains(id));
+    assert_eq!(stream.concat(), as_opened);
+    assert!(backlog(&mut shard, 'z').is_empty(), "a stranger's passes over none");
+}
+
+fn notices(shard: &mut Shard, asked: Subscription) -> Box<Notices> {
+    let Ok(Reply::Notices(page)) = shard.run(Request::Notices(asked.into())) else { panic!() };
+    assert!(page.looks < 40_000, "a page passes over only so many");
+    page
 }
 
 /// The decisions that a new inbox stream is told of, by page.
-fn standing(shard: &mut Shard, who: char) -> Vec<Vec<Id>> {
-    let (mut pages, mut next) = (Vec::new(), Some(Place::default()));
-    while let Some(place) = next {
-        let joining = vec![key(who).public_key()];
-        let asked =
-            Subscription { shard: 0, after: None, committees: None, joining, place, wait_ms: 0 };
-        let Ok(Reply::Notices(page)) = shard.run(Request::Notices(asked.into())) else { panic!() };
-        pages.push(Vec::from_iter(page.standing.iter().filter_map(|it| match &it.notice {
+fn backlog(shard: &mut Shard, who: char) -> Vec<Vec<Id>> {
+    let keys = vec![key(who).public_key()];
+    let joined = notices(shard, Subscription { joining: keys.clone(), ..Subscription::default() });
+    let debts = joined.standing.iter().filter(|it| it.notice.is_none());
+    let (mut pages, mut owed) = (Vec::new(), debts.fold(Owed::NOTHING, |all, it| all.and(it.owed)));
+    while owed != Owed::NOTHING {
+        let committees = vec![(shard.name, owed)];
+        let backlogs = vec![BacklogQuery { keys: keys.clone(), committees, bytes: u32::MAX }];
+        let page = notices(shard, Subscription { backlogs, ..Subscription::default() });
+        let stretch = &page.backlogs[0][0];
+        pages.push(Vec::from_iter(stretch.notices.iter().filter_map(|(_, notice)| match notice {
             Notice::Decision(decision) => Some(decision.id),
             _ => None,
         })));
-        next = page.place;
+        owed = stretch.rest;
     }
     pages
+}
+
+#[test]
+fn a_stream_costs_a_shard_nothing_for_what_lies_outside_its_scope() {
+    let mut shard = Shard::new("abc", 3);
+    let after = Some(shard.state.cursor());
+    (0..200).for_each(|_| drop(shard.open('a').unwrap()));
+    shard.propose('a', config("ab", 2)).unwrap();
+    let (keys, committees) = (vec![key('b').public_key()], vec![(shard.name, Owed::ALL)]);
+    let backlogs = vec![BacklogQuery { keys: keys.clone(), committees, bytes: u32::MAX }];
+    let asked = Subscription { after, joining: keys, backlogs, ..Subscription::default() };
+    let (request, scope) = (Request::Notices(asked.into()), Prefixes::parse(["acme-"]).unwrap());
+    let Answering::Done(gated) = shard.state.answer(&request, &scope, Default::default()) else {
+        panic!("it reads the disk");
+    };
+    let Ok(Reply::Notices(page)) = gated.answer else { panic!() };
+    assert!(page.news.is_empty() && page.standing.is_empty());
+    assert!(page.backlogs[0][0].notices.is_empty());
+    assert!(page.looks < 10, "{}", page.looks);
 }
 
 #[test]

@@ -35,7 +35,7 @@ use quorate_protocol::{Choice, EpochNumber, Failure, Id, Millis, Name, Refusal, 
 use serde_json::json;
 use std::collections::{HashMap, HashSet};
 use std::sync::atomic::Ordering::Relaxed;
-use std::{cell::RefCell, net::SocketAddr, sync::Arc};
+use std::{cell::RefCell, net::SocketAddr, rc::Rc, sync::Arc};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::sleep;
 
@@ -43,6 +43,10 @@ use tokio::time::sleep;
 const MAX_IN_HAND: usize = 100_000;
 /// Decisions that are with a long-lived policy, or on their way to a vote.
 const MOST_DIRECT: usize = 4096;
+/// Of those, from one committee. Another's decision waits behind no more than these.
+const DIRECT_PER_COMMITTEE: usize = 256;
+/// A decision that must wait for its committee's turn keeps no larger payload, but reads it again.
+const KEPT_PAYLOAD_BYTES: usize = 2048;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -94,6 +98,8 @@ struct Daemon<'a> {
     /// Of those, the ones with the policy or the key.
     jobs: Semaphore,
     direct: Semaphore,
+    /// Each committee's places in the queues for those, so that committees take turns.
+    places: RefCell<HashMap<Name, Rc<Semaphore>>>,
     policy: Arc<Policy>,
     epochs: Epochs<'a>,
     verifier: Arc<BulkVerifier>,
@@ -114,6 +120,7 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         active,
         jobs,
         direct: Semaphore::new(MOST_DIRECT),
+        places: RefCell::default(),
         epochs: Epochs::new(session),
         verifier: Arc::default(),
         live: RefCell::default(),
@@ -216,9 +223,16 @@ impl Daemon<'_> {
 
     /// Tries until the decision is judged or has ended. A broken policy is never taken for a vote.
     async fn settle(&self, mut decision: Found) {
-        let mut pauses = pauses();
+        let (mut pauses, places) = (pauses(), self.places_of(decision.committee));
+        let must_wait = places.available_permits() == 0;
+        decision
+            .invitation
+            .take_if(|it| must_wait && it.open.body.payload.0.len() > KEPT_PAYLOAD_BYTES);
         loop {
-            match self.judge_and_log(&decision).await {
+            let place = places.acquire().await;
+            let verdict = self.judge_and_log(&decision).await;
+            drop(place);
+            match verdict {
                 Ok(Verdict::HeldBack { live, deadline_ms, .. }) => {
                     Box::pin(self.await_rotation(decision.committee, live, deadline_ms)).await;
                 }
@@ -229,6 +243,14 @@ impl Daemon<'_> {
             decision.invitation = None;
             sleep(pauses.next().unwrap_or(LONGEST_PAUSE)).await;
         }
+    }
+
+    fn places_of(&self, committee: Name) -> Rc<Semaphore> {
+        let Args { policy, jobs, .. } = &self.args;
+        // Twice the jobs keeps them busy while other decisions are read or voted on.
+        let count = if policy.long_lived { DIRECT_PER_COMMITTEE } else { 2 * usize::from(*jobs) };
+        let mut places = self.places.borrow_mut();
+        places.entry(committee).or_insert_with(|| Semaphore::new(count).into()).clone()
     }
 
     /// Returns once `live` is no longer live, or at `deadline_ms`.

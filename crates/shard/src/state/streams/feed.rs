@@ -124,7 +124,7 @@ impl ShardState {
             }
             source => {
                 let page = Page { reply, source, proofs, is_first: query.after.is_none() };
-                self.hand_to_reader(super::Page::Feed(page), 0)
+                self.hand_to_reader(super::Page::Feed(page.into()), 0)
             }
         }
     }

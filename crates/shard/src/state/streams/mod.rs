@@ -17,6 +17,7 @@ pub(super) use feed::MOST_SCANNED;
 pub(super) use recent::Recent;
 
 use super::certificate::Evidence;
+use super::decision::Decision;
 use super::lookup::Search;
 use super::{Answering, ArchiveReader, LogIndex, Lookup, ShardState, Slot};
 use bytes::Bytes;
@@ -77,7 +78,7 @@ pub(super) struct Unfinished {
 }
 
 enum Page {
-    Feed(feed::Page),
+    Feed(Box<feed::Page>),
     Inbox(inbox::Page),
 }
 
@@ -98,7 +99,7 @@ impl Unfinished {
         let mut cache = self.cache.lock().expect("no holder of this lock panics");
         match &self.page {
             Page::Feed(page) => page.finish(cache, archive),
-            Page::Inbox(page) => page.finish(|it, captured| {
+            Page::Inbox(page) => page.finish(|it: &Decision, captured: &Epoch| {
                 Ok(inbox::invite(it, captured, cache.evidence.open_of(it, captured, archive)?))
             }),
         }
@@ -111,8 +112,7 @@ impl ShardState {
         match request {
             Request::Outcomes(query) => self.continues_feed(query),
             Request::Notices(asked) => {
-                asked.joining.is_empty()
-                    && asked.after.is_some_and(|it| self.events_after(it).is_ok())
+                !asked.has_lists() && asked.after.is_some_and(|it| self.events_after(it).is_ok())
             }
             _ => false,
         }

@@ -1,0 +1,110 @@
+//! Inbox streams whose readers are slow, beside a committee that floods them.
+
+use crate::harness::{BINARY, Network, PATIENCE, until};
+use quorate_crypto::SecretKey;
+use quorate_protocol::reply::CommitteeView;
+use quorate_protocol::*;
+use serde_json::Value;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::process::{Command, Stdio};
+
+fn key() -> SecretKey {
+    SecretKey::from_seed([1; 32])
+}
+
+impl Network {
+    fn found_alone(&self, name: &str) -> CommitteeView {
+        let config = Config::new(vec![Member::voter("a".parse().unwrap(), key().public_key())], 1);
+        self.with_client(async |client| {
+            let epoch = Epoch::first(client.trust().network, name.parse().unwrap(), config);
+            client.found(Link::found(epoch.unwrap(), [&key()])).await.unwrap()
+        })
+    }
+
+    /// Their ids, in the order in which they opened.
+    fn open_many(&self, view: &CommitteeView, count: usize, payload_bytes: usize) -> Vec<String> {
+        self.with_client(async |client| {
+            let mut ids = Vec::new();
+            for _ in 0..count {
+                let open = Open {
+                    committee: view.epoch.committee(),
+                    genesis: view.epoch.genesis(),
+                    opener: key().public_key(),
+                    terms: quorate_client::terms(view, 3_600_000),
+                    payload: Payload(vec![7; payload_bytes].into()),
+                };
+                ids.push(open.id().to_string());
+                client.open(open.sign(&key())).await.unwrap();
+            }
+            ids
+        })
+    }
+
+    /// The id of each decision, and `caught_up`. Nothing is read until it is asked for.
+    fn follow(&self, node: NodeId) -> impl Iterator<Item = String> + use<> {
+        let url = self.cluster.node(node).unwrap().http;
+        let mut socket = TcpStream::connect(&url["http://".len()..]).unwrap();
+        let call = format!("GET /v1/inbox?keys={}", key().public_key());
+        write!(socket, "{call} HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
+        // Signs of life come each second, so this bounds the test.
+        let mut beats = 0..PATIENCE.as_secs();
+        BufReader::new(socket).lines().map(Result::unwrap).filter_map(move |line| {
+            assert!(line != ":" || beats.next().is_some(), "a notice is missing");
+            let notice: Value = serde_json::from_str(line.strip_prefix("data: ")?).unwrap();
+            assert!(notice.get("error").is_none(), "{notice}");
+            let id = notice["decision"]["id"].as_str();
+            id.or(notice.get("caught_up").map(|_| "caught_up")).map(String::from)
+        })
+    }
+}
+
+#[test]
+fn a_slow_stream_is_told_everything_once_and_a_flood_holds_up_no_other_committee() {
+    const FLOOD: usize = 320;
+    let network = Network::up(2, 1);
+    let [noisy, quiet] = ["noisy", "quiet"].map(|name| network.found_alone(name));
+    let mut early = network.follow(0);
+    assert_eq!(early.next().unwrap(), "caught_up");
+    // As events these take 80 MiB, which is more than a node keeps for all its streams.
+    let flood = network.open_many(&noisy, FLOOD, MAX_PAYLOAD_BYTES);
+    let urgent = network.open_many(&quiet, 1, 10).remove(0);
+
+    let mut late = network.follow(1);
+    let told =
+        [early.by_ref().take(FLOOD + 1).collect(), Vec::from_iter(late.by_ref().take(FLOOD + 1))];
+    for mut told in told {
+        let place = told.iter().position(|id| *id == urgent).unwrap();
+        assert!(place < FLOOD / 2, "it came after {place} others, more than the sockets hold");
+        told.remove(place);
+        assert_eq!(told, flood);
+    }
+    assert_eq!(late.next().unwrap(), "caught_up");
+    let news = network.open_many(&noisy, 1, 10).pop();
+    assert_eq!([early.next(), late.next()], [news.clone(), news]);
+}
+
+#[test]
+fn committees_take_turns_at_a_signers_policy() {
+    let network = Network::up(1, 1);
+    let [noisy, quiet] = ["noisy", "quiet"].map(|name| network.found_alone(name));
+    let dir = network.dir.path();
+    quorate_keys::write_secret_key(dir.join("a.key"), &key(), None).unwrap();
+    network.open_many(&noisy, 200, 10);
+    let policy = "cat >> asked; until [ -e go ]; do sleep 0.01; done; sleep 0.02; echo abstain";
+    let mut signer = Command::new(BINARY)
+        .args("signer -c cluster.toml -k a.key --jobs 1 -- sh -c".split(' ').chain([policy]))
+        .env("QUORATE_HOME", "home")
+        .current_dir(dir)
+        .stdout(Stdio::null())
+        .spawn()
+        .unwrap();
+    let asked = || std::fs::read_to_string(dir.join("asked")).unwrap_or_default();
+    until("the policy is asked", || !asked().is_empty());
+    let urgent = network.open_many(&quiet, 1, 10).remove(0);
+    std::fs::write(dir.join("go"), "").unwrap();
+    until("it is asked about the other committee", || asked().contains(&urgent));
+    signer.kill().and_then(|()| signer.wait()).unwrap();
+    let place = asked().lines().position(|line| line.contains(&urgent)).unwrap();
+    assert!(place < 100, "it came after {place} others");
+}

@@ -1,0 +1,267 @@
+//! What one inbox stream has yet to be sent.
+//!
+//! While the stream keeps up, that is one queue. Once it is a batch behind, each committee gets a
+//! *lane*, and the lanes take turns. A notice for which there is no room is not kept: its lane notes
+//! what is [`Owed`], and asks the shard for it as the stream is read.
+
+use super::letter::{Draft, Form, Label, Letter};
+use bytes::Bytes;
+use foldhash::HashMap;
+use quorate_protocol::stream::{Notice, Owed, Stretch};
+use quorate_protocol::{Name, ShardId};
+use std::{collections::VecDeque, sync::Arc};
+
+/// A batch ends with the notice that takes it past this size.
+const BATCH_BYTES: usize = 64 << 10;
+/// What a lane may send in its turn. One that overdraws this sits out turns.
+const TURN_BYTES: isize = 8 << 10;
+/// Past this, a committee's decisions stop piling up. Past twice this, everything does.
+pub(super) const WINDOW_BYTES: usize = 2 << 20;
+/// A lane, and its places in the queues.
+const LANE_BYTES: usize = 384;
+/// The most lanes that one request asks about.
+const LANES_PER_QUERY: usize = 64;
+
+pub(super) struct Mailbox {
+    form: Form,
+    /// Empty unless `lanes` is.
+    in_order: VecDeque<Arc<Letter>>,
+    lanes: HashMap<Name, Lane>,
+    /// The lanes that hold letters.
+    turns: VecDeque<Name>,
+    /// The shards that it is joining, or that owe it anything.
+    arrears: HashMap<ShardId, Arrears>,
+    letter_bytes: usize,
+    start: Start,
+}
+
+/// How far it is from `caught_up`.
+#[derive(PartialEq)]
+enum Start {
+    Joining,
+    /// So many lanes have yet to send what was waiting.
+    Lanes(usize),
+    Told,
+}
+
+#[derive(Default)]
+struct Arrears {
+    /// The shard has yet to say which committees owe it what.
+    is_joining: bool,
+    /// The lanes that are owed anything, in the order of their turns.
+    owed: VecDeque<Name>,
+    is_asking: bool,
+}
+
+struct Lane {
+    shard: ShardId,
+    letters: VecDeque<Arc<Letter>>,
+    owed: Owed,
+    credit: isize,
+    /// While `caught_up` waits for this lane: the first decision that it need not wait for.
+    start_ends_at: Option<u64>,
+}
+
+impl Mailbox {
+    pub fn new(form: Form, shards: &[ShardId]) -> Self {
+        let joining =
+            |shard: &ShardId| (*shard, Arrears { is_joining: true, ..Arrears::default() });
+        let (in_order, lanes, turns, letter_bytes) = Default::default();
+        let (arrears, start) = (shards.iter().map(joining).collect(), Start::Joining);
+        Self { form, in_order, lanes, turns, arrears, letter_bytes, start }
+    }
+
+    pub fn letter_bytes(&self) -> usize {
+        self.letter_bytes
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.letter_bytes + LANE_BYTES * self.lanes.len()
+    }
+
+    pub fn has_mail(&self) -> bool {
+        self.letter_bytes > 0 || self.start == Start::Lanes(0)
+    }
+
+    pub fn post(&mut self, draft: &mut Draft) {
+        let Label { shard, committee, owed } = draft.label;
+        let is_decision = owed.decisions.is_some();
+        // Its first list will hold this item, and in its right place.
+        let mut must_wait = !owed.epoch && self.arrears.get(&shard).is_some_and(|it| it.is_joining);
+        must_wait |= self.letter_bytes >= 2 * WINDOW_BYTES;
+        if let Some(lane) = self.lanes.get_mut(&committee) {
+            let is_piling_up = self.letter_bytes >= WINDOW_BYTES && !lane.letters.is_empty();
+            must_wait |=
+                lane.owed.epoch || is_decision && (lane.owed.decisions.is_some() || is_piling_up);
+            if let (Some(end), Some(serial)) = (&mut lane.start_ends_at, owed.decisions) {
+                *end = serial.min(*end);
+            }
+        }
+        match if must_wait { None } else { draft.letter(self.form) } {
+            Some(letter) => self.put(letter),
+            None => self.owe(draft.label),
+        }
+    }
+
+    fn put(&mut self, letter: Arc<Letter>) {
+        self.letter_bytes += letter.bytes.len();
+        self.in_order.push_back(letter);
+        if !self.lanes.is_empty() || self.letter_bytes > BATCH_BYTES {
+            self.sort_into_lanes();
+        }
+    }
+
+    fn sort_into_lanes(&mut self) {
+        while let Some(letter) = self.in_order.pop_front() {
+            let Label { shard, committee, .. } = letter.label;
+            let lane = self.lanes.entry(committee).or_insert_with(|| Lane::new(shard));
+            self.turns.extend(lane.letters.is_empty().then_some(committee));
+            lane.letters.push_back(letter);
+        }
+    }
+
+    fn owe(&mut self, Label { shard, committee, owed }: Label) {
+        self.sort_into_lanes();
+        let lane = self.lanes.entry(committee).or_insert_with(|| Lane::new(shard));
+        if lane.owed == Owed::NOTHING {
+            self.arrears.entry(shard).or_default().owed.push_back(committee);
+        }
+        lane.owed = lane.owed.and(owed);
+    }
+
+    /// Turns its letters back into debts: all of them, or those of one shard.
+    pub fn drop_letters(&mut self, only: Option<ShardId>) {
+        self.sort_into_lanes();
+        for committee in std::mem::take(&mut self.turns) {
+            let lane = self.lanes.get_mut(&committee).expect("it has a turn");
+            if only.is_some_and(|only| only != lane.shard) {
+                self.turns.push_back(committee);
+                continue;
+            }
+            for letter in std::mem::take(&mut lane.letters) {
+                self.letter_bytes -= letter.bytes.len();
+                self.owe(letter.label);
+            }
+        }
+    }
+
+    /// The shard's serials may mean other items now.
+    pub fn rejoin(&mut self, shard: ShardId) {
+        self.drop_letters(Some(shard));
+        let arrears = self.arrears.entry(shard).or_default();
+        (arrears.is_joining, arrears.is_asking) = (true, false);
+        for committee in &arrears.owed {
+            let lane = self.lanes.get_mut(committee).expect("it is owed something");
+            lane.owed = Owed::ALL;
+            lane.start_ends_at = lane.start_ends_at.and(Some(u64::MAX));
+        }
+    }
+
+    /// The shard has said what it owes.
+    pub fn note_joined(&mut self, shard: ShardId) {
+        self.arrears.entry(shard).or_default().is_joining = false;
+        self.forget_if_settled(shard);
+        if self.start == Start::Joining && !self.arrears.values().any(|it| it.is_joining) {
+            self.arrears.shrink_to_fit();
+            self.lanes.values_mut().for_each(|lane| lane.start_ends_at = Some(u64::MAX));
+            self.start = Start::Lanes(self.lanes.len());
+        }
+    }
+
+    fn forget_if_settled(&mut self, shard: ShardId) {
+        if self.arrears.get(&shard).is_some_and(|it| !it.is_joining && it.owed.is_empty()) {
+            self.arrears.remove(&shard);
+        }
+    }
+
+    pub fn shards_in_arrears(&self) -> usize {
+        self.arrears.len()
+    }
+
+    /// Calls `ask` with each shard that owes it anything, once until [`Self::fill`] has the answer.
+    pub fn begin_asking(&mut self, mut ask: impl FnMut(ShardId)) {
+        for (shard, arrears) in self.arrears.iter_mut().filter(|(_, it)| !it.is_joining) {
+            if !std::mem::replace(&mut arrears.is_asking, true) {
+                ask(*shard);
+            }
+        }
+    }
+
+    pub fn owed_by(&self, shard: ShardId) -> Vec<(Name, Owed)> {
+        let names = self.arrears.get(&shard).into_iter().flat_map(|it| &it.owed);
+        names.take(LANES_PER_QUERY).map(|name| (*name, self.lanes[name].owed)).collect()
+    }
+
+    /// `asked` is what [`Self::owed_by`] gave.
+    pub fn fill(&mut self, shard: ShardId, asked: &[(Name, Owed)], stretches: Vec<Stretch>) {
+        for (&(committee, was_owed), Stretch { notices, rest }) in asked.iter().zip(stretches) {
+            let arrears = self.arrears.get_mut(&shard).expect("only an answer settles a debt");
+            arrears.is_asking = false;
+            arrears.owed.pop_front();
+            let lane = self.lanes.get_mut(&committee).expect("it is owed something");
+            // If more has become owed meanwhile, this stretch does not begin where the lane ends.
+            let is_next = lane.owed == was_owed;
+            if is_next {
+                lane.owed = rest;
+            }
+            arrears.owed.extend((lane.owed != Owed::NOTHING).then_some(committee));
+            for (owed, notice) in notices.iter().filter(|_| is_next) {
+                let label = Label { shard, committee, owed: *owed };
+                self.put(Arc::new(Letter { label, bytes: self.form.encode(notice) }));
+            }
+            self.close_if_done(committee);
+        }
+        self.forget_if_settled(shard);
+    }
+
+    pub fn take_batch(&mut self) -> Vec<Bytes> {
+        let mut batch = Vec::from_iter(self.in_order.drain(..).map(|letter| letter.bytes.clone()));
+        let mut bytes: usize = batch.iter().map(Bytes::len).sum();
+        while let Some(committee) = self.turns.pop_front_if(|_| bytes < BATCH_BYTES) {
+            let lane = self.lanes.get_mut(&committee).expect("it has a turn");
+            lane.credit = TURN_BYTES.min(lane.credit + TURN_BYTES);
+            while let Some(letter) = lane.letters.pop_front_if(|_| lane.credit > 0) {
+                lane.credit -= letter.bytes.len() as isize;
+                bytes += letter.bytes.len();
+                batch.push(letter.bytes.clone());
+                let serial = letter.label.owed.decisions;
+                if lane.start_ends_at.take_if(|end| serial >= Some(*end)).is_some() {
+                    self.start.count_lane();
+                }
+            }
+            self.turns.extend((!lane.letters.is_empty()).then_some(committee));
+            self.close_if_done(committee);
+        }
+        self.letter_bytes -= bytes;
+        if self.start == Start::Lanes(0) {
+            self.start = Start::Told;
+            batch.push(self.form.encode(&Notice::CaughtUp {}));
+        }
+        batch
+    }
+
+    fn close_if_done(&mut self, committee: Name) {
+        let lane = &self.lanes[&committee];
+        if lane.letters.is_empty() && lane.owed == Owed::NOTHING {
+            if lane.start_ends_at.is_some() {
+                self.start.count_lane();
+            }
+            self.lanes.remove(&committee);
+        }
+    }
+}
+
+impl Start {
+    fn count_lane(&mut self) {
+        if let Self::Lanes(left) = self {
+            *left -= 1;
+        }
+    }
+}
+
+impl Lane {
+    fn new(shard: ShardId) -> Self {
+        let (letters, owed, credit, start_ends_at) = Default::default();
+        Self { shard, letters, owed, credit, start_ends_at }
+    }
+}

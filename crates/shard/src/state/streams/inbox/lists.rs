@@ -1,0 +1,215 @@
+//! The lists of a page of notices: how things stand for new streams, and what slow ones are owed.
+//!
+//! A committee outside the scope costs one look, whatever it holds.
+
+use super::{BYTES_PER_WEIGHT, Line, PAGE_WEIGHT, What, keys_of};
+use crate::state::decision::Decision;
+use crate::state::votes::SeatVote;
+use crate::state::{Novelty, ProposalState, Serial, ShardState, Slot};
+use foldhash::HashSet;
+use quorate_crypto::PublicKey;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::stream::{BacklogQuery, Owed, Place};
+use quorate_protocol::{Choice, Name, Prefixes};
+use std::ops::ControlFlow::{self, Break, Continue};
+
+/// Looking at this many items or seats weighs 1, whether or not any is told of.
+const LOOKS_PER_WEIGHT: usize = 32;
+/// A committee's turn takes at least this part of its stream's bytes, so that turns stay worth a read.
+const MOST_TURNS: usize = 8;
+
+type Keys<'a> = HashSet<&'a PublicKey>;
+
+/// The answer to one [`BacklogQuery`], before its payloads are read.
+pub(super) struct Plan {
+    pub stretches: Vec<PlannedStretch>,
+    pub bytes: usize,
+    pub bytes_per_turn: usize,
+}
+
+pub(super) struct PlannedStretch {
+    /// Each with what is owed before it is told.
+    pub lines: Vec<(Owed, Line)>,
+    pub rest: Owed,
+}
+
+pub(super) struct Lists<'a> {
+    state: &'a ShardState,
+    scope: &'a Prefixes,
+    looks: usize,
+    /// The list that is being made ends at this many.
+    most_looks: usize,
+}
+
+impl<'a> Lists<'a> {
+    pub fn new(state: &'a ShardState, scope: &'a Prefixes) -> Self {
+        Self { state, scope, looks: 0, most_looks: 0 }
+    }
+
+    pub fn looks(&self) -> usize {
+        self.looks
+    }
+
+    fn allow(&mut self, weight: usize) {
+        self.most_looks = self.looks + weight * LOOKS_PER_WEIGHT;
+    }
+
+    fn is_full(&self) -> bool {
+        self.looks >= self.most_looks
+    }
+
+    fn weigh(&mut self, line: Line) -> Line {
+        self.looks += LOOKS_PER_WEIGHT * line.weight();
+        line
+    }
+
+    /// The live epochs of `keys`, and the committees in which a decision or proposal may await them.
+    pub fn standing(&mut self, keys: &[PublicKey], from: Place) -> (Vec<Line>, Option<Place>) {
+        let (keys, mut lines) = (Keys::from_iter(keys), Vec::new());
+        let first = match from {
+            Place::Committees { slot } => match self.committees(&keys, slot, &mut lines) {
+                Break(slot) => return (lines, Some(Place::Committees { slot })),
+                Continue(()) => 0,
+            },
+            Place::Proposals { serial } => {
+                self.allow(PAGE_WEIGHT);
+                serial
+            }
+        };
+        for (serial, proposal) in self.state.saved.proposals.range(Serial(first)..) {
+            if self.is_full() {
+                return (lines, Some(Place::Proposals { serial: serial.0 }));
+            }
+            let (committee, to) = (proposal.parent.committee(), self.concerned(&keys, proposal));
+            lines.extend(self.debt(committee, Owed::proposals_from(serial.0), to));
+        }
+        (lines, None)
+    }
+
+    /// Breaks off with the slot at which the page was full.
+    fn committees(&mut self, keys: &Keys, first: u32, lines: &mut Vec<Line>) -> ControlFlow<u32> {
+        let state = self.state;
+        let seats = keys.iter().flat_map(|key| state.seating.of(key)).inspect(|_| self.looks += 1);
+        let mut slots = Vec::from_iter(seats.filter(|slot| slot.0 >= first));
+        slots.sort_unstable();
+        slots.dedup();
+        self.allow(PAGE_WEIGHT);
+        for slot in slots {
+            if self.is_full() {
+                return Break(slot.0);
+            }
+            self.looks += 1;
+            let committee = state.committee(slot);
+            let (live, name) = (&committee.live().epoch, committee.live().epoch.committee());
+            if !self.scope.covers(&name) {
+                continue;
+            }
+            if !self.among(keys, live.keys()).is_empty() {
+                lines.push(self.weigh(Line::epoch(live)));
+            }
+            let captured = committee.epochs.iter().filter(|kept| kept.holders > 0);
+            let to = self.among(keys, captured.flat_map(|kept| kept.epoch.keys()));
+            lines.extend(self.debt(name, Owed::decisions_from(0), to));
+        }
+        Continue(())
+    }
+
+    fn debt(&mut self, committee: Name, owed: Owed, to: Vec<PublicKey>) -> Option<Line> {
+        (!to.is_empty()).then(|| self.weigh(Line { committee, what: What::Debt, owed, to }))
+    }
+
+    /// Those of `all` that are in `keys`, once each.
+    fn among<'k>(
+        &mut self,
+        keys: &Keys,
+        all: impl Iterator<Item = &'k PublicKey>,
+    ) -> Vec<PublicKey> {
+        let found = all.inspect(|_| self.looks += 1).filter(|key| keys.contains(key));
+        Vec::from_iter(HashSet::from_iter(found.copied()))
+    }
+
+    fn concerned(&mut self, keys: &Keys, proposal: &ProposalState) -> Vec<PublicKey> {
+        self.looks += 1;
+        if proposal.outcome == Outcome::Open && self.scope.covers(&proposal.parent.committee()) {
+            self.among(keys, keys_of(proposal))
+        } else {
+            Vec::new()
+        }
+    }
+
+    /// Plans for as many of the queries as a page has room for.
+    pub fn backlogs(&mut self, queries: &[BacklogQuery]) -> Vec<Plan> {
+        let page_ends = self.looks + PAGE_WEIGHT * LOOKS_PER_WEIGHT;
+        let mut plans = Vec::new();
+        for BacklogQuery { keys, committees, bytes } in queries {
+            if self.looks >= page_ends {
+                break;
+            }
+            let (keys, bytes) = (Keys::from_iter(keys), BYTES_PER_WEIGHT.max(*bytes as usize));
+            let bytes_per_turn = bytes / committees.len().clamp(1, MOST_TURNS);
+            let mut plan = Plan { stretches: Vec::new(), bytes, bytes_per_turn };
+            for (name, owed) in committees {
+                self.allow(bytes_per_turn.div_ceil(BYTES_PER_WEIGHT).min(PAGE_WEIGHT));
+                let mut stretch = PlannedStretch { lines: Vec::new(), rest: *owed };
+                let slot = self.state.slot_of(*name).ok().filter(|_| self.scope.covers(name));
+                if slot.is_none_or(|slot| self.fill(&keys, slot, &mut stretch).is_continue()) {
+                    stretch.rest = Owed::NOTHING;
+                }
+                plan.stretches.push(stretch);
+                if self.looks >= page_ends {
+                    break;
+                }
+            }
+            self.looks += keys.len();
+            plans.push(plan);
+        }
+        plans
+    }
+
+    /// Breaks off if the committee's turn ends before its list does.
+    fn fill(&mut self, keys: &Keys, slot: Slot, stretch: &mut PlannedStretch) -> ControlFlow<()> {
+        let (state, PlannedStretch { lines, rest }) = (self.state, stretch);
+        let committee = state.committee(slot);
+        let live = &committee.live().epoch;
+        if rest.epoch {
+            lines.push((*rest, self.weigh(Line::epoch(live))));
+            rest.epoch = false;
+        }
+        if let Some(first) = rest.proposals {
+            for serial in &committee.rivals[committee.rivals.partition_point(|it| it.0 < first)..] {
+                rest.proposals = Some(serial.0);
+                self.go_on()?;
+                let proposal = &state.saved.proposals[serial];
+                if !self.concerned(keys, proposal).is_empty() {
+                    lines.push((*rest, self.weigh(Line::proposal(*serial, proposal, Vec::new()))));
+                }
+            }
+            rest.proposals = None;
+        }
+        let Some(first) = rest.decisions else { return Continue(()) };
+        for (serial, decision) in state.decisions.opened_from(slot, Serial(first)) {
+            rest.decisions = Some(serial.0);
+            self.go_on()?;
+            self.looks += 1;
+            if let Some(decision) = decision.filter(|it| self.awaits(keys, it)) {
+                lines.push((*rest, self.weigh(state.invitation(live.committee(), decision))));
+            }
+        }
+        Continue(())
+    }
+
+    fn go_on(&self) -> ControlFlow<()> {
+        if self.is_full() { Break(()) } else { Continue(()) }
+    }
+
+    fn awaits(&mut self, keys: &Keys, decision: &Decision) -> bool {
+        let mut seats = (0..).zip(self.state.captured_by(decision).members());
+        decision.outcome == Outcome::Open
+            && seats.any(|(seat, member)| {
+                self.looks += 1;
+                let vote = SeatVote { seat, choice: Choice::Approve };
+                keys.contains(&member.key)
+                    && decision.check_seat_vote(vote, member.weight) == Ok(Novelty::New)
+            })
+    }
+}
