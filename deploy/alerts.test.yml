@@ -195,3 +195,20 @@ tests:
         eval_time: 10m
         exp_samples:
           - { labels: '{alertname="QuorateLimitNear"}', value: 1 }
+
+  - name: a recovery waits, is vetoed once, outlasts a change of leader, and ends
+    interval: 1m
+    input_series:
+      - { series: 'up{job="quorate",instance="a"}', values: 1x20 }
+      - { series: 'quorate_recoveries_open{instance="a",committee="vault"}', values: 1x4 stale }
+      - { series: 'quorate_proposals_waiting{instance="a",committee="vault"}', values: 1x4 stale }
+      - { series: 'quorate_proposals_contested{instance="a",committee="vault"}', values: _ _ _ 1 1 stale }
+      - { series: 'quorate_proposals_waiting{instance="b",committee="vault"}', values: _x6 1x4 stale }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="QuorateRecoveryOpen"}', value: 1 }
+          - { labels: '{alertname="QuorateRotationWaiting"}', value: 1 }
+          - { labels: '{alertname="QuorateProposalContested"}', value: 1 }
+      - { expr: *firing, eval_time: 20m, exp_samples: [] }

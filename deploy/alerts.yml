@@ -70,6 +70,25 @@ groups:
         annotations:
           summary: "Answers on {{ $labels.instance }} wait for a majority of the fleet."
 
+      # Only a shard's leader reports these, so they look back over a change of leader.
+      - alert: QuorateRotationWaiting
+        expr: max by (committee) (max_over_time(quorate_proposals_waiting[2m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.committee }} will rotate unless its members veto. See `quorate rotation alarms`."
+
+      - alert: QuorateRecoveryOpen
+        expr: max by (committee) (max_over_time(quorate_recoveries_open[2m])) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "A guardian has proposed to replace {{ $labels.committee }}. See `quorate rotation alarms`."
+
+      - alert: QuorateProposalContested
+        expr: max by (committee) (max_over_time(quorate_proposals_contested[2m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "A member of {{ $labels.committee }} has vetoed a proposal, and more vetoes are needed to stop it."
+
       - alert: QuorateDiskLow
         expr: quorate_disk_low == 1
         labels: { severity: critical }

@@ -64,6 +64,33 @@ time stood still when the wait began. Then the leader's clocks both leapt: the s
 My first fix started the wait at the median of the running clocks ("Start a time lock by the running clocks, since the shard's time may lag"). Five runs in 10,000 then never opened their lock:
 with one of three dead and one fast, that start lies far ahead. Sorting clocks hides which of them moved. So a step now counts only what each of a quorum's clocks has advanced *by itself*.
 
+## A clock that ran unseen, and one that stood still
+
+That clock was wrong in both directions, and the simulator drew no delay over 3.5 s, so it showed neither.
+
+| Schedule | Then | Why | Now |
+|---|---|---|---|
+| The shard has its majority, the fleet has none, and a neighbour's rotation holds every inbox at the gate | A takeover executed unseen | Steps went on, since the log did | The wait stands still |
+| The leader crashes once a minute, under a lock of 16 minutes | Shut after 64 | Each crash lost a step of 60 s | Open within 17 |
+| A neighbour begins 200 waits a second, beside a lock of 2 s | 7.1 s | Each began a step, and no step counted its own commit | 2.15 s |
+
+For the crashes we weighed four ways.
+
+| Way | Why not, or what it costs |
+|---|---|
+| A step each second | 31 million entries for a lock of a year, in a log that is kept |
+| A step before each handover | It does nothing for a crash |
+| Followers count too, and the next leader logs their count | They would have to judge the gate and the commit of a leader that they only hear |
+| **A step is at most a sixteenth of the leader's time in office** | About 130 more entries in a leader's first 16 minutes, and only while something waits. With a new leader every 10 s, a lock of 240 s took 259, elections included |
+
+Counting the commit opens the first fault again: a step that takes an hour to commit has not served for an hour. One rule covers the gate, the commit and a pause.
+Time is counted in slices of half a second. A slice ends only once the log is applied, and the ledger witnessed, as far as they reached when it began, and it counts for a second at most.
+Counting nothing for a late slice looked safer, but a fleet that takes 1.1 s to witness would then hold its locks shut for ever while it serves.
+
+The slice waits for marks as well as for epochs. An inbox can be read while a mark waits, but a watch that holds a withdrawal cannot, and a member may rely on either.
+
+One stall is left on purpose. A link must show times that are a delay apart, so a lock also waits for the shard's time, which stands still while most clocks are behind it.
+
 ## A veto that is lost
 
 A witnessed mark protects a finished veto against the loss of a shard, as it does a withdrawal. It does not protect against putting back the
@@ -89,7 +116,7 @@ It covers proposals that are not yet approved too. Their approvals and vetoes ma
 - *Stored bytes.* `frozen` was a byte, and reads as an enum's tag. A link was an enum with two cases, and has two more.
 - *JSON.* Readers were told to refuse unknown fields, so a chain has times only when they are asked for, or when a link waited.
 - *A recovery is not a new kind of request.* Guardians' keys differ from members', so the proposer says which it is.
-- *Waiting is not a new outcome or event.* The proposal stays `open`. Its opening was an event, at least one delay earlier, and takes vetoes from then on.
+- *Waiting is not a new outcome.* The proposal stays `open`. At first it was no event either, which was [a mistake](alarms.md).
 
 One receipt covers the times of a page. One for each link would cost a page of 1,000 as many signatures.
 

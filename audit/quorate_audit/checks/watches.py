@@ -35,7 +35,7 @@ def check(history: History, findings: Findings) -> None:
 
 
 def _check_shipped_watch(history: History, findings: Findings, watch: Watch) -> None:
-    printed = Counter(map(_change_of, watch.events))
+    printed = Counter(_change_of(event) for event in watch.events if not event.get("alarm"))
     findings.expect(Rule.SHIPPED_WATCH, max(printed.values(), default=0) == 1, watch)
     for item in history.items_of[watch.committee]:
         ended = item.ended

@@ -38,10 +38,11 @@ from .position import Position
 from .proofs import Certificate, Chain
 from .roster import RosterHistory
 from .verify import Trust, VerifiedChain, verify_certificate, verify_chain
-from .views import DecisionView, Event, Gap, LiveEpoch, Opened, ProposalView, Reply, Tally
+from .views import Alarm, DecisionView, Event, Gap, LiveEpoch, Opened, ProposalView, Reply, Tally
 from .watch import Pending, Watch
 
 __all__ = [
+    "Alarm",
     "Audit",
     "Certificate",
     "Chain",

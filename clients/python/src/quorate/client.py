@@ -18,13 +18,13 @@ from .follow import Feed, follow_inbox
 from .follower import RosterFollower
 from .items import Decision, Rotation
 from .keys import Signer
-from .lists import Listing, all_committees, chain_page
+from .lists import Listing, all_committees, all_proposals, chain_page
 from .messages import Genesis, Request
 from .position import Item, Memory, Position
 from .streams import Directory, InboxStream
 from .transport import Transport
 from .verify import Trust, verify_chain
-from .views import Cursor, ItemPage, Network, Reply
+from .views import Cursor, ItemPage, Network, ProposalView, Reply
 from .watch import Pending, Watch
 
 SHARDS_READ_AT_ONCE = 32
@@ -102,6 +102,13 @@ class Client:
     def committees(self, key: str | None = None, *, partial: bool = False) -> Listing:
         """All committees, or those that hold `key`. Unless `partial`, every shard must answer."""
         return all_committees(self.transport, None if key is None else check_key(key), partial)
+
+    def proposals(self, key: str | None = None, *, alarming: bool = False) -> list[ProposalView]:
+        """All open proposals, or those whose old or new epoch holds `key`, on the server's word.
+
+        With `alarming`, only those that wait, are recoveries or have a veto.
+        """
+        return all_proposals(self.transport, None if key is None else check_key(key), alarming)
 
     def inbox(self, key: str, *, partial: bool = False) -> Pending:
         """What `key` can still vote on, soonest deadline first.

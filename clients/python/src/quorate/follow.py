@@ -10,7 +10,7 @@ import threading
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TYPE_CHECKING, Literal
 
 from msgspec import Struct
@@ -83,7 +83,7 @@ def follow_inbox(
 
 def _item(notice: _Notice, chains: Chains) -> Decision | Rotation | None:
     if view := notice.proposal:
-        return chains.committee(view.committee).rotation_of(view.proposal)
+        return replace(chains.committee(view.committee).rotation_of(view.proposal), seen=view)
     if not (invitation := notice.decision):
         return None
     request = invitation.open.body

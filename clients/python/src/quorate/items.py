@@ -100,8 +100,12 @@ class Decision(_Item[Open, Tally]):
         return certificate
 
 
+@dataclass(frozen=True)
 class Rotation(_Item[Proposal, ProposalView]):
     subject = "proposal"
+
+    seen: ProposalView | None = field(default=None, compare=False, repr=False)
+    """How it stood when an inbox stream gave it, on the server's word."""
 
     @property
     def next(self) -> Epoch:

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import TypeVar
 
 from .encoding import ZERO_HASH, u64
 from .epochs import Epoch
@@ -11,7 +12,7 @@ from .errors import Interrupted, Invalid, PastRetention, Unknown
 from .messages import Link
 from .proofs import Chain
 from .transport import Transport, attempts
-from .views import CommitteePage, Gap, ItemPage, ItemView
+from .views import CommitteePage, Gap, ItemPage, ItemView, ProposalPage, ProposalView
 
 PAGE = 1_000
 
@@ -25,10 +26,15 @@ class Listing:
     """Shards whose committees a partial listing may lack."""
 
 
-def all_committees(transport: Transport, key: str | None, partial: bool) -> Listing:
-    def page_after(after: str | None) -> CommitteePage:
+Page = TypeVar("Page", CommitteePage, ProposalPage)
+
+
+def _pages_of_all_shards(
+    transport: Transport, path: str, kind: type[Page], partial: bool, **query: str | None
+) -> list[Page]:
+    def page_after(after: str | None) -> Page:
         for _ in attempts(transport.deadline()):
-            page = transport.get("/committees", CommitteePage, key=key, after=after, limit=PAGE)
+            page = transport.get(path, kind, 0, **query, after=after, limit=PAGE)
             if partial or not page.unreachable:
                 return page
             transport.move_on()
@@ -37,8 +43,19 @@ def all_committees(transport: Transport, key: str | None, partial: bool) -> List
     pages = [page_after(None)]
     while pages[-1].next:
         pages.append(page_after(pages[-1].next))
+    return pages
+
+
+def all_committees(transport: Transport, key: str | None, partial: bool) -> Listing:
+    pages = _pages_of_all_shards(transport, "/committees", CommitteePage, partial, key=key)
     unreachable = {shard for page in pages for shard in page.unreachable}
     return Listing([epoch for page in pages for epoch in page.epochs], tuple(sorted(unreachable)))
+
+
+def all_proposals(transport: Transport, key: str | None, alarming: bool) -> list[ProposalView]:
+    query = {"key": key, "alarming": "true" if alarming else None}
+    pages = _pages_of_all_shards(transport, "/proposals", ProposalPage, False, **query)
+    return [view for page in pages for view in page.proposals]
 
 
 def chain_page(

@@ -16,7 +16,7 @@ from msgspec.structs import astuple, replace
 from .encoding import Hash, Id, Name, PublicKey
 from .errors import Invalid
 from .messages import DecisionOutcome, ProposalOutcome, Subject
-from .views import Changed, Cursor, DecisionView, Event, Gap, ItemChange, ItemView
+from .views import Alarm, Changed, Cursor, DecisionView, Event, Gap, ItemChange, ItemView
 
 Stage = Literal["due", "open", "ended"]
 """How much of an item the watcher has heard. Of one that is `due`, not even that it opened."""
@@ -30,6 +30,8 @@ class Item(Struct, frozen=True, array_like=True):
     stage: Stage
     keep_until_ms: int = 0
     """Until then, an item that has ended could be taken for a new one."""
+    alarms: tuple[tuple[str, int], ...] = ()
+    """The cause of each alarm that was heard, with the weight if it was a veto."""
 
     @classmethod
     def of(cls, view: ItemView, stage: Stage) -> Item:
@@ -69,6 +71,10 @@ class Memory(Struct, forbid_unknown_fields=True):
             if is_new:
                 self.epochs[event.committee] = event.epoch
             return is_new
+        if event.alarm:
+            return self._admit_alarm(
+                change.id, Item.told_by(event, "proposal", "open"), event.alarm
+            )
         stage: Stage = "open" if change.outcome == "open" else "ended"
         if (known := self.items.get(change.id)) and known.stage in (stage, "ended"):
             return False
@@ -77,6 +83,16 @@ class Memory(Struct, forbid_unknown_fields=True):
             time_ms = max(time_ms, submit_by_ms(change.id))
         item = Item.told_by(event, change.subject, stage)
         self.items[change.id] = replace(item, keep_until_ms=time_ms)
+        return True
+
+    def _admit_alarm(self, id: str, if_unknown: Item, alarm: Alarm) -> bool:
+        item = self.items.get(id, if_unknown)
+        heard = dict(item.alarms)
+        level = alarm.lock.veto_weight if alarm.cause == "veto" else 1
+        if item.stage == "ended" or level <= heard.get(alarm.cause, 0):
+            return False
+        heard[alarm.cause] = level
+        self.items[id] = replace(item, alarms=tuple(heard.items()))
         return True
 
     def advance(self, since_ms: int) -> None:

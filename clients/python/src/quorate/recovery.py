@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from msgspec import to_builtins
+from msgspec.structs import replace
 
 from .errors import CursorExpired, Interrupted, NotFound, PastRetention, Unknown
 from .lists import Links, item_pages
@@ -19,7 +20,7 @@ from .views import Cursor, DecisionView, Event, Gap, ItemView, ProposalView
 @dataclass
 class Recovered:
     events: list[Event]
-    """Openings, then epochs, then endings. The watcher may have heard some of them."""
+    """Openings and alarms, then epochs, then endings. The watcher may have heard some of them."""
     cursor: Cursor
     since_ms: int
     """The shard's time at `cursor`."""
@@ -101,6 +102,9 @@ class Recovery:
                 continue
             if self._stream.has(view, links):
                 self._tell(view.id, Item.of(view, stage), view.outcome)
+                if isinstance(view, ProposalView):
+                    about = Item.of(view, stage).event(view.id, "open", self._cursor)
+                    self._openings.extend(replace(about, alarm=alarm) for alarm in view.alarms)
         for id, item in unended.items():
             self._look_up(id, item)
 

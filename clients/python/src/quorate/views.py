@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from itertools import compress
 from typing import Literal
 
 from msgspec import Struct
@@ -74,6 +75,13 @@ class LockView(Struct, frozen=True):
     veto_needed: int
 
 
+class Alarm(Struct, frozen=True):
+    """News of a proposal: it is a recovery, its delay has begun, or it has a new veto."""
+
+    cause: Literal["recovery", "waiting", "veto"]
+    lock: LockView
+
+
 class ProposalView(Struct, frozen=True):
     id: Id
     proposal: SignedProposal
@@ -89,6 +97,14 @@ class ProposalView(Struct, frozen=True):
     @property
     def deadline_ms(self) -> int:
         return self.proposal.body.terms.deadline_ms
+
+    @property
+    def alarms(self) -> list[Alarm]:
+        """Those that it has raised, with one for all its vetoes, unless it has ended."""
+        if not (lock := self.lock) or self.outcome != "open":
+            return []
+        alarms = [Alarm("recovery", lock), Alarm("waiting", lock), Alarm("veto", lock)]
+        return list(compress(alarms, (lock.recovery, lock.approved_ms, lock.veto_weight)))
 
 
 ItemView = DecisionView | ProposalView
@@ -115,6 +131,8 @@ class Event(Struct, frozen=True):
     epoch: int
     epoch_hash: Hash
     change: Literal["epoch_activated"] | Changed
+    alarm: Alarm | None = None
+    """Present if this is not the opening of the proposal in `item`, but an alarm about it."""
 
     @property
     def item(self) -> ItemChange | None:
@@ -127,6 +145,11 @@ class EventPage(Struct, frozen=True):
     cursor: Cursor
     time_ms: int
     """The shard's time. Unless the page is full, whatever opens after `cursor` opens no earlier."""
+    alarms: tuple[Event, ...] = ()
+
+    @property
+    def merged(self) -> list[Event]:
+        return sorted(self.events + self.alarms, key=lambda event: event.cursor.sequence)
 
 
 class Gap(Struct, frozen=True):
@@ -152,6 +175,12 @@ class ItemPage(Struct, frozen=True):
     @property
     def items(self) -> tuple[ItemView, ...]:
         return (*self.decisions, *self.proposals)
+
+
+class ProposalPage(Struct, frozen=True):
+    proposals: tuple[ProposalView, ...]
+    unreachable: tuple[int, ...]
+    next: Id | None = None
 
 
 class CommitteePage(Struct, frozen=True):

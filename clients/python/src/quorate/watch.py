@@ -55,7 +55,7 @@ class _Follower:
     def take(self, answer: EventPage | Recovered) -> Iterator[Event]:
         """Yields what is new. At each yield the place is just after that event."""
         if isinstance(answer, EventPage):
-            for event in answer.events:
+            for event in answer.merged:
                 self.cursor = event.cursor
                 if self.memory.admit(event, answer.time_ms):
                     yield event

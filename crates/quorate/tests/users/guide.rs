@@ -1,12 +1,36 @@
 //! The first things that a user runs: the demo, and the commands of the guide.
 
 use crate::desk::Desk;
-use std::io::{BufRead, BufReader};
+use serde_json::{Value, json};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
 use std::process::Stdio;
+use std::sync::mpsc;
 
 #[test]
 fn the_guide_is_true() {
-    Desk::new().follow(include_str!("../../../../docs/guide.md"), "");
+    let (webhook, posted) = mock_webhook();
+    let guide = include_str!("../../../../docs/guide.md");
+    Desk::new().follow(&format!("$ export WEBHOOK={webhook}\n{guide}"), "");
+    let alarms =
+        Vec::from_iter(posted.try_iter().map(|it| json!([it["committee"], it["alarm"]["cause"]])));
+    assert_eq!(alarms, [json!(["vault", "waiting"])]);
+}
+
+/// Its address, and what is posted to it.
+fn mock_webhook() -> (String, mpsc::Receiver<Value>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, (sender, posted)) = (listener.local_addr().unwrap(), mpsc::channel());
+    std::thread::spawn(move || {
+        for socket in listener.incoming().map(Result::unwrap) {
+            let mut request = BufReader::new(&socket);
+            request.by_ref().lines().map(Result::unwrap).find(String::is_empty);
+            let body = serde_json::Deserializer::from_reader(request).into_iter().next();
+            sender.send(body.unwrap().unwrap()).unwrap();
+            (&socket).write_all(b"HTTP/1.0 204 No Content\r\n\r\n").unwrap();
+        }
+    });
+    (format!("http://{address}/"), posted)
 }
 
 /// `story` has a line that ends in `pids 1, 2, ...`.

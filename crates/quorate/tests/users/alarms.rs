@@ -1,0 +1,194 @@
+//! Nobody has to poll to learn of a takeover.
+
+use crate::desk::{Desk, ONE_NODE, Running};
+use quorate_protocol::checked;
+use serde_json::{Value, json};
+
+const MEMBERS: [&str; 5] = ["alice", "bob", "carol", "dana", "erin"];
+
+/// Five members of `vault`, 3 of 5 under a lock, and their one guardian.
+fn vault(cluster: &str) -> Desk {
+    let desk = Desk::with_cluster(cluster, &[&MEMBERS[..], &["notary"]].concat());
+    found(&desk, "vault");
+    desk
+}
+
+fn found(desk: &Desk, name: &str) {
+    let members = MEMBERS.map(|who| format!("{who}.pub -k {who}.key")).join(" ");
+    desk.json(&format!(
+        "quorate committee found {name} {members} --threshold 3 --rotation-delay 1h --guardian notary.pub -k notary.key"
+    ));
+}
+
+fn propose_takeover(desk: &Desk, name: &str) -> String {
+    desk.id(&format!(
+        "quorate rotation propose {name} --remove alice --remove bob --threshold 1 -p carol"
+    ))
+}
+
+fn approve(desk: &Desk, name: &str, id: &str) {
+    desk.json(&format!(
+        "quorate rotation approve {name} {id} -k carol.key -k dana.key -k erin.key"
+    ));
+}
+
+fn propose_recovery(desk: &Desk, name: &str) -> String {
+    desk.id(&format!("quorate rotation propose {name} --remove alice -p notary"))
+}
+
+fn url(desk: &Desk, path: &str) -> String {
+    format!("{}{path}", desk.cluster().node(0).unwrap().http)
+}
+
+fn get(desk: &Desk, path: &str) -> Value {
+    serde_json::from_str(&desk.ok(&format!("curl -fsS '{}'", url(desk, path)))).unwrap()
+}
+
+/// The next `count` events of Alice's watch, each as its alarm or else its outcome.
+fn watch(desk: &Desk, count: usize) -> Vec<String> {
+    let command = format!(
+        "timeout 60 quorate watch -p alice --state watch.json --count {count} --json 2>/dev/null"
+    );
+    let word = |line| {
+        let event: Value = serde_json::from_str(line).unwrap();
+        event["alarm"]["cause"]
+            .as_str()
+            .or(event["change"]["item"]["outcome"].as_str())
+            .unwrap()
+            .into()
+    };
+    desk.ok(&command).lines().map(word).collect()
+}
+
+#[test]
+fn a_watch_tells_of_a_wait_a_recovery_and_each_veto_also_to_a_member_who_rejected() {
+    let desk = vault(ONE_NODE);
+    watch(&desk, 0);
+    let id = propose_takeover(&desk, "vault");
+    desk.exits(0, &format!("quorate rotation reject vault {id} -p alice -y"), "is not a veto");
+    approve(&desk, "vault", &id);
+    assert_eq!(watch(&desk, 2), ["open", "waiting"]);
+    desk.json(&format!("quorate rotation veto vault {id} -k alice.key -k bob.key"));
+    propose_recovery(&desk, "vault");
+    assert_eq!(watch(&desk, 5), ["veto", "veto", "vetoed", "open", "recovery"]);
+
+    // A reader that knows no alarms sees each proposal open once.
+    let page = get(&desk, "/v1/committees/vault/events?sequence=0");
+    let count = |list: &str| page[list].as_array().unwrap().len();
+    assert_eq!((count("events"), count("alarms")), (4, 4), "{page}");
+}
+
+#[test]
+fn a_watch_whose_cursor_has_expired_tells_just_the_alarms_that_it_missed() {
+    let desk = vault(ONE_NODE);
+    watch(&desk, 0);
+    let id = propose_takeover(&desk, "vault");
+    approve(&desk, "vault", &id);
+    assert_eq!(watch(&desk, 2), ["open", "waiting"]);
+    desk.json(&format!("quorate rotation veto vault {id} -p bob"));
+    let mut state: Value = checked::open(&desk.read("watch.json")).unwrap().value;
+    for lane in state["position"].as_array_mut().unwrap() {
+        lane[1]["after"]["sequence"] = 99_999.into();
+    }
+    desk.write("watch.json", checked::seal(&state));
+    assert_eq!(watch(&desk, 1), ["veto"]);
+}
+
+#[test]
+fn a_stream_repeats_a_proposal_at_each_alarm_to_members_and_guardians() {
+    let desk = vault(ONE_NODE);
+    let id = propose_takeover(&desk, "vault");
+    desk.json(&format!("quorate rotation reject vault {id} -p alice"));
+    let mut streams = ["alice", "notary"].map(|who| {
+        let key = desk.read(&format!("{who}.pub"));
+        let inbox = url(&desk, &format!("/v1/inbox?keys={}", key.trim()));
+        let curl = format!("curl -sN --max-time 120 '{inbox}' | sed -un 's/^data: //p'");
+        let mut stream = Running::start(&desk, &curl);
+        assert_eq!(stream.next()["epoch"]["committee"], "vault", "{who}");
+        while stream.next().get("caught_up").is_none() {}
+        stream
+    });
+    let mut assert_told = |outcome: &str, vetoes: u32| {
+        for stream in &mut streams {
+            let view = stream.next()["proposal"].take();
+            assert!(view["lock"]["approved_ms"].is_u64(), "{view}");
+            assert_eq!(
+                (&view["outcome"], &view["lock"]["veto_weight"]),
+                (&json!(outcome), &json!(vetoes))
+            );
+        }
+    };
+    approve(&desk, "vault", &id);
+    assert_told("open", 0);
+    desk.json(&format!("quorate rotation veto vault {id} -p alice"));
+    assert_told("open", 1);
+}
+
+#[test]
+fn alarms_show_with_their_committee_in_the_networks_list_and_in_the_metrics() {
+    let desk = vault(ONE_NODE);
+    desk.exits(0, "quorate rotation alarms", "no alarms");
+    let id = propose_takeover(&desk, "vault");
+    assert_eq!(desk.json("quorate committee show vault")["alarms"], json!([]));
+    approve(&desk, "vault", &id);
+    let mut ids = vec![id.clone()];
+    for name in ["north", "south", "east", "west"] {
+        found(&desk, name);
+        propose_takeover(&desk, name);
+        ids.push(propose_recovery(&desk, name));
+    }
+    desk.exits(
+        0,
+        "quorate committee show vault",
+        &format!("ALARM: vault proposal {} is approved", &id[..12]),
+    );
+    desk.exits(0, "quorate committee show east", "it changes: -alice");
+    assert_eq!(desk.ok("quorate rotation alarms").matches("ALARM").count(), 5);
+    assert_eq!(
+        get(&desk, "/v1/committees/east/proposals")["proposals"].as_array().unwrap().len(),
+        2
+    );
+
+    let (mut listed, mut after) = (Vec::new(), Some(String::new()));
+    while let Some(query) = after {
+        let page = get(&desk, &format!("/v1/proposals?alarming=true&limit=2{query}"));
+        listed.extend(page["proposals"].as_array().unwrap().iter().map(|it| it["id"].clone()));
+        after = page["next"].as_str().map(|next| format!("&after={next}"));
+    }
+    assert_eq!(listed, ids);
+
+    for sample in
+        [r#"proposals_waiting{committee="vault"} 1"#, r#"recoveries_open{committee="west"} 1"#]
+    {
+        let scrape = format!("curl -fsS {} | grep -Fx 'quorate_{sample}'", url(&desk, "/metrics"));
+        desk.ok(&format!("for try in $(seq 300); do {scrape} && exit; sleep 0.1; done; false"));
+    }
+}
+
+#[test]
+fn a_veto_by_file_shows_that_the_delay_is_running() {
+    let desk = vault(ONE_NODE);
+    let id = propose_takeover(&desk, "vault");
+    let review = |file: &str| {
+        desk.ok(&format!("quorate rotation veto vault {id} --out {file}"));
+        desk.ok(&format!("QUORATE_HOME=offline quorate sign {file} --review"))
+    };
+    assert!(review("early.json").contains("unless it has been approved since"));
+    approve(&desk, "vault", &id);
+    let shown = review("late.json");
+    assert!(
+        shown.contains("It is APPROVED, and executes at") && !shown.contains("expires"),
+        "{shown}"
+    );
+}
+
+#[test]
+fn a_lock_that_no_outvoted_minority_can_use_is_pointed_out() {
+    let desk = vault(ONE_NODE);
+    let warns = |command: &str| desk.ok(&format!("quorate {command}")).contains("too few to veto");
+    let three = "alice.pub bob.pub carol.pub --rotation-delay 1h";
+    assert!(warns(&format!("committee found a {three} --threshold 2 --out a.json")));
+    assert!(!warns(&format!("committee found b {three} --threshold 3 --out b.json")));
+    assert!(!warns("committee show vault"));
+    assert!(warns("rotation propose vault --remove erin --out c.json"));
+}
