@@ -55,6 +55,11 @@ impl Claims {
         Self { unclaimed: Some(Position { term: Term::MAX, index: Index::MAX }), ..Self::default() }
     }
 
+    /// The last entry that it knows to be committed.
+    pub fn committed(&self) -> Position {
+        self.committed
+    }
+
     /// For each term, the last entry of `log` that it has accepted.
     fn accepted_in<'a>(&'a self, log: &'a Log) -> impl Iterator<Item = Position> + 'a {
         self.accepted.iter().map(|&it| Position { index: log.reach(it), ..it })

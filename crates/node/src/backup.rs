@@ -5,7 +5,7 @@
 use crate::input::{Input, InputQueue};
 use quorate_core::{Cut, PinnedFiles};
 use quorate_crypto::Hash;
-use quorate_protocol::NodeId;
+use quorate_protocol::{NodeId, ShardId};
 use quorate_server::Pieces;
 use quorate_store::{BulkReader, FileSet};
 use serde::{Deserialize, Serialize};
@@ -13,14 +13,31 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::time::Duration;
 use std::{fs, path::Path};
+use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 /// The loop encrypts and sends this much before its other work gets a turn.
 const PIECE_BYTES: u64 = 256 << 10;
 const PIECES_AHEAD: usize = 16;
+/// How long the receiver may take nothing.
+const PATIENCE: Duration = Duration::from_secs(120);
 /// Each backup holds a thread, and files that the store has let go.
 static TURNS: Semaphore = Semaphore::const_new(3);
+
+/// The body of a request.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Asked {
+    /// See [`Wanted`].
+    Files(Wanted),
+    /// The reply is empty.
+    Inspection {
+        /// The path of a file whose copy was damaged, for the node to repair.
+        damaged: String,
+    },
+}
 
 /// Asks a node for the files of one store.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -33,7 +50,7 @@ pub struct Wanted {
 }
 
 /// A node's two stores.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum StoreKind {
     /// That of its shards.
@@ -52,6 +69,9 @@ pub struct Listing {
     pub cuts: Vec<Cut>,
     /// All of them, whether or not they are sent.
     pub files: Vec<Listed>,
+    /// Entries of the shards that are damaged in these files, and that no replica has.
+    #[serde(default)]
+    pub lost_entries: BTreeSet<(ShardId, u64)>,
 }
 
 /// One file of a [`Listing`].
@@ -73,18 +93,26 @@ pub(crate) fn start(
     input_queue: &InputQueue,
     request: &[u8],
 ) -> io::Result<Pieces> {
-    let wanted: Wanted = serde_json::from_slice(request)?;
+    let wanted = match serde_json::from_slice(request)? {
+        Asked::Files(wanted) => wanted,
+        Asked::Inspection { damaged } => {
+            input_queue.push(Input::Suspect(damaged));
+            return Ok(mpsc::channel(1).1);
+        }
+    };
     let turn = TURNS.try_acquire().map_err(|_| io::Error::other("other backups are running"))?;
     let ((to_pin, pinned), (out, pieces)) = (oneshot::channel(), mpsc::channel(PIECES_AHEAD));
     input_queue.push(Input::Pin(to_pin));
     tokio::task::spawn_blocking(move || {
         let pinned = pinned.blocking_recv().map_err(|_| io::Error::other("the node is stopping"));
         let put = |piece: Vec<u8>| {
-            out.blocking_send(Ok(piece.into())).map_err(|_| ErrorKind::BrokenPipe.into())
+            let sent = Handle::current().block_on(out.send_timeout(Ok(piece.into()), PATIENCE));
+            sent.map_err(|why| io::Error::new(ErrorKind::BrokenPipe, why.to_string()))
         };
         if let Err(error) = pinned.and_then(|pinned| send(id, &root, pinned, &wanted, put)) {
             tracing::warn!(%error, "a backup broke off");
-            _ = out.blocking_send(Err(error));
+            // A reply that just ends is too short for its listing, which tells the receiver as much.
+            _ = out.try_send(Err(error));
         }
         drop(turn);
     });
@@ -98,14 +126,21 @@ fn send(
     wanted: &Wanted,
     put: impl Fn(Vec<u8>) -> io::Result<()>,
 ) -> io::Result<()> {
-    let files = match wanted.store {
-        StoreKind::Log => &pinned.log,
-        StoreKind::Witness => &pinned.witness,
+    let PinnedFiles { log, witness, cuts, lost_entries } = pinned;
+    let (set, unwanted) = match wanted.store {
+        StoreKind::Log => (log, witness),
+        StoreKind::Witness => (witness, log),
     };
-    let listing = Listing { node, cuts: pinned.cuts, files: list(node, root, files)? };
+    drop(unwanted);
+    let void = || io::Error::other("the disk needs the room that this backup's files take");
+    let let_go = |file: &Listed| set.let_go(&file.path).then_some(()).ok_or_else(void);
+    let listing = Listing { node, cuts, files: list(node, root, &set)?, lost_entries };
+    let is_held = |file: &&Listed| wanted.held.contains(&file.stamp);
+    listing.files.iter().filter(is_held).try_for_each(let_go)?;
     put((serde_json::to_string(&listing)? + "\n").into())?;
-    for listed in listing.files.iter().filter(|it| !wanted.held.contains(&it.stamp)) {
-        let mut file = BulkReader::open(&root.join(&listed.path))?;
+    for listed in listing.files.iter().filter(|it| !is_held(it)) {
+        let opened = BulkReader::open(&root.join(&listed.path));
+        let mut file = let_go(listed).and(opened)?;
         for offset in (0..listed.size).step_by(PIECE_BYTES as usize) {
             let mut piece = vec![0; PIECE_BYTES.min(listed.size - offset) as usize];
             file.read_exact_at(offset, &mut piece)?;

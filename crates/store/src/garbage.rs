@@ -3,11 +3,15 @@
 //! The change that let a file go must be durable, and no reader on another thread may still need it.
 
 use crate::files::FileName;
-use std::sync::{Arc, Weak};
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 /// While a clone of this lives, no file is deleted that the store had when it was made.
 #[derive(Clone, Debug, Default)]
 pub struct Pin(Arc<()>);
+
+/// Keeps only the files that are in it, so a slow backup holds up nothing that was written later.
+pub type Hold = Arc<Mutex<BTreeSet<FileName>>>;
 
 /// Passed once a batch is durable, and the readers that began before it have gone.
 pub struct Fence(Weak<()>);
@@ -25,6 +29,9 @@ pub struct Garbage {
     /// Oldest first.
     released: Vec<Release>,
     current: Pin,
+    holds: Mutex<Vec<Weak<Mutex<BTreeSet<FileName>>>>>,
+    /// Files that wait for nothing but a hold.
+    overdue: Vec<FileName>,
 }
 
 struct Release {
@@ -57,17 +64,44 @@ impl Garbage {
         fence
     }
 
-    /// The files that the log, as far as it is durable, may still name, and a pin that keeps them too.
-    pub fn still_named(&self, durable: u64) -> (impl Iterator<Item = FileName>, Pin) {
+    /// The files that the log, as far as it is durable, may still name.
+    pub fn still_named(&self, durable: u64) -> impl Iterator<Item = FileName> {
         let later = &self.released[self.released.partition_point(|it| it.batch <= durable)..];
-        let pin = later.first().map_or(&self.current, |oldest| &oldest.pin).clone();
-        (later.iter().flat_map(|it| &it.names).copied(), pin)
+        later.iter().flat_map(|it| &it.names).copied()
+    }
+
+    pub fn hold(&self, names: BTreeSet<FileName>) -> Hold {
+        let (hold, mut holds) = (Arc::new(Mutex::new(names)), locked(&self.holds));
+        holds.retain(|it| it.strong_count() > 0);
+        holds.push(Arc::downgrade(&hold));
+        hold
+    }
+
+    pub fn is_held(&self, name: FileName) -> bool {
+        locked(&self.holds).iter().filter_map(Weak::upgrade).any(|it| locked(&it).contains(&name))
+    }
+
+    /// Empties each hold that keeps a file from being deleted.
+    pub fn break_holds(&self) {
+        for hold in locked(&self.holds).iter().filter_map(Weak::upgrade) {
+            let mut names = locked(&hold);
+            if self.overdue.iter().any(|name| names.contains(name)) {
+                names.clear();
+            }
+        }
     }
 
     pub fn take_due(&mut self, durable: u64) -> Vec<FileName> {
         // A reader holds back later releases too, since it began before them.
         let is_due = |it: &&Release| it.batch <= durable && Arc::strong_count(&it.pin.0) == 1;
         let due = self.released.iter().take_while(is_due).count();
-        self.unnamed.drain(..).chain(self.released.drain(..due).flat_map(|it| it.names)).collect()
+        let mut names = std::mem::take(&mut self.overdue);
+        names.extend(self.released.drain(..due).flat_map(|it| it.names));
+        self.overdue = names.extract_if(.., |name| self.is_held(*name)).collect();
+        self.unnamed.drain(..).chain(names).collect()
     }
+}
+
+pub fn locked<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {
+    shared.lock().expect("no holder of this lock panics")
 }

@@ -68,9 +68,10 @@ pub use disk::{BulkReader, Disk, File, RealDisk, SimDisk, SimImage, Unsynced, wr
 pub use error::{Error, unless_damaged};
 pub use job::{Done, Job};
 pub use repair::{Health, Loan, Lost, Scrub, Supply, Want};
-pub use snapshot::{FileSet, Snapshot};
+pub use snapshot::Snapshot;
 pub use store::{
-    Base, Checkpoint, CopyCheck, Options, ReadOnlyDisk, Recovered, RecoveredGroup, Store,
+    Base, Checkpoint, CopyCheck, FileSet, Options, ReadOnlyDisk, Recovered, RecoveredGroup,
+    SpoiltEntry, Store,
 };
 
 /// Names one of the logs in a store.

@@ -149,15 +149,3 @@ impl Snapshot {
         Ok(search.into_records())
     }
 }
-
-/// The files that make a whole store, as of the last durable batch. None is deleted while this lives.
-///
-/// A copy of them opens as the store would have after a crash at that moment. It does not matter
-/// that an archive file grows meanwhile, or that a repair replaces a segment.
-pub struct FileSet {
-    /// The path of the open segment, and how many of its bytes to copy. It must not be hard-linked.
-    pub tail: Option<(String, u64)>,
-    /// The paths of the rest. One that is missing is not needed yet, or awaits repair.
-    pub others: Vec<String>,
-    pub(crate) _pin: Pin,
-}

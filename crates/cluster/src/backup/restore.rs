@@ -1,18 +1,28 @@
 //! Making a new cluster's directory from a backup.
 
-use super::*;
+use super::contents::{Contents, StoreCopy};
+use super::folder::Folder;
+use super::manifest::Manifest;
+use super::{BackupSummary, lock_for_reading, read_chains, side_by_side};
 use crate::files::{self, *};
 use crate::fleet_file::FleetFile;
 use crate::founding::Newcomer;
 use crate::machines;
+use anyhow::{Context, Result, ensure};
 use quorate_client::ClusterFile;
-use quorate_core::{StandIn, StandIns};
+use quorate_core::{BackedUp, LOG_DIR, StandIn, StandIns};
+use quorate_node::backup::Listing;
 use quorate_node::config::{Config, read_toml};
 use quorate_protocol::fleet::Node;
+use quorate_protocol::proof::Trust;
+use quorate_protocol::reply::NetworkView;
 use quorate_protocol::{Link, Name, NodeId};
-use quorate_store::{BulkReader, Options, RealDisk, write_bulk};
+use quorate_store::{BulkReader, Options, RealDisk, Store, write_bulk};
+use quorate_witness::STORE_DIR;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 
 /// The links that the backup lacks, by committee.
@@ -28,10 +38,10 @@ pub fn restore(
 ) -> Result<String> {
     let is_vacant = fs::read_dir(out).map_or(!out.exists(), |mut it| it.next().is_none());
     ensure!(is_vacant, "{} is not empty", out.display());
-    let lock = File::open(from).with_context(|| from.display().to_string())?;
-    lock.try_lock_shared().context("a backup is being written there")?;
+    let (_lock, folder) = (lock_for_reading(from)?, Folder::new(from));
     let manifest = Manifest::load(from)?;
-    let (mut shards, ledgers) = manifest.check(from)?;
+    let contents = Contents::read(&folder, &manifest)?;
+    let (heads, Contents { mut shards, ledgers }) = (contents.heads(), contents);
     let later = later_links(&manifest, &shards, chains)?;
 
     let parent = std::path::absolute(out)?.with_file_name("");
@@ -44,7 +54,7 @@ pub fn restore(
     let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     for listing in &manifest.logs {
         let dir = data(&listing.node);
-        let (disk, _) = open_store(from, listing, LOG_DIR, |_| false)?;
+        let disk = StoreCopy::open(&folder, listing, LOG_DIR)?.disk;
         let files =
             disk.places.iter().map(|(path, place)| (place.clone(), Path::new(path).file_name()));
         copy_files(files.filter_map(|(place, name)| Some((place, name?.into()))), &dir, LOG_DIR)?;
@@ -67,7 +77,7 @@ pub fn restore(
         store.flush()?;
     }
     let witness = manifest.witness.node;
-    ledgers.copy_to(Arc::new(RealDisk::open(data(&witness))?), &heads(&shards))?;
+    ledgers.copy_to(Arc::new(RealDisk::open(data(&witness))?), &heads)?;
 
     // A node that needs more than one source's shards refills the rest when it starts.
     for id in homes.keys() {
@@ -93,14 +103,15 @@ fn copy_files(
 ) -> Result<()> {
     let to = data.join(store);
     create_private_dir(&to)?;
-    side_by_side(Vec::from_iter(files), |(from, name)| {
+    let copied = side_by_side(Vec::from_iter(files), |(from, name)| {
         let copy = || {
             let mut reader = BulkReader::open(&from)?;
             let size = reader.size()?;
             write_bulk(&to.join(name), &mut reader, size)
         };
         copy().with_context(|| format!("cannot copy {}", from.display()))
-    })
+    });
+    copied.into_iter().collect()
 }
 
 /// The source that has the most shards that belong on `node`, if any has one.
@@ -210,6 +221,9 @@ fn report(manifest: &Manifest, later: &Later) -> String {
     for link in later.values().filter_map(|links| links.last()) {
         let epoch = link.epoch();
         text += &format!("  {} is brought up to epoch {}\n", epoch.committee(), epoch.number());
+    }
+    for missing in BackupSummary::of(manifest, |_| false).missing {
+        text += &format!("  the backup lacks {missing}, which no node had\n");
     }
     text + "Decisions and proposals that had not ended by then read `interrupted`.\n\
         WARNING: any other committee that rotated since is back at its old epoch, removed keys included, \

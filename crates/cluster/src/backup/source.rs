@@ -1,15 +1,14 @@
 //! Fetching a store's files from a node.
 
-use super::file_path;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use quorate_api::NETWORK_HEADER;
 use quorate_client::ClusterFile;
 use quorate_crypto::Hash;
-use quorate_node::backup::{Listing, Wanted};
+use quorate_node::backup::{Asked, Listing, Wanted};
 use quorate_protocol::fleet::Node;
-use reqwest::blocking::Client;
-use std::io::{BufRead, BufReader};
-use std::{path::Path, time::Duration};
+use reqwest::blocking::{Client, RequestBuilder, Response};
+use std::io::{BufRead, BufReader, Read};
+use std::time::Duration;
 
 /// How long a node may send nothing.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -32,33 +31,34 @@ impl Source {
         Ok(Self { http: http.build()?, scheme, token: file.read_token()?, network: file.network })
     }
 
-    /// Returns once every file of the listing is durable in `dir`.
-    pub fn fetch(&self, node: &Node, wanted: &Wanted, dir: &Path) -> Result<Listing> {
-        let fetched = self.try_fetch(node, wanted, dir);
-        fetched.with_context(|| format!("cannot copy from node {}", node.id))
-    }
-
-    fn try_fetch(&self, node: &Node, wanted: &Wanted, dir: &Path) -> Result<Listing> {
-        let request = self.http.post(format!("{}://{}/backup", self.scheme, node.client_address));
-        let request = self.token.iter().fold(request, |it, token| it.bearer_auth(token));
-        let response = request
-            .header(NETWORK_HEADER, self.network.to_string())
-            .header("content-type", "application/json")
-            .body(serde_json::to_vec(wanted)?)
-            .send()?;
-        if !response.status().is_success() {
-            bail!("it says {}: {}", response.status(), response.text()?.trim());
-        }
-        let (mut body, mut line) = (BufReader::new(response), String::new());
+    /// The bytes of the files that are not held follow one another, in the listing's order.
+    pub fn fetch(&self, node: &Node, wanted: &Wanted) -> Result<(Listing, impl Read + use<>)> {
+        let body = self.ask(node, &Asked::Files(wanted.clone()))?;
+        let (mut body, mut line) = (BufReader::new(body), String::new());
         body.read_line(&mut line)?;
         let listing: Listing = serde_json::from_str(&line)?;
         ensure!(listing.node == node.id, "node {} answers at its address", listing.node);
-        for listed in listing.files.iter().filter(|it| !wanted.held.contains(&it.stamp)) {
-            // The last backup may name this file, and stays whole until the new one is.
-            let draft = tempfile::NamedTempFile::new_in(dir.join(super::FILES))?;
-            quorate_store::write_bulk(draft.path(), &mut body, listed.size)?;
-            draft.persist(file_path(dir, &listed.stamp))?;
+        Ok((listing, body))
+    }
+
+    /// Has the node inspect one of its files.
+    pub fn report_damage(&self, node: &Node, path: &str) -> Result<()> {
+        self.ask(node, &Asked::Inspection { damaged: path.into() }).map(drop)
+    }
+
+    fn ask(&self, node: &Node, asked: &Asked) -> Result<Response> {
+        let request = self.http.post(format!("{}://{}/backup", self.scheme, node.client_address));
+        self.send(
+            request.header("content-type", "application/json").body(serde_json::to_vec(asked)?),
+        )
+    }
+
+    fn send(&self, request: RequestBuilder) -> Result<Response> {
+        let request = self.token.iter().fold(request, |it, token| it.bearer_auth(token));
+        let response = request.header(NETWORK_HEADER, self.network.to_string()).send()?;
+        if !response.status().is_success() {
+            bail!("it says {}: {}", response.status(), response.text()?.trim());
         }
-        Ok(listing)
+        Ok(response)
     }
 }

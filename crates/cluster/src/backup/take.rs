@@ -1,34 +1,49 @@
 //! Backing up a running fleet.
 
+use super::BackupSummary;
+use super::contents::{Contents, StoreCopy, blame};
+use super::earlier::{ADVICE, Earlier, Irreplaceable};
+use super::folder::{Checksum, FILES, Folder};
+use super::manifest::{Manifest, VERSION};
 use super::source::Source;
-use super::*;
 use crate::files::create_private_dir;
-use anyhow::bail;
+use anyhow::{Context, Result, bail, ensure};
 use quorate_client::{Client, ClusterFile};
-use quorate_node::backup::{StoreKind, Wanted};
+use quorate_core::{BackedUp, LOG_DIR};
+use quorate_crypto::Hash;
+use quorate_node::backup::{Listing, StoreKind, Wanted};
+use quorate_protocol::fleet::{Charter, Node};
 use quorate_protocol::reply::{FleetView, NodeReport};
 use quorate_protocol::{NodeId, ShardId};
+use quorate_store::{Error, SpoiltEntry};
+use quorate_witness::STORE_DIR;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::time::{Duration, SystemTime};
+use std::fs::File;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
 use tokio::runtime::Handle;
 
 /// Twice the age that a node's report can have.
 const PAUSE: Duration = Duration::from_millis(200);
 /// A node that fails or lags is passed over in the next attempt, which copies only what is missing.
 const ATTEMPTS: usize = 5;
+/// How long a node gets to repair a file, or to learn that nobody can.
+const REPAIR_TIME: Duration = Duration::from_secs(30);
 
 struct Taker<'a> {
-    dir: &'a Path,
     client: &'a Client,
     runtime: &'a Handle,
     source: Source,
-    /// The files that an earlier backup has checked, and the nodes that they came from.
-    checked: BTreeSet<Hash>,
-    earlier_sources: BTreeSet<NodeId>,
-    fetched: BTreeMap<NodeId, BTreeSet<Hash>>,
+    folder: Folder,
+    earlier: Option<Earlier>,
+    /// The latest listing of each store that was copied.
+    fetched: BTreeMap<(NodeId, StoreKind), Listing>,
+    flawed: BTreeSet<Hash>,
+    /// Each node gets one more chance after a repair.
+    repaired: BTreeSet<NodeId>,
     failed: BTreeSet<NodeId>,
-    asked_last: Vec<NodeId>,
+    asked_last: Option<NodeId>,
 }
 
 /// Makes a backup in `dir`, or brings the one there up to date. It blocks, while `runtime` runs
@@ -41,36 +56,38 @@ pub fn take_backup(
 ) -> Result<BackupSummary> {
     create_private_dir(&dir.join(FILES))?;
     let lock = File::open(dir)?;
-    lock.try_lock().with_context(|| format!("another backup is writing to {}", dir.display()))?;
-    let earlier = dir.join(MANIFEST).exists().then(|| Manifest::load(dir)).transpose()?;
-    let is_ours = earlier.as_ref().is_none_or(|it| it.trust.network == file.network);
+    lock.try_lock().with_context(|| format!("another command is using {}", dir.display()))?;
+    let earlier = Earlier::open(dir).with_context(|| {
+        format!("cannot tell what the backup in {} holds; {ADVICE}", dir.display())
+    })?;
+    let manifest = earlier.as_ref().map(|it| &it.manifest);
+    let is_ours = manifest.is_none_or(|it| it.trust.network == file.network);
     ensure!(is_ours, "{} holds a backup of another network", dir.display());
-    let listings = || earlier.iter().flat_map(Manifest::listings);
-    let stamps = listings().flat_map(|listing| &listing.files).map(|file| file.stamp);
+    let folder = Folder::new(dir);
+    folder.remove_leftovers(manifest)?;
     let mut taker = Taker {
-        dir,
         client,
         runtime,
         source: Source::new(file)?,
-        checked: stamps.filter(|stamp| file_path(dir, stamp).exists()).collect(),
-        earlier_sources: listings().map(|listing| listing.node).collect(),
+        folder,
+        earlier,
         fetched: BTreeMap::new(),
+        flawed: BTreeSet::new(),
+        repaired: BTreeSet::new(),
         failed: BTreeSet::new(),
-        asked_last: Vec::new(),
+        asked_last: None,
     };
     let mut outcome = taker.attempt();
     for _ in 1..ATTEMPTS {
-        if outcome.is_err() {
-            taker.pass_over_last_sources();
-            outcome = taker.attempt();
+        match &outcome {
+            Err(why) if !why.is::<Irreplaceable>() => taker.prepare_to_retry(why),
+            _ => break,
         }
+        outcome = taker.attempt();
     }
-    let manifest = outcome?;
-    File::open(dir.join(FILES))?.sync_all()?;
-    quorate_node::private::write(&dir.join(MANIFEST), &serde_json::to_string(&manifest)?)?;
-    lock.sync_all()?;
-    remove_unnamed(dir, &manifest)?;
-    Ok(manifest.summary(|stamp| !taker.checked.contains(stamp)))
+    let manifest = outcome.with_context(|| format!("cannot back up to {}", dir.display()))?;
+    let summary = BackupSummary::of(&manifest, |stamp| taker.folder.drafts().contains_key(stamp));
+    taker.folder.commit(&manifest).map(|()| summary)
 }
 
 impl Taker<'_> {
@@ -81,31 +98,124 @@ impl Taker<'_> {
         let (roster, trust) = self.runtime.block_on(self.client.roster())?;
         std::thread::sleep(PAUSE);
 
-        let mut logs = Vec::new();
-        for (node, shards) in self.choose(&fleet)? {
+        let (chosen, charter) = (self.choose(&fleet)?, &roster.charter);
+        self.fetched.retain(|(source, _), _| chosen.iter().any(|(node, _)| node == source));
+        let (mut logs, mut shards) = (Vec::new(), Vec::new());
+        for (node, wanted) in chosen {
             let mut listing = self.fetch(&fleet, node, StoreKind::Log)?;
-            listing.cuts.retain(|cut| shards.contains(&cut.shard));
-            let is_current = listing.cuts.len() == shards.len()
+            listing.cuts.retain(|cut| wanted.contains(&cut.shard));
+            let is_current = listing.cuts.len() == wanted.len()
                 && listing.cuts.iter().all(|cut| (cut.lineage, cut.index) >= floors[&cut.shard]);
             ensure!(is_current, "node {node} lags behind its shards");
+            listing.lost_entries = self.check(&listing, LOG_DIR)?;
+            shards.extend(self.read_shards(&listing, charter)?);
             logs.push(listing);
         }
-        let unchecked = |stamp: &Hash| !self.checked.contains(stamp);
-        let heads = heads(&read_shards(self.dir, &roster, &logs, unchecked)?);
 
         // By now the witnesses have the records that were on their way when the logs were copied.
         std::thread::sleep(PAUSE);
-        let witness = self.fetch(&fleet, logs[0].node, StoreKind::Witness)?;
-        let unchecked = |stamp: &Hash| !self.checked.contains(stamp);
-        let ledgers = read_ledgers(self.dir, &witness, &heads, unchecked)?;
-        ensure!(ledgers.is_some(), "the ledgers on node {} lag behind the logs", witness.node);
+        let mut witness = self.fetch(&fleet, logs[0].node, StoreKind::Witness)?;
+        witness.lost_entries = self.check(&witness, STORE_DIR)?;
+        let ledgers = StoreCopy::open(&self.folder, &witness, STORE_DIR)?.ledgers(charter)?;
+        let contents = Contents::new(shards, ledgers, charter)?;
+        self.earlier.iter().try_for_each(|it| it.check_ledgers_covered(&contents.ledgers))?;
 
         // Shards that were cut on either side of a change would name different rosters.
+        self.asked_last = None;
         let network = self.survey()?.network;
         let versions = [roster.version(), network.roster_version];
         ensure!(versions == [fleet.network.roster_version; 2], "the roster has changed meanwhile");
-        let (roster, trust) = (Arc::unwrap_or_clone(roster), Arc::unwrap_or_clone(trust));
-        Ok(Manifest { version: VERSION, taken_ms, network, roster, trust, logs, witness })
+        let stamps = logs.iter().chain([&witness]).flat_map(|it| &it.files).map(|file| file.stamp);
+        let stamps = BTreeSet::from_iter(stamps);
+        let manifest = Manifest {
+            version: VERSION,
+            taken_ms,
+            network,
+            roster: Arc::unwrap_or_clone(roster),
+            trust: Arc::unwrap_or_clone(trust),
+            logs,
+            witness,
+            extents: contents.shards.iter().map(BackedUp::extent).collect(),
+            checksums: self.held().into_iter().filter(|(it, _)| stamps.contains(it)).collect(),
+            flawed: &self.flawed & &stamps,
+        };
+        manifest.check_consistency().map(|()| manifest)
+    }
+
+    fn held(&self) -> BTreeMap<Hash, Checksum> {
+        let earlier = self.earlier.iter().flat_map(|it| &it.sound);
+        earlier.chain(self.folder.drafts()).map(|(stamp, sum)| (*stamp, sum.clone())).collect()
+    }
+
+    /// Reads back the new files. Returns the shards' entries that are damaged everywhere.
+    fn check(&mut self, listing: &Listing, dir: &str) -> Result<BTreeSet<(ShardId, u64)>> {
+        let copy = StoreCopy::open(&self.folder, listing, dir)?;
+        let mut lost = BTreeSet::new();
+        for entry in copy.check(|file| self.folder.drafts().contains_key(&file.stamp))? {
+            let file = listing.files.iter().find(|file| file.path == entry.path);
+            let stamp = file.expect("it was just checked").stamp;
+            let mut cuts = listing.cuts.iter().filter(|_| dir == LOG_DIR);
+            let cut = cuts.find(|cut| cut.group() == entry.group() && entry.index() <= cut.index);
+            let is_needed = copy.store.keeps(&entry) && (cut.is_some() || dir == STORE_DIR);
+            match cut.map(|cut| cut.shard) {
+                _ if !is_needed => {}
+                Some(shard) if self.mend(&stamp, shard, &entry)? => continue,
+                Some(shard) if listing.lost_entries.contains(&(shard, entry.index())) => {
+                    self.earlier.iter().try_for_each(|it| it.check_lacks(shard, entry.index()))?;
+                    lost.insert((shard, entry.index()));
+                }
+                _ => return Err(blame(listing, entry.into())),
+            }
+            self.flawed.insert(stamp);
+        }
+        Ok(lost)
+    }
+
+    /// The earlier backup may hold the last good copy of an entry, and hands it on.
+    fn mend(&mut self, stamp: &Hash, shard: ShardId, entry: &SpoiltEntry) -> Result<bool> {
+        let bytes = self.earlier.as_ref().and_then(|it| it.intact(shard, entry));
+        bytes.map_or(Ok(false), |it| self.folder.mend(stamp, entry.offset(), &it).map(|()| true))
+    }
+
+    fn read_shards(&self, listing: &Listing, charter: &Charter) -> Result<Vec<BackedUp>> {
+        let copy = StoreCopy::open(&self.folder, listing, LOG_DIR)?;
+        let read = |cut: &_| {
+            let shard = copy.shard(charter, *cut)?;
+            self.earlier.iter().try_for_each(|it| it.check_covered(&shard, &copy.store))?;
+            Ok(shard)
+        };
+        listing.cuts.iter().map(read).collect()
+    }
+
+    /// A node may not know of its damage until its scrubber comes by, so it is told, and asked again.
+    fn prepare_to_retry(&mut self, why: &anyhow::Error) {
+        let Some(node) = self.asked_last.take() else { return };
+        if let Some(Error::Damaged { path, .. }) = why.downcast_ref() {
+            let own = self.fetched.values_mut().filter(|listing| listing.node == node);
+            own.for_each(|listing| listing.files.retain(|file| file.path != *path));
+            self.discard_unlisted();
+            if self.have_repaired(node, path).is_ok() && self.repaired.insert(node) {
+                return;
+            }
+        }
+        self.failed.insert(node);
+    }
+
+    fn have_repaired(&self, node: NodeId, path: &str) -> Result<()> {
+        let deadline = Instant::now() + REPAIR_TIME;
+        self.source.report_damage(entry(&self.survey()?, node)?, path)?;
+        std::thread::sleep(PAUSE);
+        while !self.survey()?.reports.iter().any(|it| it.node == node && it.damaged == 0) {
+            ensure!(Instant::now() < deadline, "node {node} is still damaged");
+        }
+        Ok(())
+    }
+
+    /// The disk may have room for one more copy, and not for one from each attempt.
+    fn discard_unlisted(&mut self) {
+        let files = self.fetched.values().flat_map(|listing| &listing.files);
+        let listed = BTreeSet::from_iter(files.map(|file| file.stamp));
+        self.folder.discard(|stamp| !listed.contains(stamp));
     }
 
     /// A node that was paused may first answer with the report that it had before, so this asks twice.
@@ -118,6 +228,8 @@ impl Taker<'_> {
     /// Few nodes that hold every shard between them, and the shards to take from each.
     fn choose(&self, fleet: &FleetView) -> Result<Vec<(NodeId, BTreeSet<ShardId>)>> {
         let is_whole = |it: &&NodeReport| it.witness_sure && it.lacks.is_empty() && it.damaged == 0;
+        let earlier = self.earlier.iter().flat_map(|it| it.manifest.listings());
+        let known = BTreeSet::from_iter(earlier.chain(self.fetched.values()).map(|it| it.node));
         let (mut left, mut chosen) = (BTreeSet::from_iter(0..fleet.network.shards.len()), vec![]);
         while let Some(first) = left.first() {
             let offers = fleet.reports.iter().filter(is_whole).map(|report| {
@@ -131,7 +243,7 @@ impl Taker<'_> {
             });
             let best =
                 offers.filter(|(_, shards)| !shards.is_empty()).max_by_key(|(node, shards)| {
-                    (!self.failed.contains(node), self.earlier_sources.contains(node), shards.len())
+                    (!self.failed.contains(node), known.contains(node), shards.len())
                 });
             let Some((node, shards)) = best else { bail!("no ready node holds shard {first}") };
             left.retain(|shard| !shards.contains(shard));
@@ -141,18 +253,23 @@ impl Taker<'_> {
     }
 
     fn fetch(&mut self, fleet: &FleetView, node: NodeId, store: StoreKind) -> Result<Listing> {
-        self.asked_last.push(node);
-        let entry = fleet.network.nodes.iter().find(|it| it.id == node);
-        let fetched = self.fetched.entry(node).or_default();
-        let wanted = Wanted { store, held: &self.checked | fetched };
-        let listing = self.source.fetch(entry.context("it has left")?, &wanted, self.dir)?;
-        fetched.extend(listing.files.iter().map(|file| file.stamp));
-        Ok(listing)
+        self.asked_last = Some(node);
+        let wanted = Wanted { store, held: self.held().into_keys().collect() };
+        let mut copy = || {
+            let (listing, mut bytes) = self.source.fetch(entry(fleet, node)?, &wanted)?;
+            self.fetched.insert((node, store), listing.clone());
+            self.discard_unlisted();
+            for file in listing.files.iter().filter(|it| !wanted.held.contains(&it.stamp)) {
+                self.folder.receive(file, &mut bytes)?;
+            }
+            anyhow::Ok(listing)
+        };
+        copy().with_context(|| format!("cannot copy from node {node}"))
     }
+}
 
-    fn pass_over_last_sources(&mut self) {
-        self.failed.extend(self.asked_last.drain(..));
-    }
+fn entry(fleet: &FleetView, node: NodeId) -> Result<&Node> {
+    fleet.network.nodes.iter().find(|it| it.id == node).context("it has left")
 }
 
 /// How far each shard's log has been committed, by the word of a leader that serves it.
@@ -169,18 +286,4 @@ fn committed(fleet: &FleetView) -> Result<BTreeMap<ShardId, (u32, u64)>> {
         Ok((shard, (view.lineage, *index)))
     });
     floors.collect()
-}
-
-/// Deletes only what a backup could have written.
-fn remove_unnamed(dir: &Path, manifest: &Manifest) -> Result<()> {
-    let files = manifest.listings().flat_map(|listing| &listing.files);
-    let named = BTreeSet::from_iter(files.map(|file| file.stamp));
-    for entry in fs::read_dir(dir.join(FILES))? {
-        let entry = entry?;
-        let name = entry.file_name().to_string_lossy().into_owned();
-        if name.starts_with(".tmp") || name.parse().is_ok_and(|stamp| !named.contains(&stamp)) {
-            fs::remove_file(entry.path())?;
-        }
-    }
-    Ok(())
 }

@@ -12,14 +12,15 @@ use crate::host::Host;
 use crate::shard::Shards;
 use crate::{Stop, format};
 use quorate_consensus::{Entry, Index, Payload};
+use quorate_crypto::Hash;
 use quorate_protocol::fleet::{Charter, Roster};
 use quorate_protocol::ledger::Head;
 use quorate_protocol::{Epoch, Link, Millis, Name, Refusal, ShardId};
 use quorate_shard::Replay;
 use quorate_shard::state::{Clocks, Command, Draft, ShardState};
-use quorate_store::{FileSet, GroupId, Store};
+use quorate_store::{Error, FileSet, GroupId, Store};
 use serde::{Deserialize, Serialize};
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 /// A node's files at one moment. None is deleted while this lives.
 pub struct PinnedFiles {
@@ -29,6 +30,8 @@ pub struct PinnedFiles {
     pub witness: FileSet,
     /// One for each shard that this node holds whole.
     pub cuts: Vec<Cut>,
+    /// Entries that are damaged here, and that no replica has.
+    pub lost_entries: BTreeSet<(ShardId, Index)>,
 }
 
 /// An entry of a shard's log that is committed, and in the files.
@@ -53,7 +56,8 @@ impl PinnedFiles {
         // The caller has chosen a ready node, which may have lost its disk since.
         let lacks = readiness::lacks(host, shards);
         let cuts = shards.values().map(cut).filter(|cut| !lacks.contains(&cut.shard));
-        Self { log, witness, cuts: cuts.collect() }
+        let lost = host.disk.lost_entries.iter().map(|&(id, at)| (Group::from_id(id).shard, at));
+        Self { log, witness, cuts: cuts.collect(), lost_entries: lost.collect() }
     }
 }
 
@@ -64,10 +68,26 @@ impl Cut {
     }
 }
 
+/// How much of a shard a backup holds. A later backup is held against this.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Extent {
+    /// Where its log ends.
+    pub cut: Cut,
+    /// The end of its ledger.
+    pub ledger: Head,
+    /// The oldest entry.
+    pub first_index: Index,
+    /// False if the history before that is lost, and not just past the retention.
+    pub is_whole: bool,
+    /// Of the entry at the cut, unless that has been trimmed.
+    last_entry: Option<Hash>,
+    last_loss_ms: Millis,
+}
+
 /// A shard as of a [`Cut`].
 pub struct BackedUp {
-    cut: Cut,
-    head: Head,
+    extent: Extent,
     replay: Replay,
 }
 
@@ -93,12 +113,52 @@ impl BackedUp {
                 replay.apply(entry)?;
             }
         }
-        Ok(Self { cut, head: replay.reached().0.ledger().head(), replay })
+        let state = replay.reached().0;
+        let extent = Extent {
+            cut,
+            ledger: state.ledger().head(),
+            first_index: store.snapshot(cut.group()).first_index(),
+            is_whole: store.is_whole(cut.group()),
+            last_entry: hash_of_entry(store, cut)?,
+            last_loss_ms: state.last_loss_ms(),
+        };
+        Ok(Self { extent, replay })
+    }
+
+    /// A later cut than `cut`, if the store itself says that more was committed.
+    pub fn recorded_cut(store: &Store, cut: Cut) -> Result<Option<Cut>, Stop> {
+        let log = Log { store, group: Group::from_id(cut.group()) };
+        let index = log.recorded_commit()?.max(store.checkpoint_index(cut.group()).unwrap_or(0));
+        Ok((index > cut.index).then_some(Cut { index, ..cut }))
+    }
+
+    /// How much of the shard it holds.
+    pub fn extent(&self) -> Extent {
+        self.extent
+    }
+
+    /// Why this lacks something that an earlier backup holds, if it may. What the retention has
+    /// dropped does not count. `store` is the one that it was read from.
+    pub fn lack_of(&self, earlier: &Extent, store: &Store) -> Result<Option<&'static str>, Stop> {
+        let Extent { cut, first_index, is_whole, last_loss_ms, .. } = self.extent;
+        let has_aged = is_whole && self.replay.reached().0.forgotten_before() > 0;
+        let entries = hash_of_entry(store, earlier.cut)?.zip(earlier.last_entry);
+        Ok(Some(if cut.lineage != earlier.cut.lineage {
+            "it has been rebuilt"
+        } else if last_loss_ms != earlier.last_loss_ms {
+            "it has lost data or been restored"
+        } else if cut.index < earlier.cut.index || entries.is_some_and(|(own, old)| own != old) {
+            "its log has gone another way"
+        } else if first_index > earlier.first_index && !has_aged || earlier.is_whole && !is_whole {
+            "no node has its older history"
+        } else {
+            return Ok(None);
+        }))
     }
 
     /// The end of the shard's ledger at the cut.
     pub fn ledger_head(&self) -> Head {
-        self.head
+        self.extent.ledger
     }
 
     /// The committee's live epoch.
@@ -129,10 +189,18 @@ impl BackedUp {
         // It carries no time, which would expire what the lost history may have approved.
         let payload = Payload::Data(Draft::new(Clocks::default(), vec![command]).encode().into());
         let (entry, mut bytes, group) =
-            (Entry { term, index, payload }, Vec::new(), self.cut.group());
+            (Entry { term, index, payload }, Vec::new(), self.extent.cut.group());
         self.replay.apply(&entry)?;
         format::encode(&entry, &mut bytes);
         store.append(group, index, &bytes);
         log::cover_all(store, Group::from_id(group))
+    }
+}
+
+/// An entry has the same bytes on every replica, and those hold its term and its leader's time.
+fn hash_of_entry(store: &Store, cut: Cut) -> Result<Option<Hash>, Stop> {
+    match store.entry(cut.group(), cut.index) {
+        Err(Error::NotKept { .. } | Error::Damaged { .. }) => Ok(None),
+        entry => Ok(Some(Hash::of(&entry?))),
     }
 }

@@ -9,7 +9,7 @@ use super::sealed::{Sealed, encode_seal};
 use crate::catalog::Catalog;
 use crate::files::{FileName, OpenFile, PREAMBLE_BYTES, u64_at};
 use crate::repair::{STEP_BYTES, Tally};
-use crate::{Error, GroupId, unless_damaged};
+use crate::{Error, unless_damaged};
 
 /// How far the check of one segment has come. [`Error::Damaged`] means that it must be rewritten.
 #[derive(Default)]
@@ -21,8 +21,12 @@ pub enum Walk {
         catalog: Catalog,
         spoilt: Vec<Spoilt>,
     },
-    /// A rewritten segment has only entries and a seal. These are the entries still to check.
-    Entries(Vec<(GroupId, std::ops::Range<u64>)>),
+    /// A rewritten segment has only entries and a seal.
+    Entries {
+        /// The last in the file comes first, so that the file is read once from end to end.
+        left: Vec<Spoilt>,
+        spoilt: Vec<Spoilt>,
+    },
 }
 
 impl Walk {
@@ -61,25 +65,31 @@ impl Walk {
                 }
                 Ok(None)
             }
-            Self::Entries(left) => {
-                let sealed = Sealed::open(file.clone())?;
-                while let Some((group, indexes)) = left.last_mut() {
-                    match indexes.next() {
-                        Some(index) => tally.bytes += sealed.entry(*group, index)?.len() as u64,
-                        None => drop(left.pop()),
+            Self::Entries { left, spoilt } => {
+                while let Some(entry @ Spoilt { group, index, location }) = left.pop() {
+                    if unless_damaged(location.read(file, group, index))?.is_none() {
+                        spoilt.push(entry);
                     }
+                    tally.bytes += u64::from(location.len);
                     if tally.bytes >= STEP_BYTES {
                         return Ok(None);
                     }
                 }
-                Ok(Some(Vec::new()))
+                Ok(Some(std::mem::take(spoilt)))
             }
         }
     }
 
     fn start(file: &OpenFile, tally: &mut Tally) -> Result<Self, Error> {
         if unless_damaged(file.frame(PREAMBLE_BYTES))?.is_some_and(|(head, _)| head.is_empty()) {
-            return Ok(Self::Entries(Sealed::open(file.clone())?.ranges().collect()));
+            let (sealed, mut left) = (Sealed::open(file.clone())?, Vec::new());
+            for (group, indexes) in sealed.ranges().filter(|(_, indexes)| !indexes.is_empty()) {
+                let located =
+                    indexes.clone().zip(sealed.locations(group, indexes.start, u64::MAX)?);
+                left.extend(located.map(|(index, location)| Spoilt { group, index, location }));
+            }
+            left.sort_unstable_by_key(|it| std::cmp::Reverse(it.location.offset));
+            return Ok(Self::Entries { left, spoilt: Vec::new() });
         }
         let (head, was_rebuilt) = head_or_rebuild(file)?;
         tally.corrected += u64::from(was_rebuilt);

@@ -28,6 +28,8 @@ pub enum Finding {
     Nothing,
     /// These entries, and nothing else.
     Entries(Vec<Spoilt>),
+    /// The same in a segment without batches. Nothing vouches for their places, so it is a wreck.
+    Rewritten(Vec<Spoilt>),
     /// The frame at this offset, and perhaps later ones.
     Frame(u64),
     /// The segment is missing, or its batches cannot be followed.
@@ -67,8 +69,11 @@ impl Inspection {
         match &mut self.progress {
             Progress::Segment(walk) => {
                 let spoilt = walk.step(&file, self.tail.as_ref().map(|(_, end)| *end), tally)?;
-                Ok(spoilt
-                    .map(|it| if it.is_empty() { Finding::Nothing } else { Finding::Entries(it) }))
+                Ok(spoilt.map(|spoilt| match walk {
+                    _ if spoilt.is_empty() => Finding::Nothing,
+                    Walk::Entries { .. } => Finding::Rewritten(spoilt),
+                    _ => Finding::Entries(spoilt),
+                }))
             }
             Progress::Frames { offset, end } => check_frames(&file, offset, *end, tally),
         }

@@ -1,16 +1,43 @@
-//! Reading and checking a copy of a store, without changing it.
+//! Choosing the files for a copy of a store, and checking that copy without changing it.
 
 use super::{Options, Store};
+use crate::backfill::FIRST_COPIED_SEGMENT;
+use crate::catalog::Group;
 use crate::files::{Dir, FileName};
+use crate::garbage::{Hold, locked};
+use crate::log::Spoilt;
 use crate::repair::{Finding, Inspection, Tally};
-use crate::{BulkReader, Disk, Error, File};
-use std::collections::BTreeMap;
+use crate::{BulkReader, Disk, Error, File, GroupId};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex};
 use std::{fs, path::PathBuf};
 
 const DAMAGE: &str = "it is missing, cut short or altered";
+
+/// The files that make a whole store, as of the last durable batch. The store keeps each of them until
+/// it is [let go](Self::let_go), or this is dropped.
+///
+/// A copy of them opens as the store would have after a crash at that moment. It does not matter
+/// that an archive file grows meanwhile, or that a repair replaces a segment.
+pub struct FileSet {
+    /// The path of the open segment, and how many of its bytes to copy. It must not be hard-linked.
+    pub tail: Option<(String, u64)>,
+    /// The paths of the rest. One that is missing is not needed yet, or awaits repair.
+    pub others: Vec<String>,
+    hold: Hold,
+}
+
+impl FileSet {
+    /// Call this once the file is open, or is not wanted. False means that the store has not kept the
+    /// set, and the copy is void.
+    #[must_use]
+    pub fn let_go(&self, path: &str) -> bool {
+        let name = path.rsplit('/').next().and_then(FileName::parse);
+        name.is_some_and(|name| locked(&self.hold).remove(&name))
+    }
+}
 
 /// Files that lie anywhere, by the paths under which a store knows them.
 pub struct ReadOnlyDisk {
@@ -40,46 +67,134 @@ pub struct CopyCheck {
     inspection: Inspection,
 }
 
+/// An entry of a copy that does not have its checksum.
+#[derive(Clone)]
+pub struct SpoiltEntry {
+    /// Of its segment.
+    pub path: String,
+    segment: u64,
+    entry: Spoilt,
+}
+
 impl Store {
-    /// Opens the copy of a [`FileSet`](crate::FileSet), and returns a check for each file whose path is
-    /// `wanted`. What a node would repair or do without is an error here.
-    pub fn open_copy(
-        disk: Arc<ReadOnlyDisk>,
-        dir: &str,
-        wanted: impl Fn(&str) -> bool,
-    ) -> Result<(Self, Vec<CopyCheck>), Error> {
-        let (store, found) = Self::open(disk.clone(), dir, Options::default())?;
-        let dir = &store.dir;
-        let tail = store.log.tail().map(|(name, ..)| name);
-        let suspect = dir.suspects().first().copied();
-        if let Some(name) = suspect.or(tail.filter(|_| found.torn_bytes > 0)) {
-            return Err(dir.damaged(name, DAMAGE));
+    /// The files to copy for a backup.
+    pub fn file_set(&self) -> FileSet {
+        let tail = self.log.tail().map(|(name, _, size)| (name, size));
+        let named = self.log.catalog.groups.values().flat_map(Group::files);
+        let mut others: BTreeSet<_> =
+            named.chain(self.garbage.still_named(self.durable())).collect();
+        // A rollover that is being written has already counted the tail as sealed.
+        others.retain(|name| tail.is_some_and(|(tail, _)| tail != *name));
+        FileSet {
+            tail: tail.map(|(name, size)| (self.dir.path_of(name), size)),
+            others: others.iter().map(|name| self.dir.path_of(*name)).collect(),
+            hold: self.garbage.hold(others.into_iter().chain(tail.map(|it| it.0)).collect()),
         }
-        let names = dir.disk.list(&dir.path)?.into_iter().filter_map(|name| FileName::parse(&name));
-        let names = names.filter(|name| wanted(&dir.path_of(*name)));
-        let check =
-            |inspection| CopyCheck { places: disk.places.clone(), dir: dir.clone(), inspection };
-        let checks = names.filter_map(|name| store.inspection(name)).map(check).collect();
-        Ok((store, checks))
+    }
+
+    /// Voids each [`FileSet`] that keeps a file from being deleted. Call it when the disk is nearly full.
+    pub fn void_file_sets(&self) {
+        self.garbage.break_holds();
+    }
+
+    /// Opens the copy of a [`FileSet`]. What a node would do without is an error here.
+    pub fn open_copy(disk: Arc<ReadOnlyDisk>, dir: &str) -> Result<Self, Error> {
+        let (store, found) = match Self::open(disk.clone(), dir, Options::default()) {
+            // Opening corrects only the tail.
+            Err(error) if is_refusal(&error) => {
+                let names = disk.list(dir)?.into_iter().filter_map(|name| FileName::parse(&name));
+                let tail = names.filter(|it| *it < FileName::Segment(FIRST_COPIED_SEGMENT)).max();
+                return Err(tail.map_or(error, |it| Dir::new(disk, dir.into()).damaged(it, DAMAGE)));
+            }
+            opened => opened?,
+        };
+        let tail = store.log.tail().map(|(name, ..)| name);
+        // A damaged entry in the tail is for its check to find.
+        let suspect = store.dir.suspects().iter().copied().find(|name| Some(*name) != tail);
+        match suspect.or(tail.filter(|_| found.torn_bytes > 0)) {
+            Some(name) => Err(store.dir.damaged(name, DAMAGE)),
+            None => Ok(store),
+        }
+    }
+
+    /// The check of one file of the copy on `disk`, unless the store has no need of that file.
+    pub fn check_of_copy(&self, disk: &ReadOnlyDisk, path: &str) -> Option<CopyCheck> {
+        let inspection = self.inspection(self.file_at(path)?)?;
+        Some(CopyCheck { places: disk.places.clone(), dir: self.dir.clone(), inspection })
+    }
+
+    /// False if the entry has been trimmed or replaced.
+    pub fn keeps(&self, spoilt: &SpoiltEntry) -> bool {
+        self.log.may_keep_at(spoilt.segment, &spoilt.entry)
+    }
+
+    /// Has the file at `path` inspected at once, if it is one of this store's.
+    pub fn suspect(&self, path: &str) {
+        let needed = self.file_at(path).filter(|name| self.inspection(*name).is_some());
+        self.dir.suspects().extend(needed);
+    }
+
+    fn file_at(&self, path: &str) -> Option<FileName> {
+        FileName::parse(path.strip_prefix(&*self.dir.path)?.strip_prefix('/')?)
     }
 }
 
 impl CopyCheck {
-    /// Reads the whole file, and checks every record.
-    pub fn run(self) -> Result<(), Error> {
+    /// Reads the whole file, and checks every record. Damage to anything but entries is an error.
+    pub fn run(self) -> Result<Vec<SpoiltEntry>, Error> {
         let Self { places, dir, mut inspection } = self;
-        let path = dir.path_of(inspection.name);
+        let (path, segment) = (dir.path_of(inspection.name), inspection.name.number());
         let file = ReadOnlyFile::InBulk(BulkReader::open(&places[&path])?.into());
-        let disk = ReadOnlyDisk { places, in_bulk: Some((path, Arc::new(file))) };
+        let disk = ReadOnlyDisk { places, in_bulk: Some((path.clone(), Arc::new(file))) };
         let dir = Dir::new(Arc::new(disk), dir.path);
-        loop {
-            match inspection.step(&dir, &mut Tally::default())? {
-                None => {}
-                Some(Finding::Nothing) => return Ok(()),
-                Some(_) => return Err(dir.damaged(inspection.name, DAMAGE)),
+        let spoilt = loop {
+            match inspection.step(&dir, &mut Tally::default()) {
+                Ok(None) => {}
+                Ok(Some(Finding::Nothing)) => break Vec::new(),
+                Ok(Some(Finding::Entries(all) | Finding::Rewritten(all))) => break all,
+                Err(error) if !is_refusal(&error) => return Err(error),
+                _ => return Err(dir.damaged(inspection.name, DAMAGE)),
             }
-        }
+        };
+        Ok(spoilt
+            .into_iter()
+            .map(|entry| SpoiltEntry { path: path.clone(), segment, entry })
+            .collect())
     }
+}
+
+impl SpoiltEntry {
+    /// Whose log it is in.
+    pub fn group(&self) -> GroupId {
+        self.entry.group
+    }
+
+    /// Its place in that log.
+    pub fn index(&self) -> u64 {
+        self.entry.index
+    }
+
+    /// Its place in the segment.
+    pub fn offset(&self) -> u64 {
+        self.entry.location.offset
+    }
+
+    /// Whether these are the bytes that belong there.
+    pub fn is_mended_by(&self, bytes: &[u8]) -> bool {
+        let Spoilt { group, index, location } = self.entry;
+        bytes.len() == location.len as usize && location.holds(group, index, bytes)
+    }
+}
+
+impl From<SpoiltEntry> for Error {
+    fn from(spoilt: SpoiltEntry) -> Self {
+        let problem = format!("entry {} of group {} is corrupt", spoilt.index(), spoilt.group());
+        Self::Damaged { path: spoilt.path, problem }
+    }
+}
+
+fn is_refusal(error: &Error) -> bool {
+    matches!(error, Error::Io(why) if why.kind() == ErrorKind::ReadOnlyFilesystem)
 }
 
 /// A store writes only to correct or to set aside what is damaged.

@@ -52,8 +52,10 @@ impl Store {
             let compaction = self.next_compaction()?;
             self.compactions.under_way = Some((compaction, self.garbage.fence(self.staged())));
         }
-        let is_ready =
-            |(it, fence): &mut (Compaction, Fence)| !it.is_written() || fence.is_passed();
+        let is_held = |segment| self.garbage.is_held(FileName::Segment(segment));
+        let is_ready = |(it, fence): &mut (Compaction, Fence)| {
+            !it.is_written() || fence.is_passed() && !is_held(it.segment)
+        };
         let is_due = self.repairs.is_scrubber_due();
         let (compaction, fence) =
             self.compactions.under_way.take_if(|it| is_due && is_ready(it))?;

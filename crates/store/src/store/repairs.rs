@@ -289,7 +289,7 @@ impl Store {
                 self.log.roll_over();
                 None
             }
-            (Finding::Wreck, _) => {
+            (Finding::Wreck | Finding::Rewritten(_), _) => {
                 let rewrite = Rewrite::new(number, self.log.ranges_in(number)?.into_iter());
                 Some(Repair::Segment { rewrite, after: self.staged() })
             }

@@ -3,7 +3,7 @@
 use crate::damage::offset_of;
 use crate::model::{Player, view};
 use crate::{DIR, entry, files_ending, fill, open, run_of, stamped};
-use quorate_store::{Disk, Error, SimDisk};
+use quorate_store::{Disk, Error, Run, SimDisk};
 use std::ops::ControlFlow;
 
 #[test]
@@ -58,6 +58,30 @@ fn runs_are_read_whole_and_in_order() {
     store.snapshot(1).runs_after(1, visit).unwrap();
     let keys = |index: u64| (index, (1000 * index..1000 * index + 500).map(stamped).collect());
     assert_eq!(seen, [2, 3, 4].map(keys));
+}
+
+#[test]
+fn a_file_set_keeps_only_the_files_that_are_still_to_be_copied() {
+    let disk = SimDisk::new(1);
+    let mut store = open(&disk);
+    // Each checkpoint replaces the one before.
+    let checkpoint = |store: &mut quorate_store::Store| {
+        let index = store.last_index(0) + 1;
+        store.append(0, index, b"entry");
+        store.checkpoint(0, index, 0, index, b"state".to_vec(), Run::new());
+        store.flush().unwrap();
+        disk.list(DIR).unwrap().iter().filter(|name| name.ends_with(".checkpoint")).count()
+    };
+    let usual = (0..5).map(|_| checkpoint(&mut store)).last().unwrap();
+    for is_disk_full in [false, true] {
+        let set = store.file_set();
+        assert_eq!((0..5).map(|_| checkpoint(&mut store)).last(), Some(usual + 1));
+        if is_disk_full {
+            store.void_file_sets();
+        }
+        assert!(set.others.iter().all(|path| set.let_go(path) != is_disk_full));
+        assert_eq!(checkpoint(&mut store), usual);
+    }
 }
 
 #[test]

@@ -16,7 +16,7 @@ pub struct Args {
     /// Make a backup in this directory, or bring the one there up to date
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
-    /// Read back every record of the backup in this directory; needs no cluster
+    /// Check every byte of the backup in this directory; needs no cluster
     #[arg(long, value_name = "DIR")]
     verify: Option<PathBuf>,
 }
@@ -30,6 +30,9 @@ pub fn run(session: &Session, Args { out, verify }: Args) -> Result<()> {
         (None, dir) => verify_backup(&dir.expect("clap requires one of the two")),
     })?;
     drop(progress);
+    for missing in &summary.missing {
+        terminal::note(format!("WARNING: the backup lacks {missing}, which no node had"));
+    }
     session.print(&summary, || {
         let (shards, at) = (count(summary.shards, "shard"), time(summary.taken_ms));
         let (all, new) = (HumanBytes(summary.bytes), HumanBytes(summary.new_bytes));

@@ -1,0 +1,98 @@
+//! The backup that a new one is to replace. It may be the last copy of something.
+
+use super::contents::{Contents, StoreCopy};
+use super::folder::{Checksum, Folder};
+use super::manifest::{MANIFEST, Manifest};
+use anyhow::{Context, Result};
+use quorate_core::{BackedUp, Extent, LOG_DIR};
+use quorate_crypto::Hash;
+use quorate_protocol::ShardId;
+use quorate_store::{SpoiltEntry, Store};
+use quorate_witness::StoredLedgers;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::Path;
+
+pub const ADVICE: &str = "it is unchanged, and a new backup needs another directory";
+
+pub struct Earlier {
+    pub manifest: Manifest,
+    folder: Folder,
+    /// The files that need not be copied again.
+    pub sound: BTreeMap<Hash, Checksum>,
+}
+
+/// Why a shard no longer has all that the earlier backup holds. No other node would do better.
+#[derive(Debug)]
+pub struct Irreplaceable(ShardId, String);
+
+impl fmt::Display for Irreplaceable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the backup there holds what shard {} lacks, since {}; {ADVICE}", self.0, self.1)
+    }
+}
+
+impl std::error::Error for Irreplaceable {}
+
+impl Earlier {
+    /// Reads every file, since a new backup must not take over a damaged one.
+    pub fn open(dir: &Path) -> Result<Option<Self>> {
+        if !dir.join(MANIFEST).try_exists()? {
+            return Ok(None);
+        }
+        let (mut manifest, folder) = (Manifest::load(dir)?, Folder::new(dir));
+        let sound = if manifest.has_checksums() {
+            let (mut sound, damaged) = (manifest.checksums.clone(), folder.damaged(&manifest));
+            sound.retain(|stamp, _| {
+                !damaged.contains_key(stamp) && !manifest.flawed.contains(stamp)
+            });
+            sound
+        } else {
+            let shards = Contents::read(&folder, &manifest)?.shards;
+            manifest.extents = shards.iter().map(BackedUp::extent).collect();
+            let sum = |stamp: Hash| Ok((stamp, folder.checksum(&stamp)?));
+            manifest.files().map(|file| sum(file.stamp)).collect::<Result<_>>()?
+        };
+        Ok(Some(Self { manifest, folder, sound }))
+    }
+
+    fn extent(&self, shard: ShardId) -> Result<&Extent> {
+        self.manifest.extents.get(shard as usize).context("the earlier backup lacks a shard")
+    }
+
+    /// `store` is the new copy that `shard` was read from.
+    pub fn check_covered(&self, shard: &BackedUp, store: &Store) -> Result<()> {
+        let id = shard.extent().cut.shard;
+        let lack = shard.lack_of(self.extent(id)?, store)?;
+        lack.map_or(Ok(()), |why| Err(Irreplaceable(id, why.into()).into()))
+    }
+
+    pub fn check_ledgers_covered(&self, ledgers: &StoredLedgers) -> Result<()> {
+        for (shard, extent) in (0..).zip(&self.manifest.extents) {
+            if !ledgers.holds(shard, extent.ledger)? {
+                return Err(Irreplaceable(shard, "its ledger has gone another way".into()).into());
+            }
+        }
+        Ok(())
+    }
+
+    /// The bytes of an entry that has been damaged on a node since, if they can be read here.
+    pub fn intact(&self, shard: ShardId, entry: &SpoiltEntry) -> Option<Vec<u8>> {
+        let mut logs = self.manifest.logs.iter();
+        let listing = logs.find(|it| it.cuts.iter().any(|cut| cut.shard == shard))?;
+        let store = StoreCopy::open(&self.folder, listing, LOG_DIR).ok()?.store;
+        let bytes = store.entry(entry.group(), entry.index()).ok()?;
+        entry.is_mended_by(&bytes).then(|| bytes.into())
+    }
+
+    /// For an entry that no node has, and that [`Self::intact`] did not give either.
+    pub fn check_lacks(&self, shard: ShardId, index: u64) -> Result<()> {
+        let extent = self.extent(shard)?;
+        let was_lost =
+            self.manifest.logs.iter().any(|it| it.lost_entries.contains(&(shard, index)));
+        if (extent.first_index..=extent.cut.index).contains(&index) && !was_lost {
+            return Err(Irreplaceable(shard, format!("no node has entry {index} intact")).into());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,97 @@
+//! `backup.json`: what a backup holds, and the checksums of its files.
+
+use super::folder::Checksum;
+use anyhow::{Context, Result, bail, ensure};
+use quorate_core::Extent;
+use quorate_crypto::Hash;
+use quorate_node::backup::{Listed, Listing};
+use quorate_protocol::fleet::RosterHistory;
+use quorate_protocol::proof::Trust;
+use quorate_protocol::reply::NetworkView;
+use quorate_protocol::{Millis, checked};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+
+pub const MANIFEST: &str = "backup.json";
+pub const VERSION: u32 = 2;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Manifest {
+    pub version: u32,
+    /// It holds everything that was acknowledged before this time.
+    pub taken_ms: Millis,
+    pub network: NetworkView,
+    pub roster: RosterHistory,
+    pub trust: Trust,
+    /// Their cuts name each shard once.
+    pub logs: Vec<Listing>,
+    pub witness: Listing,
+    /// By shard. Version 1 has none of the fields from here on.
+    #[serde(default)]
+    pub extents: Vec<Extent>,
+    #[serde(default)]
+    pub checksums: BTreeMap<Hash, Checksum>,
+    /// Files with an entry that was damaged on the node, and may since have been repaired there.
+    #[serde(default)]
+    pub flawed: BTreeSet<Hash>,
+}
+
+impl Manifest {
+    pub fn load(dir: &Path) -> Result<Self> {
+        let path = dir.join(MANIFEST);
+        let text = quorate_keys::read_text(&path)?;
+        Self::parse(&text).with_context(|| path.display().to_string())
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Versioned {
+            version: u32,
+        }
+        let opened = checked::open::<Versioned>(text)?;
+        match (opened.value.version, opened.was_checked) {
+            (1, false) | (VERSION, true) => {}
+            (VERSION, false) => bail!("it is damaged: it has no checksum"),
+            (other, _) => bail!("the backup has version {other}, and this reads 1 to {VERSION}"),
+        }
+        let manifest: Self = checked::open(text)?.value;
+        manifest.check_consistency().map(|()| manifest)
+    }
+
+    pub fn save(&self, dir: &Path) -> Result<()> {
+        quorate_node::private::write(&dir.join(MANIFEST), &checked::seal(self))
+    }
+
+    /// Release 0.2.0 wrote none.
+    pub fn has_checksums(&self) -> bool {
+        self.version > 1
+    }
+
+    /// The roster is signed, so it vouches for what a restore takes from the map.
+    pub fn check_consistency(&self) -> Result<()> {
+        let Self { network, roster, trust, .. } = self;
+        trust.extended(roster)?;
+        let nodes = roster.nodes();
+        let mut places = network.nodes.iter().zip(&nodes);
+        let mut sources = self.listings().map(|listing| listing.node);
+        let is_consistent = network.network == trust.network
+            && network.roster_version == roster.version()
+            && network.shards.len() == roster.charter.shards as usize
+            && Some(network.next_node) == roster.entries().map(|it| it.id.saturating_add(1)).max()
+            && network.nodes.len() == nodes.len()
+            && places.all(|(mapped, listed)| mapped.id == listed.id)
+            && sources.all(|id| nodes.iter().any(|node| node.id == id));
+        ensure!(is_consistent, "it is damaged: its map of the fleet does not match its roster");
+        Ok(())
+    }
+
+    pub fn listings(&self) -> impl Iterator<Item = &Listing> {
+        self.logs.iter().chain([&self.witness])
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = &Listed> {
+        self.listings().flat_map(|listing| &listing.files)
+    }
+}
