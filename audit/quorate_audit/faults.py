@@ -16,7 +16,7 @@ from .stage import Stage, until
 from .surfaces import surfaces_for
 
 Fault = Callable[[Stage], Awaitable[None]]
-EXCUSED_AFTER_S = 10
+LONG_DEAD_S = 15
 SLOW_LINK_S = 0.06
 BALLAST = Path(__file__).with_name("ballast.toml")
 
@@ -181,24 +181,24 @@ async def power_cut_with_wiped_minority(stage: Stage) -> None:
     await stage.cluster.start(stage.nodes)
 
 
-async def wipe_two_past_an_excused_node(stage: Stage) -> None:
-    """Leave one node dead until it is excused, then wipe two more, and go on without it."""
-    await _excuse_one(stage, gone := stage.others([])[:1])
+async def wipe_two_beside_a_dead_node(stage: Stage) -> None:
+    """Leave one node dead, then wipe two more, which must wait for it."""
+    await _leave_dead(stage, gone := stage.others([])[:1])
     await stage.rotation(stage.any_committee())
     wiped = stage.others(gone)[:2]
     await stage.cluster.kill(wiped)
     await stage.cluster.wipe(wiped)
     await stage.cluster.start(wiped)
-    await stage.progress()
+    await stage.hold()
     await stage.cluster.start(gone)
 
 
-async def return_an_excused_node(stage: Stage) -> None:
-    """Bring an excused node back to two rolled-back disks, while the two that know stand still."""
+async def return_a_dead_node(stage: Stage) -> None:
+    """Bring a long-dead node back to two rolled-back disks, while the two that know stand still."""
     gone, *rest = stage.others([])
     forgetful, knowing = rest[:2], rest[2:]
     await stage.cluster.snapshot(forgetful)
-    await _excuse_one(stage, [gone])
+    await _leave_dead(stage, [gone])
     await stage.rotation(stage.any_committee())
     stage.cluster.signal(knowing, SIGSTOP)
     await stage.cluster.kill(forgetful)
@@ -208,10 +208,9 @@ async def return_an_excused_node(stage: Stage) -> None:
     stage.cluster.signal(knowing, SIGCONT)
 
 
-async def _excuse_one(stage: Stage, gone: list[int]) -> None:
+async def _leave_dead(stage: Stage, gone: list[int]) -> None:
     await stage.cluster.kill(gone)
-    await asyncio.sleep(EXCUSED_AFTER_S + 5)
-    stage.cluster.killed.clear()  # It earns its shards no allowance, and no new generation.
+    await asyncio.sleep(LONG_DEAD_S)
     await stage.progress()
 
 

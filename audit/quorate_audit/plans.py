@@ -72,9 +72,9 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         tenants.exceed_quotas,
         tenants.crowd_a_shard,
     ],
-    Shape("excuses", nodes=5, proxies=False): [
-        faults.wipe_two_past_an_excused_node,
-        faults.return_an_excused_node,
+    Shape("absences", nodes=5, proxies=False): [
+        faults.wipe_two_beside_a_dead_node,
+        faults.return_a_dead_node,
     ],
     Shape("strays", nodes=5, clocks=True): [
         *[strays.restore_stray_votes, strays.restore_stray_executions] * 2,

@@ -6,6 +6,7 @@ use anyhow::Result;
 use desk::Desk;
 use futures_util::future::try_join_all;
 use quorate_client::{Client, ClusterFile, Options};
+use quorate_cluster::{Health, ShardHealth};
 use quorate_crypto::SecretKey;
 use quorate_protocol::reply::{CommitteeView, Outcome};
 use quorate_protocol::{
@@ -197,9 +198,8 @@ async fn lose_power(desk: &Desk) -> Result<()> {
     desk.follow(RUNBOOK, "Before a bad day");
     let (cluster, client) = (desk.cluster(), connect(desk)?);
     let mut committees = found_committees(&client).await?;
-    let shards = (0..).zip(client.network().await?.shards);
-    let waiting: BTreeSet<u32> =
-        shards.filter(|(_, it)| it.replicas.contains(&DEAD)).map(|(shard, _)| shard).collect();
+    let mut shards = (0..).zip(client.network().await?.shards);
+    let elsewhere = shards.find(|(_, it)| !it.replicas.contains(&DEAD)).unwrap().0;
     let approved: Vec<_> = committees.iter().map(|it| (it.name(), it.approved.unwrap())).collect();
     desk.follow(RUNBOOK, "Replacing a disk");
     let power_cut = || {
@@ -212,14 +212,20 @@ async fn lose_power(desk: &Desk) -> Result<()> {
     };
 
     power_cut()?;
-    carry_on(&client, committees.iter_mut().filter(|it| !it.is_on(&waiting))).await?;
-    let stuck = committees.iter().find(|it| it.is_on(&waiting)).unwrap().name();
-    desk.exits(6, &format!("quorate decision list {stuck} -c net/cluster.toml --timeout 1s"), "");
+    let stuck = committees.iter().find(|it| it.is_on(&[elsewhere].into())).unwrap().name();
+    desk.exits(6, &format!("quorate decision list {stuck} -c net/cluster.toml --timeout 3s"), "");
     cluster.start(DEAD)?;
     carry_on(&client, committees.iter_mut()).await?;
 
     power_cut()?;
-    carry_on(&client, committees.iter_mut().filter(|it| !it.is_on(&waiting))).await?;
+    let is_waiting = |it: &ShardHealth| it.waiting_for == [DEAD];
+    let settled = async {
+        while !Health::of(&client.fleet().await?).shards.iter().all(is_waiting) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        anyhow::Ok(())
+    };
+    timeout(Duration::from_secs(30), settled).await??;
     std::fs::remove_dir_all(desk.path("home"))?;
     desk.follow(RUNBOOK, "After a power cut");
     carry_on(&client, committees.iter_mut()).await?;

@@ -9,6 +9,7 @@ mod readiness;
 mod reload;
 mod removal;
 mod settings;
+mod sweeps;
 mod tenants;
 
 use harness::{Network, run, until};
