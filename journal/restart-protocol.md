@@ -98,5 +98,5 @@ Those two stand in for the witnesses with an oracle that always knows the newest
 ## What remains true
 
 - A write-off is a lost disk. One write-off and one rollback out of three lose data, and a test shows it.
-- With no sure majority the group waits for every member, even a dead learner, until it returns or is written off. One voter can be [excused](long-dead.md) beforehand.
+- With no sure majority the group waits for every member, even a dead learner, until it returns or is written off. Excusing a long-dead voter [was built, and deleted](long-dead.md).
 - A group of one tolerates no lost disk, and each of its restarts is a unanimous election.

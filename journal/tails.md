@@ -73,7 +73,7 @@ a node that was short of CPU handed over a shard, and in neither run of the old.
 ## How far it is checked
 
 `consensus/tests/model/` has claims. A backup is not a step there. Each campaign notes every claim that a disk has ever made, which stands for a restore from disks of any moments.
-It checks that every leader holds what was stable, and that none but a recovery drops what some old disks could prove. Each row starts from the full, the narrow and the excused rule.
+It checks that every leader holds what was stable, and that none but a recovery drops what some old disks could prove. Each row starts from the full, the narrow and the excused rule; the last has since [gone](long-dead.md).
 
 | Replicas | Campaigns | Restarts | Log length | States | Result |
 |---|---|---|---|---|---|

@@ -1,8 +1,8 @@
 # Why each caveat stays
 
 **Decision:** `docs/promises.md` may admit a wrong answer only with two schedules that end in the same state: one in which the answer is wrong, and a
-*twin* in which a promise demands it. A twin that rests on a choice of ours is no excuse. Two did, and were closed or narrowed: the
-[cut-off leader](tails.md), and the [repeated generation](rollbacks.md#generations-come-from-the-clock).
+*twin* in which a promise demands it. A twin that rests on a choice of ours is no excuse. Three did, and were closed or narrowed: the
+[cut-off leader](tails.md), the [repeated generation](rollbacks.md#generations-come-from-the-clock), and the [sweep that settled for three quarters](sweep.md).
 
 T is the moment at which the disks were copied. A is a shard's leader, and B to E its followers.
 
@@ -21,6 +21,9 @@ T is the moment at which the disks were copied. A is a shard's leader, and B to 
 | A history's gap ends early | The disks go back after an hour, with clocks an hour slow | A power cut of a second | Otherwise every power cut would make all later history suspect |
 | Old requests run on an empty fleet | Every disk and every `node.peers.json` is lost | The first start | A founding must work |
 | A write-off is untrue | E is cut off from everybody, and is written off | E has burnt | The order is the only way on |
+| A written-off majority goes on answering | A, B and C are cut off together, written off and rebuilt elsewhere. The committee rotates, and A is asked | They are cut off, and nobody has given an order | A shard with its majority serves reads and votes without the fleet |
+| A retired fleet committee writes off nodes | It rotates. The power fails, and every node that has the new epoch is down or has an old disk | It never rotated, and the nodes that are down have burnt | The order is the only way on |
+| A fleet goes back to before it grew | T, five nodes grow to 15. The five are put back whole, `node.peers.json` included, and hear none of the ten | The power fails at T | A fleet of five must restart |
 | A node trusts removed nodes | It loses its data and `node.peers.json`, and only they reach it | It is a founder at its first start, and they are the others | A founding must work |
 | A machine restored with its memory forgets a vote | A and B commit x with C. C goes back to before, and only D and E reach it | C was paused, x never reached it, and A and B died | A minority that is down must stop nothing |
 | A time lock ends early | Most times of day and the leader's monotonic clock run fast | That much time has passed | L: it executes |
@@ -30,11 +33,10 @@ T is the moment at which the disks were copied. A is a shard's leader, and B to 
 
 ## Kept by choice
 
-Here the nodes could wait in place of answering. All three lie outside the faults that a promise names, and the wait would be paid inside them.
+Here the nodes could wait in place of answering. Both lie outside the faults that a promise names, and the wait would be paid inside them.
 
 | Caveat | The twin | What waiting would cost |
 |---|---|---|
-| A sweep misses an epoch that only silent nodes hold. Of 15, eight had it: five lose their disks, with the shard's, and three stay down | A power cut after which those three never start | One dead machine would keep [the whole fleet](witnesses.md#the-bound-that-the-three-quarters-rule-leaves) down after a power cut |
 | A deadline past the longest life is accepted. Of three, one is down and one is an hour fast | One is down, and the other is an hour slow | [Every committee](checker.md) with a life under an hour would stop, removals included |
 | A machine is restored with its memory, and a peer had heard it in the two seconds after the snapshot | None: that peer knows a little more than in a pause | [Replicas greet](restored-memory.md) once a second. A shorter blind spot takes more frames between followers, and none at all takes a round before every acknowledgement |
 

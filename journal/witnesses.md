@@ -37,52 +37,21 @@ its whole prefix, there is no separate copying phase.
   witness that forgets a promise gets it back only from the shard, which never saw the reader's ballot. Such
   a read says that it cannot know, unless the best prefix is already known to be witnessed.
 
-## The bound that the three-quarters rule leaves
-
-After a power cut no witness is sure, and none can be until its shard has swept. So once half of the roster is
-known to have restarted or been written off, a sweep settles for three quarters of the nodes not written off.
-
-A reported record is on at least ⌊n/2⌋ + 1 disks. The sweep misses it only if each of those is written off
-(`w`), lost or rolled back (`L`), or silent, and at most ⌊(n − w)/4⌋ are silent. So nothing reported is lost while
-
-    w + L + ⌊(n − w)/4⌋ ≤ ⌊n/2⌋
-
-| Nodes, none written off | May stay down | Disks that may be lost as well |
-|---|---|---|
-| 5 | 1 | 1 |
-| 15 | 3 | 4 |
-| 301 | 75 | 75 |
-| 3,000 | 750 | 750 |
-
-With fewer nodes down, as many more disks may be lost. While under half of the roster has restarted, the rule
-is off and any minority of disks may be lost. A newly admitted node counts as restarted until it has caught up.
-
-Past the bound, a shard that also lost its own log can go on without a reported epoch. A witness that still
-has that epoch logs an error, drops its copy and follows the shard, so the fleet ends on one chain.
-
-**The first statement of the bound was wrong.** It counted a disk as lost until its node had caught up. The
-model found a 20-step schedule on three witnesses with never more than one such disk: A is wiped and answers a
-sweep with nothing, A catches up, then B is wiped and answers with nothing too. A sweep remembers answers, so
-a disk counts as lost *until every sweep that heard it has ended*. The code forgets a sweep's answers at each
-retry, so the extra window is one retry: about 1.2 s in a small fleet and 13 s at 3,000 nodes, and up to 3 s
-more on a slow network.
+Whom a sweep must hear has [an entry of its own](sweep.md).
 
 ## What checks it
 
 **An exhaustive model** (`tests/model.rs`) of gate, catch-up, sweep and fallback read over a shard that can lose
-any suffix of its log. It has no roster changes or write-offs, and its shard is one atomic log. No violation:
+any suffix of its log. Any minority of disks may be lost or written off. It has no roster changes, and its shard is one atomic log. No violation:
 
-| Witnesses | Ballots | Records | Restarts | Reads | States | In `cargo test` |
+| Witnesses | Ballots | Records | Restarts and write-offs | Reads | States | In `cargo test` |
 |---|---|---|---|---|---|---|
-| 3 | 2 | 1 | 3 | 0 | 74,073 | yes |
-| 3 | 2 | 1 | 1 | 1 | 167,867 | yes |
+| 3 | 2 | 1 | 3 | 0 | 108,893 | yes |
+| 3 | 2 | 1 | 1 | 1 | 187,000 | yes |
 | 3 | 3 | 2 | 0 | 0 | 170,686 | yes |
-| 5 | 2 | 1 | 2 | 0 | 649,208 | no |
-| 3 | 3 | 2 | 2 | 0 | 21,418,953 | no |
+| 5 | 2 | 1, already reported | 3 | 0 | 185,491 | yes |
 
-A run with 3 witnesses, 2 ballots, 2 records, 3 restarts and a read did not finish in ten minutes. With each of
-nine guards off, the model finds a violation. One of them, that three quarters count only past a minority,
-needs five witnesses to matter.
+With each of eleven guards off, the model finds a violation.
 
 **Scripts** (`tests/fleet/schedules.rs`) run the shipped code through each known schedule, and 17 planted bugs
 each fail one. Two planted bugs survived their first scripts. In one, a witness told to catch up to too short a
