@@ -16,6 +16,7 @@
 //! 5. Call [`Store::tick`], which paces the scrubber. Take each of [`Store::wants`] to a peer's
 //!    [`Store::lend`], and bring the answer to [`Store::supply`]. Do the same with
 //!    [`Store::want_of_history`] for each group that is not whole.
+//! 6. If it finds records by name too, run the jobs from [`Store::take_indexing`] as well.
 //!
 //! ```
 //! use quorate_store::{Options, SimDisk, Store};
@@ -55,6 +56,7 @@ mod disk;
 mod error;
 mod files;
 mod garbage;
+mod index;
 mod job;
 mod log;
 mod repair;
@@ -66,12 +68,13 @@ pub use aside::quarantine;
 pub use backfill::{Lack, Piece};
 pub use disk::{BulkReader, Disk, File, RealDisk, SimDisk, SimImage, Unsynced, write_bulk};
 pub use error::{Error, unless_damaged};
+pub use index::{Hit, Index, Name, Naming};
 pub use job::{Done, Job};
 pub use repair::{Health, Loan, Lost, Scrub, Supply, Want};
 pub use snapshot::Snapshot;
 pub use store::{
-    Base, Checkpoint, CopyCheck, FileSet, Options, ReadOnlyDisk, Recovered, RecoveredGroup,
-    SpoiltEntry, Store,
+    Base, Checkpoint, CopyCheck, FileSet, IndexWish, Leeway, Options, ReadOnlyDisk, Recovered,
+    RecoveredGroup, SpoiltEntry, Store,
 };
 
 /// Names one of the logs in a store.

@@ -104,6 +104,7 @@ impl Store {
             failed: false,
             repairs,
             compactions: Default::default(),
+            indexes: Default::default(),
             backfills: BTreeMap::new(),
             kept_aside: BTreeMap::new(),
         };

@@ -4,6 +4,7 @@ mod archive;
 mod backfill;
 mod damage;
 mod faults;
+mod index;
 mod log;
 mod model;
 mod repair;

@@ -1,0 +1,216 @@
+//! The index finds the latest record with a name, whatever has happened to its files or to the archive.
+
+use crate::{DIR, entry, fill, tiny};
+use quorate_store::{Disk, Error, IndexWish, Key, Leeway, Name, Options, Run, SimDisk, Store, key};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use xxhash_rust::xxh3::xxh3_128;
+
+const GROUP: u64 = 1;
+const PER_RUN: u64 = 40;
+
+fn name(number: u64) -> Name {
+    xxh3_128(&number.to_le_bytes()).to_le_bytes()
+}
+
+/// A record holds the number of its name, and its stamp is its order.
+fn naming(key: &Key, value: &[u8]) -> Option<(Name, u64)> {
+    let stamp = u64::from_be_bytes(*key[4..].first_chunk()?);
+    Some((name(u64::from_le_bytes(*value.first_chunk()?)), stamp))
+}
+
+struct Node {
+    disk: SimDisk,
+    store: Store,
+    now_ms: u64,
+    retention_ms: Option<u64>,
+}
+
+impl Node {
+    fn on(disk: SimDisk, retention_ms: Option<u64>) -> Self {
+        let options = Options { retention_ms, opening: disk.writes(), ..tiny() };
+        let mut store = Store::open(Arc::new(disk.clone()), DIR, options).unwrap().0;
+        let wish = IndexWish { naming, after: 0, table_bytes: 3000, takes_as_whole: false };
+        store.want_index(GROUP, wish);
+        Self { disk, store, now_ms: 0, retention_ms }
+    }
+
+    fn new(seed: u64) -> Self {
+        Self::on(SimDisk::new(seed), None)
+    }
+
+    fn restart(self) -> Self {
+        self.disk.power_loss();
+        Self::on(self.disk, self.retention_ms)
+    }
+
+    /// Returns how many jobs the index took.
+    fn settle(&mut self) -> Result<usize, Error> {
+        for jobs in 0.. {
+            self.store.flush()?;
+            self.now_ms += 100;
+            let leeway = Leeway { now_ms: self.now_ms, may_write: true, may_merge: true };
+            let Some((job, _)) = self.store.take_indexing(leeway) else { return Ok(jobs) };
+            self.store.finish(job.run())?;
+        }
+        unreachable!()
+    }
+
+    /// Archives the runs up to `last`. `name_of` gives the name of the record with a stamp.
+    fn live(&mut self, last: u64, name_of: fn(u64) -> u64) -> Result<(), Error> {
+        for index in self.store.checkpoint_index(GROUP).unwrap_or(0) + 1..=last {
+            if index > self.store.last_index(GROUP) {
+                self.store.append(GROUP, index, &entry(index));
+            }
+            let mut run = Run::new();
+            for stamp in (index - 1) * PER_RUN..index * PER_RUN {
+                run.push(&key(7, stamp, &[1; 32]), &name_of(stamp).to_le_bytes());
+            }
+            self.store.checkpoint(GROUP, index, index, index + 1, entry(index), run);
+            self.settle()?;
+        }
+        Ok(())
+    }
+
+    fn latest(&self, number: u64) -> Result<Option<u64>, Error> {
+        let index = self.store.index(GROUP).expect("it is complete");
+        let Some(hit) = index.find(&name(number))? else { return Ok(None) };
+        let records = hit.read(7, &self.store.snapshot(GROUP))?;
+        Ok(records.first().map(|(key, value)| naming(key, value).unwrap().1))
+    }
+
+    fn assert_finds(&self, stamps: std::ops::Range<u64>, name_of: fn(u64) -> u64) {
+        assert_eq!(self.store.indexed_through(GROUP), self.store.checkpoint_index(GROUP));
+        for (number, stamp) in BTreeMap::from_iter(stamps.map(|it| (name_of(it), it))) {
+            assert_eq!(self.latest(number).unwrap(), Some(stamp));
+            assert_eq!(self.latest(number + (1 << 40)).unwrap(), None);
+        }
+    }
+
+    fn tables(&self) -> Vec<(String, u64)> {
+        self.disk.files().into_iter().filter(|(path, _)| path.contains(".index/")).collect()
+    }
+}
+
+/// One name in three comes back, near or far.
+fn recurring(stamp: u64) -> u64 {
+    if stamp.is_multiple_of(3) { stamp / 7 } else { stamp }
+}
+
+#[test]
+fn the_latest_record_of_each_name_is_found_in_few_tables_that_a_restart_keeps() {
+    let mut node = Node::new(1);
+    node.live(100, recurring).unwrap();
+    node.assert_finds(0..100 * PER_RUN, recurring);
+    assert!((1..=4).contains(&node.tables().len()), "{:?}", node.tables());
+
+    let mut node = node.restart();
+    assert_eq!(node.store.indexed_through(GROUP), None);
+    assert!(node.settle().unwrap() <= 3, "it read the archive again");
+    node.assert_finds(0..100 * PER_RUN, recurring);
+}
+
+#[test]
+fn a_merge_of_many_steps_loses_nothing() {
+    let (mut node, count) = (Node::new(1), 30_000);
+    for index in 1..=2 {
+        fill(&mut node.store, GROUP, index);
+        let mut run = Run::new();
+        for stamp in (index - 1) * count..index * count {
+            run.push(&key(7, stamp, &[1; 32]), &recurring(stamp).to_le_bytes());
+        }
+        node.store.checkpoint(GROUP, index, index, index + 1, entry(index), run);
+        node.settle().unwrap();
+    }
+    assert_eq!(node.tables().len(), 1);
+    let index = node.store.index(GROUP).unwrap();
+    assert!((0..2 * count).all(|it| index.find(&name(recurring(it))).unwrap().is_some()));
+}
+
+#[test]
+fn the_power_may_fail_at_any_write() {
+    for writes in 0.. {
+        let mut node = Node::new(writes);
+        node.disk.crash_after(writes);
+        if node.live(9, recurring).is_ok() {
+            return assert!(writes > 50);
+        }
+        let mut node = node.restart();
+        node.live(10, recurring).unwrap();
+        node.assert_finds(0..10 * PER_RUN, recurring);
+    }
+}
+
+#[test]
+fn a_damaged_table_is_never_taken_for_a_miss_and_is_made_again() {
+    for seed in 0..20 {
+        let mut node = Node::new(seed);
+        node.live(20, recurring).unwrap();
+        let (path, size) = node.tables().into_iter().max_by_key(|(_, size)| *size).unwrap();
+        node.disk.flip_bit(&path, 8 * (size / 1024 * seed / 20 * 1024 + 11)).unwrap();
+        let mut node = node.restart();
+        node.settle().unwrap();
+        for number in (0..20 * PER_RUN).map(recurring) {
+            if node.latest(number).map(Option::unwrap).is_err() {
+                assert_eq!(node.store.indexed_through(GROUP), None);
+                node.settle().unwrap();
+            }
+        }
+        node.assert_finds(0..20 * PER_RUN, recurring);
+    }
+}
+
+#[test]
+fn the_tables_of_another_history_are_not_used() {
+    let mut node = Node::new(1);
+    node.live(20, recurring).unwrap();
+    for (path, _) in node.disk.files().into_iter().filter(|(path, _)| !path.contains(".index/")) {
+        node.disk.remove(&path).unwrap();
+    }
+    node.disk.sync_dir(DIR).unwrap();
+    let mut store = Store::open(Arc::new(node.disk.clone()), DIR, tiny()).unwrap().0;
+    std::mem::swap(&mut node.store, &mut store);
+    let other = |stamp| stamp + 1_000_000;
+    node.live(20, other).unwrap();
+    assert!(!node.tables().is_empty());
+
+    let mut node = node.restart();
+    node.settle().unwrap();
+    node.assert_finds(0..20 * PER_RUN, other);
+}
+
+#[test]
+fn there_is_no_index_while_the_history_is_being_copied() {
+    let (mut peer, mut node) = (Node::new(1), Node::new(2));
+    peer.live(30, recurring).unwrap();
+    node.live(5, recurring).unwrap();
+    node.store.install_base(GROUP, 30, entry(30));
+    node.settle().unwrap();
+    assert!(node.store.index(GROUP).is_none());
+    while let Some(want) = node.store.want_of_history(GROUP) {
+        let supply = peer.store.lend(GROUP, &want.clone().within(30).unwrap()).run();
+        assert!(node.store.supply(GROUP, &want, supply));
+        node.settle().unwrap();
+    }
+    node.assert_finds(0..30 * PER_RUN, recurring);
+}
+
+#[test]
+fn it_shrinks_with_the_archive_and_goes_with_its_group() {
+    let mut node = Node::on(SimDisk::new(1), Some(16));
+    let bytes = |node: &Node| node.tables().iter().map(|(_, size)| size).sum::<u64>();
+    for last in 1..=200 {
+        node.live(last, |stamp| stamp).unwrap();
+        node.store.trim(GROUP, last.saturating_sub(16)).unwrap();
+        assert!(bytes(&node) < 4 * 16 * PER_RUN * 41, "{last}: {:?}", node.tables());
+    }
+    node.assert_finds(190 * PER_RUN..200 * PER_RUN, |stamp| stamp);
+    assert_eq!(node.latest(170 * PER_RUN).unwrap(), None);
+
+    node.store.trim(GROUP, 201).unwrap();
+    node.settle().unwrap();
+    assert!(bytes(&node) <= 2048, "{:?}", node.tables());
+    node.store.drop_group(GROUP);
+    node.settle().unwrap();
+    assert_eq!(node.tables(), []);
+}
