@@ -4,7 +4,7 @@ use crate::chain::Chain;
 use crate::item::{Item, check_withdrawal};
 use crate::moment::Moment;
 use crate::record::{
-    Answer, Ask, Cast, Choice, Epoch, Micros, Outcome, Refusal, Tally, Upset, Vote,
+    Answer, Ask, Cast, Choice, Digest, Epoch, Micros, Outcome, Refusal, Tally, Upset, Vote,
 };
 use crate::violation::{Checked, breach, require};
 use std::sync::Arc;
@@ -12,6 +12,8 @@ use std::sync::Arc;
 pub(crate) struct Decision {
     pub item: Item,
     pub captured: Option<Arc<Epoch>>,
+    /// Its reference and its payload, if it has a reference.
+    pub claim: Option<(Digest, Digest)>,
     total_weight: u32,
     /// Votes sent before any answer showed the captured epoch, which says what they weigh.
     early: Vec<(Vote, Micros)>,
@@ -25,6 +27,7 @@ impl Decision {
         Self {
             item,
             captured: None,
+            claim: None,
             total_weight: 0,
             early: Vec::new(),
             final_tally: None,

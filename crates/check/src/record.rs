@@ -115,6 +115,12 @@ pub enum Fact {
     Uncollected {
         item: ItemId,
     },
+    /// Follows the [`Fact::Opening`] of a decision that has a reference.
+    Referring {
+        item: ItemId,
+        reference: Digest,
+        payload: Digest,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -203,6 +209,8 @@ pub enum Ask {
     },
     /// Read a decision with its signatures.
     Certificate(ItemId),
+    /// Read the latest decision with this reference.
+    Referenced(Digest),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -253,6 +261,12 @@ pub enum Answer {
     BadProof(String),
     /// A reply or refusal that none of these requests should get.
     Other(String),
+    /// The decision that has the reference of an open or a read, and what is shown of it. To an open
+    /// it is another decision, and with nothing shown it is a refusal.
+    Holder {
+        item: ItemId,
+        shown: Option<Box<Answer>>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -40,6 +40,8 @@ pub enum Promise {
     Proof,
     /// The answer does not fit the request, or the history contradicts itself.
     Protocol,
+    /// At most one decision with a given reference is approved, and opening it again finds that.
+    U,
 }
 
 /// One answer that breaks a promise.

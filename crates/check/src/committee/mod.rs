@@ -2,6 +2,7 @@
 
 mod epochs;
 mod lists;
+mod references;
 mod refusals;
 mod watch;
 
@@ -13,7 +14,7 @@ use crate::generations::{Claim, Generations};
 use crate::item::Item;
 use crate::moment::Moment;
 use crate::proposal::Proposal;
-use crate::record::{Answer, Ask, Epoch, Fact, ItemId, Micros, Refusal, Upset};
+use crate::record::{Answer, Ask, Digest, Epoch, Fact, ItemId, Micros, Refusal, Upset};
 use crate::violation::{Checked, breach, require};
 use foldhash::HashMap;
 use std::sync::Arc;
@@ -32,6 +33,8 @@ pub(crate) struct Committee {
     winners: HashMap<u64, ItemId>,
     decisions: HashMap<ItemId, Decision>,
     proposals: HashMap<ItemId, Proposal>,
+    /// The opens that were sent with each reference.
+    references: HashMap<Digest, Vec<ItemId>>,
     has_forgotten: bool,
     /// The time of the last record.
     now: Micros,
@@ -77,6 +80,9 @@ impl Committee {
             Fact::Opening { item, terms } => {
                 let new = || Decision::new(Item::new(moment.at, terms));
                 self.decisions.entry(item).or_insert_with(new).item.send();
+            }
+            Fact::Referring { item, reference, payload } => {
+                self.note_reference(item, reference, payload)
             }
             Fact::Proposing { item, terms, ref next } => {
                 let named = self.parent_of(next);
@@ -128,6 +134,16 @@ impl Committee {
             {
                 Ok(())
             }
+            (Ask::Submit(own), Answer::Holder { item, shown }) => {
+                self.handle_turning_away(own, *item, shown.as_deref(), moment)
+            }
+            (Ask::Referenced(reference), Answer::Holder { item, shown: Some(shown) }) => {
+                self.handle_search(reference, Some((*item, shown)), moment)
+            }
+            (
+                Ask::Referenced(reference),
+                Answer::Refused(Refusal::NoSuchItem | Refusal::Interrupted),
+            ) => self.handle_search(reference, None, moment),
             (Ask::Certificate(item), _) => self.handle_answer(Ask::Item(item), answer, moment),
             (Ask::Submit(item) | Ask::Vote(item, _) | Ask::Item(item), _) => {
                 self.on_item(item, moment, |this| this.handle_item(item, ask, answer, moment))
@@ -191,6 +207,7 @@ impl Committee {
         if let Some(decision) = self.decisions.get_mut(&item) {
             captured.map_or(Ok(()), |epoch| decision.capture(epoch, &mut self.chain, moment))?;
             decision.handle_answer(ask, answer, moment, &self.chain)?;
+            self.check_reference(item, moment)?;
         } else if let Some(proposal) = self.proposals.get_mut(&item) {
             proposal.handle_answer(ask, answer, moment, &mut self.chain)?;
             self.check_rivals(item, moment.at)?;

@@ -208,6 +208,7 @@ impl Committee {
         }
         self.has_forgotten = true;
         self.watches.running.iter_mut().for_each(|watch| _ = watch.told.remove(&id));
+        self.forget_reference(id);
         if self.decisions.remove(&id).is_none() {
             self.proposals.remove(&id);
         }

@@ -5,6 +5,7 @@ mod files;
 mod lists;
 mod locks;
 mod misfits;
+mod references;
 mod refusals;
 mod roles;
 mod rotation;
