@@ -77,6 +77,7 @@ impl Story {
             committee,
             genesis: first.genesis(),
             opener: key,
+            reference: None,
             terms: terms(n),
             payload: Payload(vec![n; 8].into()),
         };

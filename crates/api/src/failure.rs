@@ -44,6 +44,7 @@ fn classify(failure: &Failure) -> (&'static str, Class) {
             ProposalEnded { .. } => ("proposal_ended", CONFLICT),
             DecisionEnded { .. } => ("decision_ended", CONFLICT),
             NameTaken { .. } => ("name_taken", CONFLICT),
+            ReferenceTaken { .. } => ("reference_taken", CONFLICT),
             WrongParent { .. } => ("wrong_parent", CONFLICT),
             WrongEpoch { .. } => ("wrong_epoch", CONFLICT),
             WrongGeneration { .. } => ("wrong_generation", CONFLICT),

@@ -114,6 +114,7 @@ impl Samples {
             opener: self.key(),
             terms: self.terms(),
             payload,
+            reference: None,
         })
     }
 
@@ -210,7 +211,17 @@ impl Samples {
     fn decision_view(&self) -> DecisionView {
         let ([opened_ms, deadline_ms], committee, opener) = (self.any(), self.name(), self.name());
         let (id, epoch_hash, tally, votes) = (self.id(), self.hash(), self.tally(), self.casts());
-        DecisionView { committee, id, epoch_hash, tally, opener, opened_ms, deadline_ms, votes }
+        DecisionView {
+            committee,
+            id,
+            epoch_hash,
+            tally,
+            opener,
+            opened_ms,
+            deadline_ms,
+            votes,
+            reference: None,
+        }
     }
 
     fn proposal_view(&self) -> ProposalView {
@@ -314,7 +325,7 @@ impl Samples {
             (self.network(), self.some(Self::report), self.some(Self::any));
         vec![
             Reply::Voted(self.tally()),
-            Reply::Opened(Opened { epoch_hash: self.hash(), tally: self.tally() }),
+            Reply::Opened(Opened { epoch_hash: self.hash(), tally: self.tally(), id: None }),
             Reply::Committee(CommitteeView { epoch: self.epoch(), generation: self.any() }),
             Reply::Decision(self.decision_view().into()),
             Reply::Proposal(self.proposal_view().into()),

@@ -195,6 +195,8 @@ impl Client {
     }
 
     /// Opens a decision. The reply names the epoch for which votes must be signed.
+    ///
+    /// If its reference is taken by the same payload, the reply is about that decision, and has its id.
     pub async fn open(&self, open: Signed<Open>) -> Result<Opened, Failure> {
         ask!(self, Request::Open(Box::new(open)), Reply::Opened(opened) => opened)
     }
@@ -208,6 +210,15 @@ impl Client {
     pub async fn decision(&self, committee: Name, id: Id) -> Result<DecisionView, Failure> {
         let request = Request::Item { committee, subject: Subject::Decision, id, wait_ms: 0 };
         ask!(self, request, Reply::Decision(view) => *view)
+    }
+
+    /// The latest decision that has this reference.
+    pub async fn referenced(
+        &self,
+        committee: Name,
+        reference: Reference,
+    ) -> Result<DecisionView, Failure> {
+        ask!(self, Request::Referenced { committee, reference }, Reply::Decision(view) => *view)
     }
 
     /// Returns once the decision has ended, which it does by its deadline.

@@ -155,7 +155,9 @@ impl Observer {
         let scope = match (request.committee(), request) {
             (Some(name), _) => {
                 let committee = self.number(at, name);
-                self.records.extend(fact.map(|fact| Record::About { committee, at, fact }));
+                let referring = fact.as_ref().and_then(|fact| referring(request, fact));
+                let facts = fact.into_iter().chain(referring);
+                self.records.extend(facts.map(|fact| Record::About { committee, at, fact }));
                 Scope::One(committee)
             }
             (None, Request::Pending { topic: Topic::Inbox { shard, .. }, .. })
@@ -220,6 +222,9 @@ impl Observer {
             Request::Certificate { id, .. } => {
                 read(Ask::Certificate(translate::item(Subject::Decision, id)))
             }
+            Request::Referenced { reference, .. } => {
+                read(Ask::Referenced(translate::text(reference.as_str())))
+            }
             Request::Pending { topic, after, .. } => {
                 page(owner(topic).map_or(List::Pending, List::Inbox), after)
             }
@@ -266,10 +271,16 @@ impl Observer {
         let is_asked = |subject, id: &Id| matches!(ask, Ask::Submit(item) | Ask::Vote(item, _) | Ask::Item(item) | Ask::Certificate(item) if item == translate::item(subject, id));
         match reply {
             Reply::Voted(tally) => To::Voted(translate::tally(tally)),
-            Reply::Opened(opened) => To::Opened {
-                epoch: digest(&opened.epoch_hash),
-                tally: translate::tally(&opened.tally),
-            },
+            Reply::Opened(opened) => {
+                let (epoch, tally) = (digest(&opened.epoch_hash), translate::tally(&opened.tally));
+                match opened.id.as_deref().filter(|id| !is_asked(Subject::Decision, id)) {
+                    Some(id) => holder(id, To::Opened { epoch, tally }),
+                    None => To::Opened { epoch, tally },
+                }
+            }
+            Reply::Decision(view) if matches!(ask, Ask::Referenced(_)) => {
+                holder(&view.id, translate::decision(view))
+            }
             Reply::Committee(view) if view.epoch.committee() == *name => To::Committee {
                 epoch: Box::new(translate::epoch(&view.epoch)),
                 generation: Some(view.generation),
@@ -328,6 +339,20 @@ impl Observer {
             cursor: translate::cursor(page.cursor),
             gaps: page.gaps.iter().map(|gap| self.origin.gap(gap)).collect(),
         }))
+    }
+}
+
+/// What follows the `fact` of an open that has a reference.
+fn referring(request: &Request, fact: &Fact) -> Option<Fact> {
+    let (Request::Open(open), &Fact::Opening { item, .. }) = (request, fact) else { return None };
+    let reference = translate::text(open.body.reference.as_ref()?.as_str());
+    Some(Fact::Referring { item, reference, payload: translate::text(&open.body.payload.0) })
+}
+
+fn holder(id: &Id, shown: record::Answer) -> record::Answer {
+    record::Answer::Holder {
+        item: translate::item(Subject::Decision, id),
+        shown: Some(shown.into()),
     }
 }
 

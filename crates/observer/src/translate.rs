@@ -16,6 +16,10 @@ pub fn digest(hash: &Hash) -> Digest {
     u64::from_be_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
 }
 
+pub fn text(bytes: impl AsRef<[u8]>) -> Digest {
+    digest(&Hash::of(bytes.as_ref()))
+}
+
 pub fn key(key: &PublicKey) -> Key {
     u64::from_be_bytes(*key.as_bytes().last_chunk().expect("a key has 32 bytes or more"))
 }
@@ -190,6 +194,9 @@ pub fn refusal(refusal: &Refusal, limits: &Limits) -> Answer {
         Refusal::CursorExpired => To::CursorExpired,
         Refusal::PastRetention => To::PastRetention,
         Refusal::AlreadyApproved => To::AlreadyApproved,
+        Refusal::ReferenceTaken { ref id } => {
+            return Answer::Holder { item: item(Subject::Decision, id), shown: None };
+        }
         Refusal::Invalid { .. }
         | Refusal::OrderRefused { .. }
         | Refusal::Forbidden { .. }

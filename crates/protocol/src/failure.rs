@@ -1,7 +1,7 @@
 //! The two ways in which a request is not done.
 
 use crate::reply::{Outcome, Tally};
-use crate::{Choice, EpochNumber, Generation, Millis, NodeId, Request, ShardId};
+use crate::{Choice, EpochNumber, Generation, Id, Millis, NodeId, Request, ShardId};
 use quorate_crypto::Hash;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -81,6 +81,8 @@ pub enum Refusal {
     /// Outside the scope of the credential, whether or not the committee exists.
     #[error("{reason}")]
     Forbidden { reason: String },
+    #[error("the reference is taken by decision {id}, which has another payload")]
+    ReferenceTaken { id: Box<Id> },
 }
 
 impl Refusal {
@@ -124,6 +126,7 @@ impl Refusal {
                 Self::Invalid { .. }
                 | Self::BadSignature
                 | Self::NameTaken { .. }
+                | Self::ReferenceTaken { .. }
                 | Self::Stale { .. }
                 | Self::NotAVoter { .. }
                 | Self::NotTheAuthor

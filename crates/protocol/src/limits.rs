@@ -11,6 +11,8 @@ const DAY_MS: Millis = 24 * 60 * 60 * 1000;
 pub const MAX_MEMBERS: usize = 1000;
 /// Bytes of one decision's payload.
 pub const MAX_PAYLOAD_BYTES: usize = 128 * 1024;
+/// Bytes of one decision's reference.
+pub const MAX_REFERENCE_BYTES: usize = 128;
 /// Items in one page of a list.
 pub const MAX_PAGE: u32 = 1000;
 /// A page ends early once it holds this many members or votes, which bounds its size and its cost.

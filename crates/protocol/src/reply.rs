@@ -5,7 +5,7 @@ use crate::proof::{Certificate, Chain};
 use crate::stream::{Notices, Outcomes};
 use crate::{
     Alarm, Choice, Cursor, Epoch, EpochNumber, Failure, Generation, Id, JointTally, Limits, Millis,
-    Name, NodeId, Proposal, ShardId, Signed, Subject, Weight,
+    Name, NodeId, Proposal, Reference, ShardId, Signed, Subject, Weight,
 };
 use quorate_crypto::{Hash, PublicKey};
 use schemars::JsonSchema;
@@ -97,13 +97,20 @@ pub struct Tally {
 }
 
 /// The reply to an open.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(remote = "Self")]
+#[schemars(rename = "Opened")]
 pub struct Opened {
     /// The captured epoch, which votes must name.
     pub epoch_hash: Hash,
     /// The present count. A retry may find votes in it.
     pub tally: Tally,
+    /// Present if the open has a reference: the decision that all this is about. It is not the
+    /// request's own id if the reference was taken by the same payload.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<Box<Id>>,
 }
+crate::stored::in_json_or_as_fields!(Opened { epoch_hash, tally, id });
 
 /// A committee as it is now.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,6 +134,8 @@ pub struct Cast {
 
 /// A decision without its payload and signatures, which its certificate holds.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(remote = "Self")]
+#[schemars(rename = "DecisionView")]
 pub struct DecisionView {
     /// The committee's name.
     pub committee: Name,
@@ -144,7 +153,21 @@ pub struct DecisionView {
     pub deadline_ms: Millis,
     /// Every vote that counts.
     pub votes: Vec<Cast>,
+    /// The opener's own id for it, if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<Reference>,
 }
+crate::stored::in_json_or_as_fields!(DecisionView {
+    committee,
+    id,
+    epoch_hash,
+    tally,
+    opener,
+    opened_ms,
+    deadline_ms,
+    votes,
+    reference
+});
 
 /// A proposal, and where it stands.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

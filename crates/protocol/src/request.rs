@@ -4,7 +4,8 @@ use crate::fleet::SignedOrder;
 use crate::proof::Chain;
 use crate::stream::{FeedQuery, Subscription};
 use crate::{
-    EpochNumber, Generation, Id, Link, Name, Open, Proposal, ShardId, Signed, Subject, Vote,
+    EpochNumber, Generation, Id, Link, Name, Open, Proposal, Reference, ShardId, Signed, Subject,
+    Vote,
 };
 use quorate_crypto::PublicKey;
 use schemars::JsonSchema;
@@ -33,6 +34,8 @@ pub enum Request {
     Item { committee: Name, subject: Subject, id: Id, wait_ms: u32 },
     /// `Certificate`: a decision's request and signed votes so far, with a receipt.
     Certificate { committee: Name, id: Id },
+    /// `Decision`: the latest that has this reference.
+    Referenced { committee: Name, reference: Reference },
     /// `Items`: the open decisions and pending proposals of a topic.
     Pending { topic: Topic, after: Option<Id>, limit: u32 },
     /// `Items`: every decision and proposal of a committee that is still kept, ended or not.
@@ -118,6 +121,7 @@ impl Request {
             | Self::Chain { committee, .. }
             | Self::Item { committee, .. }
             | Self::Certificate { committee, .. }
+            | Self::Referenced { committee, .. }
             | Self::History { committee, .. } => Some(*committee),
             Self::Open(open) => Some(open.body.committee),
             Self::Propose(proposal) => Some(proposal.body.next.committee()),

@@ -1,7 +1,7 @@
 //! What members sign: opens, proposals and votes.
 
 use crate::canonical::Canonical;
-use crate::{Endorsement, Epoch, Generation, Millis, Name, Payload};
+use crate::{Endorsement, Epoch, Generation, Millis, Name, Payload, Reference};
 use quorate_crypto::{Hash, PublicKey, SecretKey, Signature, fixed_bytes, hex_schema};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -80,7 +80,8 @@ impl Terms {
 
 /// A request to open a decision. It names no epoch: its place in the log picks one.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, remote = "Self")]
+#[schemars(rename = "Open")]
 pub struct Open {
     /// The committee's name.
     pub committee: Name,
@@ -92,7 +93,18 @@ pub struct Open {
     pub terms: Terms,
     /// What is to be decided. The service does not read it.
     pub payload: Payload,
+    /// The opener's own id for it. In one committee, at most one decision with a given reference is approved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<Reference>,
 }
+crate::stored::in_json_or_as_fields!(Open {
+    committee,
+    genesis,
+    opener,
+    terms,
+    payload,
+    reference
+});
 
 impl Open {
     /// The bytes that the id digests.
@@ -103,7 +115,8 @@ impl Open {
     fn canonical(&self) -> Canonical {
         let head =
             Canonical::new("quorate/1/decision").text(self.committee.as_str()).raw(&self.genesis.0);
-        self.terms.write(head.key(&self.opener)).bytes(&self.payload.0)
+        let plain = self.terms.write(head.key(&self.opener)).bytes(&self.payload.0);
+        self.reference.iter().fold(plain, |to, reference| to.text(reference.as_str()))
     }
 
     /// Covers every field, so that the request can run only once.

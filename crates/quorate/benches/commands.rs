@@ -49,6 +49,7 @@ impl Fixture {
             opener: self.keys[0].public_key(),
             terms: quorate_client::terms(live, LIFE_MS),
             payload: Payload("pay Acme 40,000".into()),
+            reference: None,
         };
         let id = open.id();
         self.client.open(open.sign(&self.keys[0])).await?;

@@ -110,6 +110,11 @@ pub fn fields<'a>(pairs: impl IntoIterator<Item = (&'a str, String)>) -> String 
     indent(&table(pairs.into_iter().map(|(label, value)| [label.into(), value])))
 }
 
+/// One of the [`fields`].
+pub fn reference(reference: &quorate_protocol::Reference) -> (&'static str, String) {
+    ("reference", visible::escape(reference.as_str(), |_| false))
+}
+
 pub fn verb(choice: Choice) -> &'static str {
     match choice {
         Choice::Approve => "approve",

@@ -21,6 +21,13 @@ pub fn name(text: &str) -> Result<Name, NameError> {
     text.trim().to_ascii_lowercase().parse()
 }
 
+/// A stray space, line ending or byte order mark must not make a second reference of the first.
+pub fn reference(
+    text: &str,
+) -> Result<quorate_protocol::Reference, quorate_protocol::ReferenceError> {
+    text.trim_start_matches('\u{feff}').trim().parse()
+}
+
 pub fn duration(text: &str) -> Result<Duration, String> {
     match humantime::parse_duration(text.trim()) {
         Ok(duration) if (Duration::from_millis(1)..=LONGEST_DURATION).contains(&duration) => {

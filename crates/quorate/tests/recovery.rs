@@ -46,8 +46,14 @@ impl Witnessed {
         let (epoch, me) = (&live.epoch, self.key.public_key());
         let terms = quorate_client::terms(&live, LIFE_MS);
         let payload = Payload::default();
-        let open =
-            Open { committee: self.name(), genesis: epoch.genesis(), opener: me, terms, payload };
+        let open = Open {
+            committee: self.name(),
+            genesis: epoch.genesis(),
+            opener: me,
+            terms,
+            payload,
+            reference: None,
+        };
         let proposal =
             Proposal { next: epoch.successor(epoch.config().clone())?.into(), proposer: me, terms };
         let approve = |subject, id| Vote::sign(subject, epoch, id, Choice::Approve, &self.key);

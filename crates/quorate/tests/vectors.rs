@@ -147,6 +147,7 @@ fn open(opener: &str) -> Signed<Open> {
         opener: key.public_key(),
         terms: TERMS,
         payload: Payload("pay 12 € to Zoë".into()),
+        reference: None,
     }
     .sign(&key)
 }

@@ -278,7 +278,8 @@ impl Load {
         let opener = self.draw_author(world, &epoch, |member| member.may_open);
         let most_bytes = if world.rng.random_bool(0.005) { MAX_PAYLOAD_BYTES } else { 600 };
         let payload = Payload(vec![7; world.rng.random_range(0..=most_bytes)].into());
-        let open = Open { committee, genesis: epoch.genesis(), opener, terms, payload };
+        let open =
+            Open { committee, genesis: epoch.genesis(), opener, terms, payload, reference: None };
         let id = open.id();
         self.items.insert(id, (committee, Subject::Decision));
         self.send_signed(world, 0, Request::Open(Box::new(open.sign(secret(&opener)))));

@@ -127,7 +127,7 @@ structs! {
     Cursor { generation, sequence }
     Vote { committee, subject, id, epoch_hash, choice, voter, signature }
     Terms { generation, nonce, submit_by_ms, deadline_ms }
-    Open { committee, genesis, opener, terms, payload }
+    Open { committee, genesis, opener, terms, payload, reference }
     SignedOpen { body, signature }
     Proposal { next, proposer, terms }
     SignedProposal { body, signature }
@@ -145,10 +145,10 @@ structs! {
     RosterReceipt { version, receipt }
     Tally { epoch, outcome, approvals, rejections, threshold }
     JointTally { old_weight, old_needed, new_weight, new_needed, consents_missing }
-    Opened { epoch_hash, tally }
+    Opened { epoch_hash, tally, id }
     CommitteeView { epoch, generation }
     Cast { voter, key, choice }
-    DecisionView { committee, id, epoch_hash, tally, opener, opened_ms, deadline_ms, votes }
+    DecisionView { committee, id, epoch_hash, tally, opener, opened_ms, deadline_ms, votes, reference }
     ProposalView { id, proposal, outcome, tally, votes, lock }
     LockView { recovery, delay_ms, approved_ms, veto_weight, veto_needed }
     Chain { links, receipt, live, time_receipts }
@@ -211,6 +211,7 @@ oneofs! {
         Chain { committee, from, limit, times }
         Item { committee, subject, id, wait_ms }
         Certificate { committee, id }
+        Referenced { committee, reference }
         Pending { topic, after, limit }
         History { committee, after, limit }
         Proposals { shard, committee, key, alarming, after, limit }
@@ -277,6 +278,7 @@ oneofs! {
         Unauthenticated { reason }
         AlreadyApproved {}
         Forbidden { reason }
+        ReferenceTaken { id }
     }
     Unknown in unknown {;
         Busy {}

@@ -4,7 +4,7 @@ use super::{Malformed, Wire};
 use bytes::Bytes;
 use quorate_crypto::{Hash, PublicKey, Signature};
 use quorate_protocol::stream::Bookmark;
-use quorate_protocol::{Id, Name, Nonce, Payload};
+use quorate_protocol::{Id, Name, Nonce, Payload, Reference};
 use std::sync::Arc;
 
 macro_rules! unchanged {
@@ -66,14 +66,19 @@ impl Wire<Bytes> for Payload {
     }
 }
 
-impl Wire<String> for Name {
-    fn to_wire(&self) -> String {
-        self.as_str().into()
-    }
-    fn from_wire(wire: String) -> Result<Self, Malformed> {
-        wire.parse().map_err(Malformed::new)
-    }
+macro_rules! text {
+    ($($type:ty),*) => {$(
+        impl Wire<String> for $type {
+            fn to_wire(&self) -> String {
+                self.as_str().into()
+            }
+            fn from_wire(wire: String) -> Result<Self, Malformed> {
+                wire.parse().map_err(Malformed::new)
+            }
+        }
+    )*};
 }
+text!(Name, Reference);
 
 impl Wire<String> for Bookmark {
     fn to_wire(&self) -> String {

@@ -22,6 +22,7 @@ impl Lane<'_> {
             opener: layout.key(opener).public_key(),
             terms: self.terms(committee, pace),
             payload: Payload(payload.into()),
+            reference: None,
         };
         let (id, signature) = (body.id(), layout.key(opener).sign(&body.message()));
         let request = Request::Open(Box::new(Signed { body, signature }));

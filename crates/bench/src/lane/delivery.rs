@@ -181,6 +181,7 @@ impl Lane<'_> {
                 opened_ms: *opened_ms,
                 deadline_ms: proof.open.body.terms.deadline_ms,
                 votes: casts.collect(),
+                reference: None,
             }))
         };
         self.observer.answered(self.now, &sent, &Ok(reply));

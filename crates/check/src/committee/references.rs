@@ -82,9 +82,8 @@ impl Committee {
     ) -> Checked {
         let own = self.decisions.get_mut(&item).filter(|it| it.claim.is_some());
         let own = own.ok_or_else(|| breach!(Protocol, "it has no reference, or was never sent"))?;
-        if !own.item.may_be_lost(moment)
-            && !(own.item.accepted_at.is_some() && own.item.may_be_dropped(moment))
-        {
+        let may_be_dropped = own.item.accepted_at.is_some() && own.item.may_be_dropped(moment);
+        if !may_be_dropped && !own.item.may_be_lost(moment) {
             own.item.refuse(true, moment.sent)?;
         }
         let (first_sent, (reference, payload)) =

@@ -144,6 +144,29 @@ macro_rules! in_json_or_stored_layout {
 }
 pub(crate) use in_json_or_stored_layout;
 
+/// The same for a type that is not stored whole: between nodes it travels as all of its fields.
+macro_rules! in_json_or_as_fields {
+    ($type:ty { $($field:ident),* }) => {
+        impl serde::Serialize for $type {
+            fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+                match to.is_human_readable() {
+                    true => Self::serialize(self, to),
+                    false => serde::Serialize::serialize(&($(&self.$field),*), to),
+                }
+            }
+        }
+        impl<'de> serde::Deserialize<'de> for $type {
+            fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+                match from.is_human_readable() {
+                    true => Self::deserialize(from),
+                    false => serde::Deserialize::deserialize(from).map(|($($field),*)| Self { $($field),* }),
+                }
+            }
+        }
+    };
+}
+pub(crate) use in_json_or_as_fields;
+
 macro_rules! pointers {
     ($($pointer:ident),*) => {$(
         impl<T: Write<N>, const N: u8> Write<N> for $pointer<T> {

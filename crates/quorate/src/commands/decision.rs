@@ -2,18 +2,18 @@
 
 use super::{Ballot, List, Target, Wait, missing_from_list, print_done, succeeded};
 use crate::describe::{self, fields, holder, moment, past_holder, short};
-use crate::exit::{failure, usage};
+use crate::exit::{failure, unverified, usage};
 use crate::hindsight::{self, Hindsight};
 use crate::session::Session;
 use crate::signing::{Act, MINUTE_MS, Offline, Signable};
 use crate::{edits, files, terminal};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quorate_crypto::PublicKey;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{Cast, DecisionView, Gap, Items, Outcome, Tally};
 use quorate_protocol::{
-    Choice, Endorsement, Epoch, EpochNumber, MAX_PAYLOAD_BYTES, Millis, Name, Payload, Refusal,
-    Subject,
+    Choice, Endorsement, Epoch, EpochNumber, MAX_PAYLOAD_BYTES, Millis, Name, Payload, Reference,
+    Refusal, Subject,
 };
 use serde_json::{Value, json};
 use std::io::Read;
@@ -27,6 +27,15 @@ pub enum Command {
     Open(Open),
     /// Verify and show a decision, its payload and its votes
     Show(Target),
+    /// Verify and show the latest decision that has a reference
+    Find {
+        /// The committee's name
+        #[arg(value_parser = edits::name)]
+        committee: Name,
+        /// What its opener gave to `decision open --reference`
+        #[arg(value_parser = edits::reference)]
+        reference: Reference,
+    },
     /// Vote for a decision; votes are final
     Approve(Ballot),
     /// Vote against a decision; votes are final
@@ -69,6 +78,10 @@ pub struct Open {
     /// The payload, in hex
     #[arg(long, group = "payload")]
     hex: Option<String>,
+    /// Your own id for it, of up to 128 bytes. At most one decision with this reference is ever approved,
+    /// and opening it again with the same payload gives the first
+    #[arg(long, value_name = "TEXT", value_parser = edits::reference)]
+    reference: Option<Reference>,
     /// How long it stays open [default: 1d, or as long as the epoch allows]
     #[arg(long, value_name = "DURATION", value_parser = edits::millis)]
     life: Option<Millis>,
@@ -82,12 +95,13 @@ pub struct Open {
 pub async fn run(session: &Session, command: Command) -> Result<()> {
     match command {
         Command::Open(args) => open(session, args).await,
-        Command::Show(target) => {
-            let certificate = fetch(session, &target).await?;
-            let hindsight = session.hindsight(&certificate).await?;
-            session.print(&with_hindsight(&certificate, &hindsight.live), || {
-                show(&certificate, &hindsight)
-            })
+        Command::Show(target) => print(session, &fetch(session, &target).await?).await,
+        Command::Find { committee, reference } => {
+            let id = session.client()?.referenced(committee, reference.clone()).await?.id;
+            let certificate = session.decision(committee, id).await?;
+            let has_it = certificate.open.body.reference == Some(reference);
+            ensure!(has_it, unverified("the decision that the server shows has another reference"));
+            print(session, &certificate).await
         }
         Command::Approve(ballot) => vote(session, ballot, Choice::Approve).await,
         Command::Reject(ballot) => vote(session, ballot, Choice::Reject).await,
@@ -133,6 +147,11 @@ struct Listed<'a> {
     gaps: &'a [Gap],
 }
 
+async fn print(session: &Session, certificate: &Certificate) -> Result<()> {
+    let hindsight = session.hindsight(certificate).await?;
+    session.print(&with_hindsight(certificate, &hindsight.live), || show(certificate, &hindsight))
+}
+
 async fn fetch(session: &Session, target: &Target) -> Result<Certificate> {
     session.decision(target.committee, target.resolve(session, Subject::Decision).await?).await
 }
@@ -166,11 +185,12 @@ impl Open {
 async fn open(session: &Session, args: Open) -> Result<()> {
     let payload = args.payload()?;
     let view = session.live(args.committee).await?;
-    if view.epoch.config().frozen {
+    // A frozen committee still finds the decision that a reference has.
+    if view.epoch.config().frozen && args.reference.is_none() {
         return Err(failure(Refusal::Frozen { epoch: view.epoch.number() }).context(args.committee));
     }
     let terms = args.offline.terms(&view, args.life, USUAL_LIFE_MS)?;
-    let item = Signable::new(view.epoch, Act::Open { terms, payload });
+    let item = Signable::new(view.epoch, Act::Open { terms, payload, reference: args.reference });
     print_done(session, session.start(item, "", args.approve, &args.offline).await?)
 }
 
@@ -219,6 +239,7 @@ fn request_json(open: &quorate_protocol::Open, epoch: &Epoch, opened_ms: u64) ->
         "opener": holder(&open.opener, [epoch]), "opener_key": open.opener,
         "opened_ms": opened_ms, "deadline_ms": open.terms.deadline_ms,
         "payload": open.payload, "payload_text": str::from_utf8(&open.payload.0).ok(),
+        "reference": open.reference,
     })
 }
 
@@ -279,6 +300,7 @@ pub fn show(certificate: &Certificate, hindsight: &Hindsight) -> String {
         ("opened by", format!("{}, {}", name(&open.opener), open.opener)),
         ("votes", describe::votes(&cast, name)),
     ];
+    facts.splice(1..1, open.reference.as_ref().map(describe::reference));
     let mut warnings = String::new();
     if certificate.outcome == Outcome::Open {
         let silent = epoch

@@ -228,6 +228,7 @@ impl Cast<'_> {
             opener: by.key.public_key(),
             terms: quorate_client::terms(live, LIFE_MS),
             payload: Payload(text.into()),
+            reference: None,
         };
         let id = open.id();
         let opened = self.client.open(open.sign(&by.key)).await?;

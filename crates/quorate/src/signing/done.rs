@@ -6,8 +6,8 @@ use crate::exit::{self, Stop, Votes};
 use crate::session::Session;
 use crate::terminal::indent;
 use anyhow::Result;
-use quorate_protocol::Reply;
 use quorate_protocol::reply::{Opened, Outcome};
+use quorate_protocol::{Id, Reply, Subject};
 use serde_json::{Value, json};
 
 /// A signed item that took effect, wholly or in part, and the last reply to it.
@@ -21,6 +21,16 @@ pub struct Done {
 }
 
 impl Done {
+    /// The decision that an open has found under its reference, in place of making one.
+    pub fn first_opened(&self) -> Option<Id> {
+        let Reply::Opened(Opened { id: Some(found), .. }) = &self.reply else { return None };
+        Some(**found).filter(|found| self.item.item() != Some((Subject::Decision, *found)))
+    }
+
+    fn id(&self) -> Option<Id> {
+        self.first_opened().or(self.item.item().map(|(_, id)| id))
+    }
+
     pub fn json(&self) -> Value {
         let mut json = match &self.reply {
             Reply::Opened(Opened { tally, .. }) | Reply::Voted(tally) => json!(tally),
@@ -32,8 +42,12 @@ impl Done {
             _ => json!({"epoch": 1, "genesis": self.item.epoch.genesis()}),
         };
         json["committee"] = json!(self.item.epoch.committee());
-        if let Some((_, id)) = self.item.item() {
+        if let Some(id) = self.id() {
             json["id"] = json!(id);
+        }
+        if let Act::Open { reference: Some(reference), .. } = &self.item.act {
+            json["reference"] = json!(reference);
+            json["opened_before"] = self.first_opened().is_some().into();
         }
         if let Act::Order { order, .. } = &self.item.act {
             json["order"] = json!(order);
@@ -50,7 +64,7 @@ impl Done {
     /// Ends in a newline.
     pub fn text(&self) -> String {
         let committee = self.item.epoch.committee();
-        let id = self.item.item().map(|(_, id)| short(id)).unwrap_or_default();
+        let id = self.id().map(short).unwrap_or_default();
         let headline = match (&self.reply, &self.item.act) {
             (Reply::Opened(Opened { tally, .. }) | Reply::Voted(tally), _) => {
                 format!("{committee} decision {id} is {}", describe::tally(tally))
@@ -62,7 +76,15 @@ impl Done {
             _ => format!("founded {committee} with genesis {}", self.item.epoch.genesis()),
         };
         let setback = self.setback.as_ref().map(|why| indent(&format!("but {why:#}")));
-        format!("{headline}\n{}{}", self.votes, setback.unwrap_or_default())
+        let before = self
+            .first_opened()
+            .map(|_| indent("It was opened before, with this reference and payload."));
+        format!(
+            "{headline}\n{}{}{}",
+            before.unwrap_or_default(),
+            self.votes,
+            setback.unwrap_or_default()
+        )
     }
 
     pub fn code(&self) -> u8 {

@@ -30,7 +30,8 @@ fn title_and_details(item: &Signable) -> (String, String) {
             facts.push(("network", epoch.network().to_string()));
             (format!("FOUND {committee}"), format!("Epoch 1 would be:\n{}", describe::epoch(epoch)))
         }
-        Act::Open { terms, payload } => {
+        Act::Open { terms, payload, reference } => {
+            facts.extend(reference.as_ref().map(describe::reference));
             facts.extend(times(terms));
             (format!("OPEN a decision in {committee}"), describe::payload(payload))
         }
@@ -53,6 +54,7 @@ fn title_and_details(item: &Signable) -> (String, String) {
             let (opener, hindsight) = (&open.body.opener, item.hindsight.as_ref());
             let live = hindsight.map_or(epoch, |it| &it.live);
             let warnings = hindsight.map(|it| it.warnings(epoch, opener)).unwrap_or_default();
+            facts.extend(open.body.reference.as_ref().map(describe::reference));
             facts.extend([
                 ("opened by", format!("{}, {opener}", past_holder(opener, epoch, live))),
                 ("needs", format!("{} in epoch {number}", describe::quorum(epoch.config()))),

@@ -13,8 +13,8 @@ use quorate_keys::Signer;
 use quorate_protocol::fleet::{Order, SignedOrder};
 use quorate_protocol::reply::ProposalView;
 use quorate_protocol::{
-    Choice, Endorsement, Epoch, Id, Link, Millis, Name, Open, Payload, Proposal, Refusal, Request,
-    Signed, Subject, Succession, Terms, Vote,
+    Choice, Endorsement, Epoch, Id, Link, Millis, Name, Open, Payload, Proposal, Reference,
+    Refusal, Request, Signed, Subject, Succession, Terms, Vote,
 };
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -45,6 +45,8 @@ pub enum Act {
     Open {
         terms: Terms,
         payload: Payload,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        reference: Option<Reference>,
     },
     /// The signer becomes the proposer.
     Propose {
@@ -230,8 +232,8 @@ impl Signable {
     pub fn item(&self) -> Option<(Subject, Id)> {
         let author = self.signatures.first().map(|by| by.key);
         Some(match &self.act {
-            Act::Open { terms, payload } => {
-                (Subject::Decision, self.open(author?, terms, payload).id())
+            Act::Open { terms, payload, reference } => {
+                (Subject::Decision, self.open(author?, terms, payload, reference).id())
             }
             Act::Propose { terms, next } => {
                 (Subject::Proposal, proposal(author?, terms, next).id())
@@ -249,7 +251,9 @@ impl Signable {
         };
         match &self.act {
             Act::Found => self.epoch.founding_message(),
-            Act::Open { terms, payload } => self.open(key, terms, payload).message(),
+            Act::Open { terms, payload, reference } => {
+                self.open(key, terms, payload, reference).message()
+            }
             Act::Propose { terms, next } => proposal(key, terms, next).message(),
             Act::VoteOnDecision { choice, open } => {
                 vote(Subject::Decision, open.body.id(), *choice)
@@ -284,8 +288,8 @@ impl Signable {
                 let (epoch, founders) = (self.epoch.clone(), self.signatures.clone());
                 vec![Request::Found(Link::genesis(epoch, founders).into())]
             }
-            Act::Open { terms, payload } => each(&|by| {
-                let body = self.open(by.key, terms, payload);
+            Act::Open { terms, payload, reference } => each(&|by| {
+                let body = self.open(by.key, terms, payload, reference);
                 Request::Open(Signed { body, signature: by.signature }.into())
             }),
             Act::Propose { terms, next } => each(&|by| {
@@ -315,9 +319,22 @@ impl Signable {
         Some(Self::new(judge, act))
     }
 
-    fn open(&self, opener: PublicKey, terms: &Terms, payload: &Payload) -> Open {
+    fn open(
+        &self,
+        opener: PublicKey,
+        terms: &Terms,
+        payload: &Payload,
+        reference: &Option<Reference>,
+    ) -> Open {
         let (committee, genesis) = (self.epoch.committee(), self.epoch.genesis());
-        Open { committee, genesis, opener, terms: *terms, payload: payload.clone() }
+        Open {
+            committee,
+            genesis,
+            opener,
+            terms: *terms,
+            payload: payload.clone(),
+            reference: reference.clone(),
+        }
     }
 
     fn order(&self, order: &Order, deadline_ms: Millis) -> SignedOrder {

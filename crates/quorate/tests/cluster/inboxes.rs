@@ -33,6 +33,7 @@ impl Network {
                     opener: key().public_key(),
                     terms: quorate_client::terms(view, 3_600_000),
                     payload: Payload(vec![7; payload_bytes].into()),
+                    reference: None,
                 };
                 ids.push(open.id().to_string());
                 client.open(open.sign(&key())).await.unwrap();

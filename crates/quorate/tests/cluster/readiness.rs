@@ -135,6 +135,7 @@ fn a_fleet_whose_every_disk_was_wiped_runs_no_old_request_again() {
             opener: key.public_key(),
             terms: quorate_client::terms(&live, 3_600_000),
             payload: Payload("pay".into()),
+            reference: None,
         };
         let terms = Terms { submit_by_ms: open.terms.deadline_ms, ..open.terms };
         let open = Open { terms, ..open }.sign(&key);

@@ -36,6 +36,7 @@ impl Network {
                 opener: author,
                 terms: terms(),
                 payload: payload.clone(),
+                reference: None,
             });
             let next = epoch.successor(config).unwrap().into();
             let proposal = Proposal { next, proposer: author, terms: terms() };
@@ -208,6 +209,7 @@ fn the_fleet_committee_changes_a_limit_and_the_status_shows_who_has_reached_it()
                 opener: key().public_key(),
                 terms,
                 payload: Payload("pay".into()),
+                reference: None,
             };
             client.open(open.sign(&key())).await.map_err(|why| why.to_string())
         })

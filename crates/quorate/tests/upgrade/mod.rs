@@ -295,6 +295,7 @@ impl Fleet {
                     deadline_ms: now_ms + 60_000,
                 },
                 payload: Payload("after the upgrade".into()),
+                reference: None,
             };
             let id = open.id();
             self.ask(Request::Open(open.sign(&secret(opener)).into()));

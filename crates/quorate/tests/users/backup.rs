@@ -62,6 +62,7 @@ async fn work(client: Client, number: u8, approvals: Approvals) -> Result<()> {
             opener: key.public_key(),
             terms,
             payload,
+            reference: None,
         };
         let id = open.id();
         client.open(open.sign(&key)).await?;

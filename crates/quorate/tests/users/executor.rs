@@ -70,6 +70,7 @@ impl Desk {
                     opener: key.public_key(),
                     terms: quorate_client::terms(&view, 600_000),
                     payload: Payload(payload.clone().into()),
+                    reference: None,
                 };
                 let vote =
                     Vote::sign(Subject::Decision, &view.epoch, open.id(), Choice::Approve, &key);

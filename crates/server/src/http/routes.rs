@@ -57,11 +57,19 @@ fn decisions(table: Table) -> Table {
         "/v1/committees/{committee}/decisions/{id}/certificate",
         "Read a decision's request and signed votes, with a receipt",
     );
+    let referenced = Route(
+        "getReferenced",
+        "/v1/committees/{committee}/references/{reference}",
+        "Read the latest decision that has this reference",
+    );
     table
         .post::<_, Opened>(open, Request::Open)
         .post::<_, Voted>(vote, Request::Vote)
         .batch(batch)
         .get::<_, DecisionView>(read, |item: Item| item.request(Subject::Decision))
+        .get::<_, DecisionView>(referenced, |Referenced { committee, reference }| {
+            Request::Referenced { committee, reference }
+        })
         .get::<_, Certificate>(certificate, |Decision { committee, id }| Request::Certificate {
             committee,
             id,
@@ -223,6 +231,7 @@ parameters! {
     Nothing {}
     Named { committee: Name }
     Decision { committee: Name, id: Id }
+    Referenced { committee: Name, reference: Reference }
     Item { committee: Name, id: Id, #[serde(default)] wait_ms: WaitMs }
     CommitteesPage {
         /// Only committees whose live epoch holds this key.

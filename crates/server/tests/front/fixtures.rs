@@ -32,8 +32,15 @@ pub fn forged_vote() -> Vote {
 
 pub fn open(payload_bytes: usize) -> Signed<Open> {
     let (opener, payload) = (key(1).public_key(), Payload(vec![0; payload_bytes].into()));
-    Open { committee: treasury(), genesis: genesis().hash(), opener, terms: TERMS, payload }
-        .sign(&key(1))
+    Open {
+        committee: treasury(),
+        genesis: genesis().hash(),
+        opener,
+        terms: TERMS,
+        payload,
+        reference: None,
+    }
+    .sign(&key(1))
 }
 
 pub fn proposal(parent: &Epoch) -> Signed<Proposal> {

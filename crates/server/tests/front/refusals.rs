@@ -10,7 +10,7 @@ use quorate_server::Security;
 use tokio::task::JoinHandle;
 
 const FROZEN: Refusal = Refusal::Frozen { epoch: 1 };
-const OPENED: Opened = Opened { epoch_hash: NETWORK, tally: TALLY };
+const OPENED: Opened = Opened { epoch_hash: NETWORK, tally: TALLY, id: None };
 
 type Call = JoinHandle<Result<Opened, Failure>>;
 

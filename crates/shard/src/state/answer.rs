@@ -3,9 +3,10 @@
 use super::decision::Decision;
 use super::lists::Window;
 use super::lookup::Search;
+use super::references::{Referenced, Screened};
 use super::{Clocks, Lookup, Novelty, ProposalState, ShardState};
 use quorate_protocol::fleet::SignedOrder;
-use quorate_protocol::reply::{Change, CommitteeView, Opened};
+use quorate_protocol::reply::{Change, CommitteeView};
 use quorate_protocol::{
     Answer, Cursor, Epoch, Failure, Id, Millis, Name, Prefixes, Proposal, Refusal, Reply, Request,
     Signed, Subject, Topic, Unknown, Vote,
@@ -38,15 +39,29 @@ impl ShardState {
     /// The caller must know that this state holds everything committed before the request arrived.
     /// An inbox shows only the committees in `scope`.
     pub fn answer(&self, request: &Request, scope: &Prefixes, clocks: Clocks) -> Answering {
+        self.answer_screened(request, scope, clocks, Screened::No)
+    }
+
+    /// The same, given what the archive has said of the request's reference.
+    pub fn answer_screened(
+        &self,
+        request: &Request,
+        scope: &Prefixes,
+        clocks: Clocks,
+        screened: Screened,
+    ) -> Answering {
         let now = self.no_earlier(clocks);
         let answering = match *request {
             Request::Vote(Vote { committee, subject: Subject::Decision, id, .. })
             | Request::Item { committee, subject: Subject::Decision, id, .. }
             | Request::Certificate { committee, id } => {
-                self.answer_decision(request, committee, id, now)
+                self.answer_decision(request, committee, id, now, screened)
             }
             Request::Open(ref open) => {
-                self.answer_decision(request, open.body.committee, open.body.id(), now)
+                self.answer_decision(request, open.body.committee, open.body.id(), now, screened)
+            }
+            Request::Referenced { committee, ref reference } => {
+                self.answer_by_reference(committee, reference, Refusal::NoSuchItem.into())
             }
             Request::Vote(Vote { committee, id, .. }) | Request::Item { committee, id, .. } => {
                 self.answer_proposal_item(request, committee, id, Refusal::NoSuchItem)
@@ -122,10 +137,16 @@ impl ShardState {
         gated.map_or(Answering::NotYet, Answering::Done)
     }
 
-    fn lookup(&self, committee: Name, search: Search, reveals: u64) -> Result<Answering, Refusal> {
+    pub(super) fn lookup(
+        &self,
+        committee: Name,
+        search: Search,
+        reveals: u64,
+    ) -> Result<Answering, Refusal> {
         let (slot, generation_position) = (self.slot_of(committee)?, self.saved.recovery.position);
         let refusal = match &search {
-            Search::Archived { otherwise, .. } => self.gate_of_failure(otherwise),
+            Search::Archived { otherwise, .. }
+            | Search::Referenced(Referenced { otherwise, .. }) => self.gate_of_failure(otherwise),
             _ => 0,
         };
         Ok(Answering::Lookup(Box::new(Lookup {
@@ -187,7 +208,7 @@ impl ShardState {
     }
 
     /// The position of a committee's live epoch, or with no committee, of everything.
-    fn reveals(&self, committee: Option<Name>) -> u64 {
+    pub(super) fn reveals(&self, committee: Option<Name>) -> u64 {
         let Some(name) = committee else { return self.saved.ledger.last_change() };
         self.slot_of(name).map_or(0, |slot| self.committee(slot).live().ledger_position)
     }
@@ -203,6 +224,7 @@ impl ShardState {
         committee: Name,
         id: Id,
         now: Clocks,
+        screened: Screened,
     ) -> Result<Answering, Refusal> {
         let slot = self.slot_of(committee)?;
         let found = |decision: &Decision, reveals| {
@@ -227,12 +249,20 @@ impl ShardState {
         let otherwise = match request {
             // It shares its fingerprint with another, and waits to be too late.
             Request::Open(_) if self.could_be_accepted(&id) && !is_new => Unknown::Busy.into(),
-            Request::Open(open) => match self.check_open(&open.body, id, now) {
-                Ok(_) => return Ok(Answering::NotYet),
-                Err(refusal) => refusal.into(),
-            },
+            Request::Open(open) => {
+                match self.check_open(&open.body, id, now, self.use_of(&open.body, screened)) {
+                    Ok(_) => return Ok(Answering::NotYet),
+                    Err(refusal) => refusal.into(),
+                }
+            }
             _ => Refusal::NoSuchItem.into(),
         };
+        if let Request::Open(open) = request
+            && let Some(reference) = &open.body.reference
+            && !(is_new && self.could_be_accepted(&id))
+        {
+            return self.answer_by_reference(committee, reference, otherwise);
+        }
         if is_new {
             return Ok(self.done(request, Err(otherwise)));
         }
@@ -313,7 +343,7 @@ pub(super) fn about_decision(request: &Request, decision: &Decision, captured: &
             let (_, novelty) = decision.check_vote(captured, vote)?;
             (novelty == Novelty::Counted).then_some(Reply::Voted(tally))
         }
-        Request::Open(_) => Some(Reply::Opened(Opened { epoch_hash: captured.hash(), tally })),
+        Request::Open(_) => Some(decision.opened(captured)),
         _ => Some(Reply::Decision(Box::new(decision.view(captured)))),
     })
 }

@@ -68,6 +68,11 @@ impl Ended {
         self.archived
     }
 
+    /// The last outcome that is not in memory.
+    pub fn forgotten(&self) -> OutcomeNumber {
+        self.full.front().map_or(&self.filling, |block| block).after
+    }
+
     pub fn push(&mut self, decision: &Decision) {
         let number = self.last() + 1;
         self.append(&decision.id, |to| Row::encode(decision, number, to));

@@ -6,6 +6,7 @@
 use super::answer::{about_decision, about_proposal};
 use super::decision::Decision;
 use super::lists::HistoryPage;
+use super::references::{Digest, Referenced};
 use super::retention::{Archived, Recall};
 use super::streams::Unfinished;
 use super::{Gated, LogIndex, ProposalState, Slot};
@@ -38,6 +39,20 @@ pub trait ArchiveReader {
         after: Option<&Id>,
         limit: usize,
     ) -> Result<Vec<(Id, Vec<u8>)>, Failure>;
+    /// The records where the latest archived decision with this [reference](super::reference_in) would
+    /// be. It fails unless it can speak for all the checkpoints up to the entry `through`.
+    fn referenced(
+        &self,
+        _: Slot,
+        _key: &Digest,
+        _through: LogIndex,
+    ) -> Result<Vec<(Id, Vec<u8>)>, Failure> {
+        Err(Unknown::Busy.into())
+    }
+    /// The same without reading the archive: false if there are none.
+    fn may_be_referenced(&self, _key: &Digest, _through: LogIndex) -> Result<bool, Failure> {
+        Ok(true)
+    }
     /// Visits the records of each checkpoint after the entry `after`, oldest first, with its index.
     fn runs_after(&self, after: LogIndex, visit: &mut VisitRun<'_>) -> Result<(), Failure>;
     /// Those of the links `first..=last` that have passed the gate.
@@ -122,6 +137,7 @@ pub(super) enum Search {
         times: bool,
         at_the_gate: Vec<Arc<Link>>,
     },
+    Referenced(Referenced),
     History(HistoryPage),
     Stream(Unfinished),
 }
@@ -169,13 +185,18 @@ impl Lookup {
                     Chain::page(*from, *limit, *times, self.live, link, |it| archive.receipt(it));
                 chain.map(|chain| Reply::Chain(Box::new(chain)))
             }
+            Search::Referenced(search) => search.finish(&self, request, &mut links),
             Search::Stream(page) => page.finish(archive),
             Search::History(page) => page.finish(&self, &mut links),
         };
         Gated { answer, reveals }
     }
 
-    fn archived(&self, id: &Id, archive: &impl ArchiveReader) -> Result<Option<Item>, Failure> {
+    pub(super) fn archived(
+        &self,
+        id: &Id,
+        archive: &impl ArchiveReader,
+    ) -> Result<Option<Item>, Failure> {
         let decode = |record: Vec<u8>| Item::decode(self.slot, id, &record);
         archive
             .archived(self.slot, id)?
@@ -184,7 +205,7 @@ impl Lookup {
             .map_err(|it| archive.unreadable(it))
     }
 
-    fn absence(
+    pub(super) fn absence(
         &self,
         subject: Subject,
         id: &Id,
@@ -275,7 +296,7 @@ impl Lookup {
     }
 }
 
-fn answer_decision(
+pub(super) fn answer_decision(
     request: &Request,
     decision: &Decision,
     captured: Option<Arc<Epoch>>,

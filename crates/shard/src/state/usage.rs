@@ -95,6 +95,7 @@ impl ShardState {
         let all = &self.totals.all;
         let ended = ENDED_BYTES * (self.ended.last() - self.ended.archived());
         let unowned = ended + FINGERPRINT_BYTES * self.spent.len() as u64 + self.events.bytes();
+        let unowned = unowned + self.references.bytes();
         all.bytes_for_decisions() + all.proposal_bytes + all.committee_bytes + unowned
     }
 
@@ -104,19 +105,24 @@ impl ShardState {
         change(&mut self.totals.all);
     }
 
-    pub(super) fn charge_open(&mut self, slot: Slot, opener: Seat, id: &Id, payload_bytes: u32) {
+    /// For an open that was logged, and whose id is remembered.
+    pub(super) fn charge_request(&mut self, slot: Slot, opener: Seat, id: &Id, payload_bytes: u32) {
         let now = self.saved.time_ms;
         let committee = self.committee_mut(slot);
         let (epoch, bytes) = (committee.live().number, decision_bytes(committee.live().open.len()));
         committee.logged.add(now, payload_bytes + 2 * bytes as u32);
-        self.charge(slot, |it| {
-            (it.decisions, it.decision_bytes) = (it.decisions + 1, it.decision_bytes + bytes)
-        });
         if id.submit_by_ms() > now + SHORT_WINDOW_MS {
             let key = (id.submit_by_ms().div_ceil(PERIOD_MS), slot, epoch, opener);
             *self.saved.long_ids.0.entry(key).or_default() += 1;
             self.charge_long_ids(key, 1);
         }
+    }
+
+    pub(super) fn charge_decision(&mut self, slot: Slot) {
+        let bytes = decision_bytes(self.committee(slot).live().open.len());
+        self.charge(slot, |it| {
+            (it.decisions, it.decision_bytes) = (it.decisions + 1, it.decision_bytes + bytes)
+        });
     }
 
     pub(super) fn refund_decision(&mut self, slot: Slot, seats: usize) {

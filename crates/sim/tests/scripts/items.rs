@@ -55,7 +55,8 @@ impl Script {
     pub fn sign_open_of(&mut self, node: NodeId, life_ms: u64, payload: Payload) -> Item {
         let (terms, epoch) = (self.terms_for(node, life_ms), self.epoch.clone());
         let (committee, genesis, key) = (self.name, epoch.genesis(), signer(&epoch));
-        let open = Open { committee, genesis, opener: key.public_key(), terms, payload };
+        let open =
+            Open { committee, genesis, opener: key.public_key(), terms, payload, reference: None };
         let (id, request) = (open.id(), Request::Open(Box::new(open.sign(key))));
         Item { request, id, subject: Subject::Decision, epoch }
     }

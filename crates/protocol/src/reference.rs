@@ -1,0 +1,68 @@
+//! The caller's own id for a decision: promise U.
+
+use crate::MAX_REFERENCE_BYTES;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use std::{borrow::Cow, fmt, str::FromStr, sync::Arc};
+
+/// Text by which an opener knows a decision, such as the number of a withdrawal. In one committee,
+/// at most one decision with a given reference is ever approved.
+///
+/// References are compared byte for byte. One that differed from another only by a stray space or line
+/// ending would be paid a second time, so there is no such reference.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Reference(Arc<str>);
+
+/// The text is no reference.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "a reference is 1 to {MAX_REFERENCE_BYTES} bytes of text, with no control character and no space at either end"
+)]
+pub struct ReferenceError;
+
+impl Reference {
+    /// It may hold any printable character, so escape it before it is shown.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for Reference {
+    type Err = ReferenceError;
+    fn from_str(text: &str) -> Result<Self, ReferenceError> {
+        let is_valid = (1..=MAX_REFERENCE_BYTES).contains(&text.len())
+            && !text.contains(char::is_control)
+            && text.trim_matches(' ') == text;
+        is_valid.then(|| Self(text.into())).ok_or(ReferenceError)
+    }
+}
+
+impl Serialize for Reference {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(self.as_str())
+    }
+}
+
+impl<'de> Deserialize<'de> for Reference {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        struct Text;
+        impl de::Visitor<'_> for Text {
+            type Value = Reference;
+            fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.write_str("a reference")
+            }
+            fn visit_str<E: de::Error>(self, text: &str) -> Result<Reference, E> {
+                text.parse().map_err(E::custom)
+            }
+        }
+        from.deserialize_str(Text)
+    }
+}
+
+impl schemars::JsonSchema for Reference {
+    fn schema_name() -> Cow<'static, str> {
+        "Reference".into()
+    }
+    fn json_schema(_: &mut schemars::SchemaGenerator) -> schemars::Schema {
+        schemars::json_schema!({"type": "string", "minLength": 1, "maxLength": MAX_REFERENCE_BYTES})
+    }
+}

@@ -1,0 +1,379 @@
+//! Promise U: in one committee, at most one decision with a given reference is ever approved.
+//!
+//! A reference is *taken* while its latest decision is open, approved or interrupted. Every replica
+//! checks that as it applies an open, against the decisions that no checkpoint has archived. The rest
+//! are on disk, so the leader *screens* the open against them before it logs it. Nothing falls between
+//! the two: a checkpoint archives only what had ended when the leader logged that checkpoint, so before
+//! it prepared any later open.
+//!
+//! An open that finds its reference taken is logged all the same, and spends its id. Without that: a
+//! service signs withdrawal 17 anew and is given the first decision, the signers reject it, a delayed
+//! copy of the second request arrives, and a decision opens that nobody is waiting for.
+
+use super::batch::ClaimEffect;
+use super::decision::Decision;
+use super::lookup::{Item, ReadAhead, Search, answer_decision};
+use super::stored::reference_in;
+use super::{
+    Answering, ArchiveReader, Gated, LogIndex, Lookup, OutcomeNumber, Serial, ShardState, Slot,
+};
+use foldhash::HashMap;
+use quorate_crypto::Hash;
+use quorate_protocol::reply::{GapCause, Outcome};
+use quorate_protocol::{
+    Answer, Epoch, Failure, MAX_REFERENCE_BYTES, Name, Open, Reference, Refusal, Request, Subject,
+    Unknown,
+};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// Half a SHA-256. Two texts that shared one would both have to be chosen, by an opener who could
+/// mislead nobody but themselves.
+pub type Digest = [u8; 16];
+
+pub(super) fn digest_of(bytes: &[u8]) -> Digest {
+    *Hash::of(bytes).0.first_chunk().expect("a hash is longer")
+}
+
+/// Stands for a reference within its shard.
+pub(super) fn key_of(slot: Slot, reference: &[u8]) -> Digest {
+    let (mut bytes, length) =
+        ([0; 4 + MAX_REFERENCE_BYTES], reference.len().min(MAX_REFERENCE_BYTES));
+    bytes[..4].copy_from_slice(&slot.0.to_le_bytes());
+    bytes[4..][..length].copy_from_slice(&reference[..length]);
+    digest_of(&bytes[..4 + length])
+}
+
+/// A decision's reference, and what tells the same payload from another.
+pub(super) struct Claim {
+    key: Digest,
+    pub reference: Reference,
+    pub payload: Digest,
+}
+
+impl Claim {
+    pub fn new(slot: Slot, reference: Reference, payload: Digest) -> Self {
+        Self { key: key_of(slot, reference.as_str().as_bytes()), reference, payload }
+    }
+}
+
+impl Decision {
+    pub fn reference(&self) -> Option<&Reference> {
+        self.claim.as_ref().map(|claim| &claim.reference)
+    }
+
+    /// An interrupted one may have been approved in a lost part of the log.
+    fn keeps_reference(&self) -> bool {
+        !matches!(self.outcome, Outcome::Rejected | Outcome::Withdrawn | Outcome::Expired)
+    }
+
+    /// The answer to another open with its reference.
+    fn answer_rival(&self, payload: &Digest, captured: &Epoch) -> Answer {
+        match &self.claim {
+            Some(claim) if claim.payload == *payload => Ok(self.opened(captured)),
+            _ => Err(Refusal::ReferenceTaken { id: self.id.into() }.into()),
+        }
+    }
+}
+
+/// Where an open stands as to its reference.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Use {
+    /// It may open, or has none.
+    Free,
+    /// It is to be turned away.
+    Taken,
+    /// Its decision has ended without approval, and the witnesses have yet to hear. Until then, a
+    /// recovery can still make that `interrupted`.
+    Ending,
+    /// Only the archive knows.
+    Unscreened,
+}
+
+/// What the archive has said of a reference. That is of use until more decisions leave memory.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each holds the edition of memory at the time")]
+pub enum Screened {
+    #[default]
+    No,
+    Free(u16),
+    Taken(u16),
+}
+
+#[derive(Clone, Copy)]
+enum Latest {
+    InArena(Serial),
+    Ended { number: OutcomeNumber, keeps_reference: bool },
+}
+
+/// The latest decision of each reference that is in memory.
+#[derive(Default)]
+pub(super) struct References {
+    latest: HashMap<Digest, Latest>,
+    /// The last outcome that has left memory.
+    forgotten: OutcomeNumber,
+    /// The checkpoints that archived it and later ones, each with its last.
+    checkpoints: VecDeque<(LogIndex, OutcomeNumber)>,
+    /// Whatever has left memory was archived by this entry. Zero if no reference has.
+    left_at: LogIndex,
+    /// Counts the times that decisions have left. It may wrap, since a request waits only for seconds.
+    edition: u16,
+}
+
+impl References {
+    pub fn bytes(&self) -> u64 {
+        const BYTES_OF_EACH: u64 = 128;
+        BYTES_OF_EACH * self.latest.len() as u64
+    }
+
+    pub fn note_ending(&mut self, decision: &Decision, number: OutcomeNumber) {
+        if let Some(claim) = &decision.claim {
+            let keeps_reference = decision.keeps_reference();
+            self.latest.insert(claim.key, Latest::Ended { number, keeps_reference });
+        }
+    }
+
+    /// The outcomes up to `last` have left memory.
+    pub fn forget(&mut self, last: OutcomeNumber) {
+        if std::mem::replace(&mut self.forgotten, last) != last {
+            self.checkpoints.retain(|(_, archived)| *archived >= last);
+            self.left_at = self.checkpoints.front().map_or(self.left_at, |(index, _)| *index);
+            self.latest
+                .retain(|_, it| !matches!(it, Latest::Ended { number, .. } if *number <= last));
+            self.latest.shrink_to(4 * self.latest.len());
+            self.edition = self.edition.wrapping_add(1);
+        }
+    }
+}
+
+impl ShardState {
+    /// The entry that opened the first decision with a reference. No earlier checkpoint has archived one.
+    pub fn first_reference_at(&self) -> Option<LogIndex> {
+        self.saved.first_reference_at
+    }
+
+    /// For a leader, who goes by all that it has in memory.
+    pub fn use_of(&self, open: &Open, screened: Screened) -> Use {
+        let Some((_, key)) = self.key_of(open) else { return Use::Free };
+        let References { left_at, edition, .. } = self.references;
+        self.use_in_memory(&key, 0).unwrap_or(match screened {
+            _ if left_at == 0 => Use::Free,
+            Screened::Free(at) if at == edition => Use::Free,
+            Screened::Taken(at) if at == edition => Use::Taken,
+            _ => Use::Unscreened,
+        })
+    }
+
+    pub(crate) fn key_of(&self, open: &Open) -> Option<(Slot, Digest)> {
+        let (reference, slot) = (open.reference.as_ref()?, self.slot_of(open.committee).ok()?);
+        Some((slot, key_of(slot, reference.as_str().as_bytes())))
+    }
+
+    /// Takes no notice of the outcomes up to `ignored`.
+    fn use_in_memory(&self, key: &Digest, ignored: OutcomeNumber) -> Option<Use> {
+        match *self.references.latest.get(key)? {
+            Latest::InArena(serial) if self.in_arena(serial).keeps_reference() => Some(Use::Taken),
+            Latest::InArena(_) => Some(Use::Ending),
+            Latest::Ended { number, .. } if number <= ignored => None,
+            Latest::Ended { keeps_reference: true, .. } => Some(Use::Taken),
+            Latest::Ended { .. } => Some(Use::Free),
+        }
+    }
+
+    fn in_arena(&self, serial: Serial) -> &Decision {
+        &self.decisions[self.decisions.find(serial).expect("its ending was noted as it left")]
+    }
+
+    /// For every replica. They differ in how long they keep what is archived, so that must not count.
+    pub(super) fn judge_claim(
+        &self,
+        slot: Slot,
+        effect: Option<ClaimEffect>,
+    ) -> (Option<Claim>, Use) {
+        let Some(ClaimEffect { reference, payload, is_taken, .. }) = effect else {
+            return (None, Use::Free);
+        };
+        let claim = Claim::new(slot, reference, payload);
+        let in_memory = self.use_in_memory(&claim.key, self.ended.archived());
+        (Some(claim), if is_taken { Use::Taken } else { in_memory.unwrap_or(Use::Free) })
+    }
+
+    /// For the decision that opens next.
+    pub(super) fn take_reference(&mut self, index: LogIndex, claim: Claim) -> Arc<Claim> {
+        self.saved.first_reference_at.get_or_insert(index);
+        self.references.latest.insert(claim.key, Latest::InArena(self.decisions.next_serial()));
+        claim.into()
+    }
+
+    /// The checkpoint of the present entry has archived the outcomes after `before`.
+    pub(super) fn note_archiving_of_references(&mut self, before: OutcomeNumber) {
+        if let (Some(_), Some(marks)) = (self.saved.first_reference_at, &self.saved.ledger.marks)
+            && self.ended.archived() > before
+        {
+            self.saved.references_archived_at = marks.entry.index;
+            self.references.checkpoints.push_back((marks.entry.index, self.ended.archived()));
+        }
+    }
+
+    pub(super) fn collect_references(&mut self) {
+        let (forgotten, left_at) = (self.ended.forgotten(), self.saved.references_archived_at);
+        let edition = self.references.edition.wrapping_add(1);
+        self.references = References { forgotten, left_at, edition, ..References::default() };
+        if self.saved.first_reference_at.is_none() {
+            return;
+        }
+        for (number, row) in self.ended.rows_after(forgotten).into_iter().flatten() {
+            self.references
+                .note_ending(&row.decode().expect("it was encoded or checked here"), number);
+        }
+        let open = self.decisions.all().filter_map(|it| Some((it.claim.as_ref()?.key, it.serial)));
+        self.references.latest.extend(open.map(|(key, serial)| (key, Latest::InArena(serial))));
+    }
+
+    /// With the ledger position that it reveals.
+    fn latest_in_memory(&self, key: &Digest) -> Option<(Decision, u64)> {
+        match *self.references.latest.get(key)? {
+            Latest::InArena(serial) => {
+                let decision = self.in_arena(serial);
+                Some((decision.clone(), decision.ledger_position.max(self.gate_of(serial))))
+            }
+            Latest::Ended { number, .. } => {
+                let (_, row) = self.ended.rows_after(number - 1)?.next()?;
+                Some((row.decode().expect("it was encoded or checked here"), 0))
+            }
+        }
+    }
+
+    pub(super) fn answer_turned_away(&self, claim: &Claim) -> Option<Gated> {
+        let (latest, reveals) = self.latest_in_memory(&claim.key)?;
+        let answer = latest.answer_rival(&claim.payload, self.epoch(latest.slot, latest.epoch)?);
+        Some(self.gated_by(answer, reveals))
+    }
+
+    /// Answers a read by reference, or an open that can open nothing any more and is not in memory.
+    pub(super) fn answer_by_reference(
+        &self,
+        committee: Name,
+        reference: &Reference,
+        otherwise: Failure,
+    ) -> Result<Answering, Refusal> {
+        let slot = self.slot_of(committee)?;
+        let key = key_of(slot, reference.as_str().as_bytes());
+        let (latest, reveals) = self.latest_in_memory(&key).unzip();
+        let resident = latest.map(|it| (self.epoch(slot, it.epoch).cloned(), Box::new(it)));
+        let kept_from_ms = self.recall().retention_gap(true).map_or(0, |gap| gap.until_ms);
+        let mut gaps = self.saved.recovery.gaps.iter();
+        let has_lost_some =
+            gaps.any(|it| it.cause == GapCause::Loss && it.until_ms >= kept_from_ms);
+        let through = self.references.left_at;
+        let search = Referenced { key, resident, through, has_lost_some, otherwise };
+        let reveals = self.reveals(Some(committee)).max(reveals.unwrap_or(0));
+        self.lookup(committee, Search::Referenced(search), reveals)
+    }
+
+    /// What any thread needs to screen references for this state.
+    pub fn screening(&self) -> Screening {
+        Screening { through: self.references.left_at, edition: self.references.edition }
+    }
+}
+
+/// See [`ShardState::screening`].
+#[derive(Clone, Copy)]
+pub struct Screening {
+    through: LogIndex,
+    edition: u16,
+}
+
+impl Screening {
+    /// Asks only the index, which is quick. [`Screened::No`] means that the archive must be read.
+    pub fn glance(&self, key: &Digest, archive: &impl ArchiveReader) -> Result<Screened, Failure> {
+        let may_be_taken = archive.may_be_referenced(key, self.through)?;
+        Ok(if may_be_taken { Screened::No } else { Screened::Free(self.edition) })
+    }
+
+    /// Reads the archive if it must.
+    pub fn look(
+        &self,
+        slot: Slot,
+        key: &Digest,
+        archive: &impl ArchiveReader,
+    ) -> Result<Screened, Failure> {
+        let is_taken =
+            archived(slot, key, self.through, archive)?.is_some_and(|it| it.keeps_reference());
+        Ok(if is_taken { Screened::Taken(self.edition) } else { Screened::Free(self.edition) })
+    }
+}
+
+/// The latest decision with this reference in the archive.
+fn archived(
+    slot: Slot,
+    key: &Digest,
+    through: LogIndex,
+    archive: &impl ArchiveReader,
+) -> Result<Option<Box<Decision>>, Failure> {
+    let records = if through == 0 { Vec::new() } else { archive.referenced(slot, key, through)? };
+    let has_key =
+        |(_, record): &&(_, Vec<u8>)| reference_in(slot, record).is_some_and(|it| it.0 == *key);
+    let item = records.iter().find(has_key).map(|(id, record)| Item::decode(slot, id, record));
+    match item.transpose().map_err(|why| archive.unreadable(why))? {
+        Some(Item::Decision(decision)) => Ok(Some(decision)),
+        _ => Ok(None),
+    }
+}
+
+/// The search of a [`Lookup`] by reference.
+pub(super) struct Referenced {
+    key: Digest,
+    /// The latest decision that has it, if that is in memory. Its captured epoch may have left.
+    resident: Option<(Option<Arc<Epoch>>, Box<Decision>)>,
+    through: LogIndex,
+    /// The shard is known to have lost decisions that it would still keep.
+    has_lost_some: bool,
+    pub otherwise: Failure,
+}
+
+impl Referenced {
+    pub fn finish(
+        &self,
+        lookup: &Lookup,
+        request: &Request,
+        links: &mut ReadAhead<'_, impl ArchiveReader>,
+    ) -> Answer {
+        let archive = links.archive;
+        let latest = || match self.resident.clone() {
+            None => {
+                Ok(archived(lookup.slot, &self.key, self.through, archive)?.map(|it| (None, it)))
+            }
+            resident => Ok::<_, Failure>(resident),
+        };
+        let Request::Open(open) = request else {
+            return match latest()? {
+                Some((captured, decision)) => answer_decision(request, &decision, captured, links),
+                None if self.has_lost_some || archive.lost().is_some() => {
+                    Err(Refusal::Interrupted.into())
+                }
+                None => Err(self.otherwise.clone()),
+            };
+        };
+        let (id, payload) = (open.body.id(), digest_of(&open.body.payload.0));
+        if let Some(Item::Decision(own)) = lookup.archived(&id, archive)? {
+            return answer_decision(request, &own, None, links);
+        }
+        let was_turned_away = self.otherwise == Unknown::Busy.into();
+        let absence = lookup.absence(Subject::Decision, &id, &self.otherwise, archive);
+        // "Too late" is true of this request, but its sender may take it for "never opened".
+        let is_over =
+            matches!(absence, Failure::Refused(Refusal::TooLate { .. } | Refusal::Interrupted));
+        let Some((captured, latest)) =
+            (was_turned_away || is_over).then(latest).transpose()?.flatten()
+        else {
+            return Err(absence);
+        };
+        let captured = captured.map_or_else(|| links.epoch(latest.epoch), Ok)?;
+        match latest.answer_rival(&payload, &captured) {
+            answer if was_turned_away => answer,
+            Ok(reply) if latest.keeps_reference() => Ok(reply),
+            _ => Err(absence),
+        }
+    }
+}
