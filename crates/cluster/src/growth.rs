@@ -10,7 +10,7 @@ use crate::process::Process;
 use anyhow::{Context, Result, ensure};
 use quorate_client::ClusterFile;
 use quorate_crypto::SecretKey;
-use quorate_node::config::{Config, read_json, read_toml};
+use quorate_node::config::{Config, contacts_text, read_contacts, read_toml};
 use quorate_protocol::fleet::{Node, Order, RosterHistory, SignedOrder};
 use quorate_protocol::reply::{FleetView, NetworkView};
 use quorate_protocol::{Endorsement, Name, NodeId};
@@ -40,7 +40,7 @@ impl Contacts {
         let (fleet, history) = read.context("cannot read the roster")?;
         let (network, mut admitted) = (fleet.network.clone(), fleet.network.clone());
         admitted.nodes.extend(still_needed(&fleet, &history?.0));
-        let mut prepared: Vec<Node> = read_json(&dir.join(CONTACTS))?;
+        let mut prepared = read_contacts(&dir.join(CONTACTS))?;
         prepared.retain(|node| node.id >= network.next_node);
         let next_id = prepared.iter().map(|node| node.id + 1).max().unwrap_or(network.next_node);
         Ok(Self {
@@ -65,7 +65,7 @@ impl Contacts {
         clients.add_nodes(&nodes);
         files::guard_secrets(dir)?;
         files::write(&path, &clients.to_toml())?;
-        files::write_json(&dir.join(CONTACTS), &nodes)?;
+        files::write(&dir.join(CONTACTS), &contacts_text(&nodes))?;
         files::write_json(&dir.join(JOINING), &joining)
     }
 }
@@ -153,9 +153,9 @@ impl LocalCluster {
             // Someone may have started it again meanwhile, and `down` would no longer find it.
             Process { dir }.signal(Signal::KILL)?;
         }
-        let mut contacts: Vec<Node> = read_json(&self.dir.join(CONTACTS))?;
+        let mut contacts = read_contacts(&self.dir.join(CONTACTS))?;
         contacts.retain(|node| !ids.contains(&node.id));
-        files::write_json(&self.dir.join(CONTACTS), &contacts)
+        files::write(&self.dir.join(CONTACTS), &contacts_text(&contacts))
     }
 
     /// Signs an order with [`Self::fleet_keys`] and submits it. Returns the roster's version.

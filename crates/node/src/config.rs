@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use quorate_keys::read_text;
-use quorate_protocol::fleet::Charter;
+use quorate_protocol::fleet::{Charter, Node};
 use quorate_protocol::{NodeId, checked};
 use quorate_server::ServerLimits;
 use serde::de::DeserializeOwned;
@@ -168,6 +168,20 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
 /// The same, for a file that a program wrote with a checksum.
 pub fn read_checked<T: DeserializeOwned>(path: &Path) -> Result<T> {
     Ok(checked::open(&read_text(path)?).with_context(|| path.display().to_string())?.value)
+}
+
+/// Reads a list of nodes. Each has a checksum of its own, unless a person wrote it.
+pub fn read_contacts(path: &Path) -> Result<Vec<Node>> {
+    let open = |entry: serde_json::Value| {
+        let node = checked::open(&entry.to_string());
+        Ok(node.with_context(|| format!("{}, node {}", path.display(), entry["id"]))?.value)
+    };
+    read_json::<Vec<_>>(path)?.into_iter().map(open).collect()
+}
+
+/// The text that [`read_contacts`] reads.
+pub fn contacts_text(nodes: &[Node]) -> String {
+    format!("[\n{}]\n", Vec::from_iter(nodes.iter().map(checked::seal)).join(","))
 }
 
 #[cfg(test)]

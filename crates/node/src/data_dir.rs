@@ -31,7 +31,10 @@ pub fn open(dir: &Path, network: Hash, id: NodeId) -> Result<RealDisk> {
         };
         if let Some(found) = &found {
             let is_ours = (1..=FORMAT).any(|format| *found == owner(format));
-            ensure!(is_ours, "its file `{OWNER}` says {found:?}, and this is {ours:?}");
+            ensure!(
+                is_ours,
+                "its file `{OWNER}` says {found:?}, and by node.toml and charter.json this is {ours:?}"
+            );
         }
         if found.as_ref() != Some(&ours) {
             private::write(&path, &(ours + "\n"))?;

@@ -1,6 +1,7 @@
 //! Clusters of real node processes, on real disks and sockets.
 
 mod commands;
+mod damage;
 mod harness;
 mod inboxes;
 #[cfg(feature = "outside-tools")]
