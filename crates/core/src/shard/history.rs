@@ -204,7 +204,8 @@ impl History for Stored<'_> {
     }
 
     fn is_whole(&self) -> bool {
-        self.disk.has_history(self.group)
+        // As a leader it would keep every open with a reference waiting.
+        self.disk.has_history(self.group) && !self.disk.store.is_indexing(self.group.id())
     }
 
     fn entries(&self, indexes: RangeInclusive<Index>, max_bytes: usize) -> io::Result<Vec<Entry>> {
