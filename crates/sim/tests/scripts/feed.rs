@@ -134,3 +134,40 @@ fn a_new_leader_waits_to_number_what_the_last_may_have_reported() {
     let endings = page(script.insist(shard[1], after(start, false)).map_err(Into::into)).endings;
     assert_eq!(Vec::from_iter(endings.iter().map(|it| it.id)), [item.id]);
 }
+
+#[test]
+fn a_stream_goes_round_a_cut_between_its_node_and_the_leader() {
+    for (nodes, is_replica, cut) in
+        [(5, true, 0..2), (5, true, 0..1), (5, true, 1..2), (8, false, 0..2)]
+    {
+        let mut script = Script::new(Scenario::calm(nodes, 5, 1));
+        let replicas = script.replicas(0);
+        let (leader, node) =
+            (replicas[0], if is_replica { replicas[1] } else { script.others(&replicas)[0] });
+        let mut bookmark = now(&mut script, node);
+        // How late an outcome comes to a read that was waiting when `between` happened.
+        let mut follow = |between: &dyn Fn(&mut Script)| {
+            let query = FeedQuery {
+                after: Some(bookmark),
+                wait_ms: 10_000,
+                may_lag: true,
+                ..FeedQuery::default()
+            };
+            script.world.submit(node, 0, Request::Outcomes(query.into()));
+            script.world.sleep(100);
+            between(&mut script);
+            script.decide(leader);
+            let decided_at = script.world.now();
+            let page = page(script.world.advance(decided_at + 20_000).remove(0).1);
+            assert_eq!(page.endings.len(), 1);
+            bookmark = page.bookmark;
+            script.world.now() - decided_at
+        };
+        let links = &[(leader, node), (node, leader)][cut];
+        let first = follow(&|script| script.world.cuts.extend(links));
+        let second = follow(&|_| ());
+        assert!(first.max(second) < 2000, "{links:?}: {first} and {second} ms late");
+        assert!(follow(&|script| script.world.sleep(3000)) < 100, "{links:?}");
+        assert!(follow(&|script| script.world.cuts.clear()) < 2000, "{links:?}");
+    }
+}
