@@ -15,6 +15,8 @@ class Relay(BaseHTTPRequestHandler):
     def relay(self):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0))) or None
         self.server.peers.add(self.client_address)
+        if self.path.startswith("/v1/inbox?"):
+            return self.stream(self.server.alter(self.path, []))
         send = partial(self.server.node.urlopen, self.command, self.path, body, JSON)
         if body and self.server.writes_to_delay:
             self.server.writes_to_delay -= 1
@@ -26,6 +28,13 @@ class Relay(BaseHTTPRequestHandler):
             return
         data = json.dumps(answer).encode()
         self.send_response(400 if "error" in answer else 200)
+        self.send_header("Content-Length", str(len(data)))
+        self.end_headers()
+        self.wfile.write(data)
+
+    def stream(self, notices):
+        data = "".join(f"data: {json.dumps(notice)}\n\n" for notice in notices).encode()
+        self.send_response(200)
         self.send_header("Content-Length", str(len(data)))
         self.end_headers()
         self.wfile.write(data)

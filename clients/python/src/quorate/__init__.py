@@ -18,6 +18,8 @@ from .errors import (
     Stale,
     StillOpen,
     Unknown,
+    Unrecognized,
+    UnrecognizedWarning,
 )
 from .follow import Feed, FeedPage
 from .items import Decision, Rotation
@@ -95,6 +97,8 @@ __all__ = [
     "Terms",
     "Trust",
     "Unknown",
+    "Unrecognized",
+    "UnrecognizedWarning",
     "VerifiedChain",
     "Vote",
     "Watch",

@@ -17,6 +17,14 @@ class Invalid(QuorateError, ValueError):
     """An argument, a file or a proof is malformed, or does not verify."""
 
 
+class Unrecognized(Invalid):
+    """An answer holds something that a member would sign, and that only a newer release knows."""
+
+
+class UnrecognizedWarning(UserWarning):
+    """Something that only a newer release can read was left out of a list or a stream."""
+
+
 class StillOpen(QuorateError, TimeoutError):
     """A wait ran out before the decision or rotation ended."""
 

@@ -13,15 +13,16 @@ from contextlib import closing
 from dataclasses import dataclass, replace
 from typing import TYPE_CHECKING, Literal
 
-from msgspec import Struct
+from msgspec import Raw, Struct
 
 from .committee import Committee
-from .encoding import Hash, Id, Name, check_key, from_json, shard_of
+from .encoding import Hash, Id, Name, check_key, shard_of
 from .epochs import Epoch
-from .errors import Invalid
+from .errors import Invalid, Unrecognized
 from .items import Decision, Rotation
 from .keys import check_signature
 from .messages import Endorsement, SignedOpen
+from .novel import read, warn_of
 from .proofs import Certificate
 from .transport import LONG_POLL_S
 from .views import ProposalView, Tally
@@ -77,8 +78,13 @@ def follow_inbox(
     chains = Chains(client, pinned)
     with closing(client.transport.events("/inbox", keys=",".join(checked))) as batches:
         for events in batches:
-            notices = (from_json(event, _Notice) for event in events)
-            yield [item for notice in notices if (item := _item(notice, chains))]
+            items = []
+            for event in events:
+                try:
+                    items.append(_item(read(event, _Notice), chains))
+                except Unrecognized as why:
+                    warn_of("a notice", why)
+            yield [item for item in items if item]
 
 
 def _item(notice: _Notice, chains: Chains) -> Decision | Rotation | None:
@@ -108,7 +114,8 @@ class _Ending(Struct):
     id: Id
     tally: Tally
     opened_ms: int
-    proof: _Proof | None
+    proof: Raw
+    """Read apart, so that one which is too new does not fail its page."""
 
 
 GapCause = Literal["retention", "loss", "restart"]
@@ -130,9 +137,11 @@ class FeedPage:
     """Verified. Check each one's `outcome`."""
     bookmark: str
     """Save it under `shard` once the certificates are dealt with."""
-    gap: GapCause | None
-    """After `retention` or `loss`, outcomes are missing. A `restart` took none that was seen."""
+    gap: GapCause | Literal["unrecognized"] | None
+    """After a `restart`, nothing that was seen is lost. With any other, outcomes are missing."""
     caught_up: bool
+    unrecognized: tuple[str, ...] = ()
+    """The ids of decisions whose certificates only a newer release can verify."""
 
 
 class Feed:
@@ -188,12 +197,20 @@ class Feed:
                 raise fetched
             self._in_hand = shard, fetched
         shard, page = self._in_hand
-        certificates = [self._certificate(it, it.proof) for it in page.endings if it.proof]
+        certificates, unrecognized = [], []
+        for ending in page.endings:
+            try:
+                if bytes(ending.proof) != b"null":
+                    certificates.append(self._certificate(ending))
+            except Unrecognized as why:
+                warn_of(f"the certificate of {ending.id}", why)
+                unrecognized.append(ending.id)
         self._verify(certificates)
-        is_short = len(certificates) < len(page.endings) and page.gap != "loss"
         self._in_hand = None
-        gap = "retention" if is_short else page.gap
-        return FeedPage(shard, certificates, page.bookmark, gap, _is_caught_up(page))
+        given = FeedPage(shard, certificates, page.bookmark, page.gap, _is_caught_up(page))
+        if len(certificates) < len(page.endings) and page.gap != "loss":
+            given = replace(given, gap="unrecognized" if unrecognized else "retention")
+        return replace(given, unrecognized=tuple(unrecognized))
 
     def _verify(self, certificates: list[Certificate]) -> None:
         """Nearly all the time goes to libsodium, which lets other threads run."""
@@ -206,7 +223,10 @@ class Feed:
         with ThreadPoolExecutor(threads) as pool:
             list(pool.map(verify, range(threads)))
 
-    def _certificate(self, ending: _Ending, proof: _Proof) -> Certificate:
+    def _certificate(self, ending: _Ending) -> Certificate:
+        if ending.tally.outcome == "unrecognized":
+            raise Unrecognized("only a newer release of the client knows its outcome")
+        proof = read(bytes(ending.proof), _Proof)
         return Certificate(
             proof.open,
             self._chains.epoch(ending.committee, ending.tally.epoch),

@@ -39,10 +39,21 @@ MAX_PAYLOAD_BYTES = 131_072
 
 Subject = Literal["decision", "proposal"]
 Choice = Literal["approve", "reject", "withdraw", "veto"]
-DecisionOutcome = Literal["open", "approved", "rejected", "withdrawn", "expired", "interrupted"]
-ProposalOutcome = Literal[
-    "open", "executed", "rejected", "withdrawn", "expired", "stale", "interrupted", "vetoed"
+DecisionOutcome = Literal[
+    "open", "approved", "rejected", "withdrawn", "expired", "interrupted", "unrecognized"
 ]
+ProposalOutcome = Literal[
+    "open",
+    "executed",
+    "rejected",
+    "withdrawn",
+    "expired",
+    "stale",
+    "interrupted",
+    "vetoed",
+    "unrecognized",
+]
+"""An item that is `unrecognized` has ended in a way that only a newer release knows."""
 
 _SUBJECTS = {"decision": b"\1", "proposal": b"\2"}
 _CHOICES = {"approve": b"\1", "reject": b"\2", "withdraw": b"\3", "veto": b"\4"}

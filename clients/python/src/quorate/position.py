@@ -66,6 +66,8 @@ class Memory(Struct, forbid_unknown_fields=True):
 
     def admit(self, event: Event, time_ms: int) -> bool:
         """Remembers an event, and says whether it is new. It happened no later than `time_ms`."""
+        if event.change == "unrecognized":
+            return True
         if not (change := event.item):
             is_new = event.epoch > self.epochs.get(event.committee, 0)
             if is_new:

@@ -6,6 +6,7 @@ from msgspec import UNSET, UnsetType
 
 from .encoding import fixed, tag, u64
 from .epochs import Epoch, Signable
+from .errors import Unrecognized
 from .messages import DecisionOutcome, Endorsement, Link, SignedOpen
 from .roster import RosterHistory
 
@@ -61,6 +62,8 @@ class Certificate(Signable, frozen=True):
 
     @property
     def receipt_message(self) -> bytes:
+        if self.outcome == "unrecognized":
+            raise Unrecognized("only a newer release of the client can verify this outcome")
         subject = fixed(self.epoch.hash) + fixed(self.id, 40)
         result = u64(self.opened_ms) + u64(_OUTCOMES[self.outcome])
         return tag("decision-receipt") + subject + result

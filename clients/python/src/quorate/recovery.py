@@ -9,9 +9,10 @@ from dataclasses import dataclass
 from msgspec import to_builtins
 from msgspec.structs import replace
 
-from .errors import CursorExpired, Interrupted, NotFound, PastRetention, Unknown
+from .errors import CursorExpired, Interrupted, NotFound, PastRetention, Unknown, Unrecognized
 from .lists import Links, item_pages
 from .messages import DecisionOutcome, Link, ProposalOutcome
+from .novel import warn_of
 from .position import Item, Memory, Stage, generation_of
 from .streams import Stream
 from .views import Cursor, DecisionView, Event, Gap, ItemView, ProposalView
@@ -58,9 +59,12 @@ class Recovery:
                 remembered[item.committee][id] = item
         for name in sorted(live.keys() | views.keys() | remembered.keys()):
             links = Links(self._transport, name)
-            was_concerned = self._find_epochs(links, live.get(name, 0))
-            if was_concerned or name in concerned or name in views or name in remembered:
-                self._find_items(links, views[name], remembered[name])
+            try:
+                was_concerned = self._find_epochs(links, live.get(name, 0))
+                if was_concerned or name in concerned or name in views or name in remembered:
+                    self._find_items(links, views[name], remembered[name])
+            except Unrecognized as why:
+                warn_of(f"what the watch missed of {name}", why)
         # What was dropped while the history was being read is missing from it too.
         gaps = stream.gaps(live)
         events = [*self._openings, *self._activations, *self._endings]

@@ -86,6 +86,8 @@ class Stream:
         while True:
             page = self.events(cursor)
             for event in page.events:
+                if event.change == "unrecognized":
+                    continue
                 if not (change := event.item):
                     told = event.epoch - 1
                     epochs[event.committee] = min(told, epochs.get(event.committee, told))

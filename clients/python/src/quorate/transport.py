@@ -29,8 +29,10 @@ from .errors import (
     Refused,
     Stale,
     Unknown,
+    Unrecognized,
 )
 from .nodes import Node, Nodes
+from .novel import read
 from .views import Network
 
 T = TypeVar("T")
@@ -219,7 +221,7 @@ class Transport:
         if time.monotonic() >= self._follow_at:
             self._follow_at = time.monotonic() + FOLLOW_NODES_EVERY_S
             # The list is a hint, and the caller's own answer must not be lost for it.
-            with suppress(Failure):
+            with suppress(Failure, Unrecognized):
                 self._nodes.follow(self._attempt(node, "/network", None, Network, LONGEST_PAUSE_S))
 
     def _attempt(self, node: Node, path: str, body: bytes | None, kind: type[T], limit: float) -> T:
@@ -241,7 +243,7 @@ class Transport:
                 response.close()
                 raise Invalid("the answer is too large")
             if response.status == 200:
-                return from_json(data, kind)
+                return read(data, kind)
             failure = from_json(data, ErrorBody).failure()
         except urllib3.exceptions.ConnectTimeoutError as error:
             # A refused connection and an unknown host are kinds of this.
@@ -249,6 +251,8 @@ class Transport:
         except urllib3.exceptions.HTTPError as error:
             failure = Unknown("disconnected", f"{node.host}:{node.port}: {error}")
         except Invalid as error:
+            if body is None and isinstance(error, Unrecognized):
+                raise
             # A proxy's error page, say. The request may have run all the same.
             failure = Unknown("bad_answer", f"{node.host}:{node.port}: {error}")
         raise failure

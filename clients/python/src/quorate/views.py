@@ -130,13 +130,13 @@ class Event(Struct, frozen=True):
     committee: Name
     epoch: int
     epoch_hash: Hash
-    change: Literal["epoch_activated"] | Changed
+    change: Literal["epoch_activated", "unrecognized"] | Changed
     alarm: Alarm | None = None
     """Present if this is not the opening of the proposal in `item`, but an alarm about it."""
 
     @property
     def item(self) -> ItemChange | None:
-        """The decision or proposal that opened or ended; `None` if `epoch` became live."""
+        """The decision or proposal that opened or ended; `None` for any other `change`."""
         return self.change.item if isinstance(self.change, Changed) else None
 
 

@@ -24,6 +24,7 @@ from .messages import (
     begin_sending,
     unsent,
 )
+from .novel import read
 from .transport import ErrorBody, Transport, attempts, most_telling
 from .views import LiveEpoch, Opened, ProposalView, Reply, Tally
 
@@ -183,6 +184,6 @@ def _send_together(
 def _decode(answer: bytes, kind: type[Reply]) -> Reply | Failure:
     try:
         reply = from_json(answer, Answer).reply
-        return from_json(bytes(reply), kind) if reply else from_json(answer, ErrorBody).failure()
+        return read(bytes(reply), kind) if reply else from_json(answer, ErrorBody).failure()
     except Invalid as error:
         return Unknown("bad_answer", str(error))
