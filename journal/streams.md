@@ -139,3 +139,38 @@ On one shared 32-core machine with a load average of 40 to 75, so these show bot
   The simulator found it.
 - That asking in rounds of 4 ms saved work on a node with 40 streams. A leader has news only once a beat anyway, so the round only made the request late.
 - That a 24 GB disk holds 370 s of the peak. It filled during the one long run of the executor, so the main job's p99 through a whole catch-up is unmeasured.
+
+## Slow readers, and who pays
+
+At first a node had one subscription for all credentials, and ended the fullest stream once all held 64 MiB. Two scripts broke that. A tenant with
+3,000 quiet streams on another's keys made each of 20,000 waiting decisions visit 21,000 entries before its scope was applied: bystanders waited 4 to 10 s,
+with 42 to 79 elections in 20 s. And a signer on 100 Mbit/s, behind 250 MiB of one committee's decisions, was ended and began again for ever.
+
+| For the scope | Verdict |
+|---|---|
+| Check it first on the node, in the one subscription | The leader still reads and sends payloads that nobody may see, and nobody pays for them |
+| **A subscription for each credential** | Chosen. The shard applies the scope as for any list, and a credential rests without holding up another. It costs a waiting read for each credential and shard. The bystander's worst wait is 52 ms, with no election |
+
+| For a reader who is behind | Verdict |
+|---|---|
+| Queue everything, in turns | A committee's 100,000 open decisions may be 12 GB |
+| Stop reading the shard for all | One reader slows the rest, and the cursor expires |
+| Queue ids, and fetch each payload | Still 4 MB for each such committee and stream |
+| **Note the first serial that was not told, and list from there** | Chosen. A debt has a fixed size, and a queued notice can be turned back into one, so a shortage of memory loses nothing. The other committee's decision is approved in 0.1 to 0.2 s |
+
+Lists by id could not serve for that: a decision that opens during the list may sort before its place, so a busy committee would never get back to the news.
+The leader's list of a committee therefore keeps its old decisions by serial too.
+
+The same fault had three more homes. A page of news ended at 1 MiB of payloads, with other committees' news behind it; the rest of such a page is now debts. The client gave a whole batch 2.5 s,
+which a slow link never meets; it now counts silence in bytes. And the signer's policy had one queue, in which each committee now has only a few places.
+
+## A cut between a node and a leader
+
+The node failed its streams after 4 s, and the client might then choose the leader, which had lost the first node's shards: 8 s. Worse, a node did that only once,
+so a later stream there never heard of the shard.
+
+| Option | Verdict |
+|---|---|
+| End the streams sooner, and every time | If the shard is down for all, every stream starts over for ever. With two cuts no node may reach all leaders |
+| Relay all calls round the cut | Both ends must keep the route, and agree on when it has healed |
+| **A follower carries the stream's reads** | Chosen. It keeps no state, only reads go that way, and a wrong guess costs a hop. In the simulator the first notice is under 2 s late, and later ones under 0.1 s |

@@ -25,6 +25,7 @@ from .messages import (
     unsent,
 )
 from .novel import read
+from .novel import read
 from .transport import ErrorBody, Transport, attempts, most_telling
 from .views import LiveEpoch, Opened, ProposalView, Reply, Tally
 
