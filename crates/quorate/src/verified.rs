@@ -191,8 +191,17 @@ impl Session {
             return Ok(id);
         }
         let client = self.client()?;
-        let pending = client.pending(Topic::Committee(committee)).await.context(committee)?;
-        let mut found = id.among(&pending, subject);
+        let mut found = match subject {
+            Subject::Decision => id.among(
+                &client.pending(Topic::Committee(committee)).await.context(committee)?,
+                subject,
+            ),
+            // A veto must not have to page through a flood of decisions.
+            Subject::Proposal => {
+                let open = client.proposals_of(committee, false).await.context(committee)?;
+                open.iter().map(|view| view.id).filter(|it| id.starts(*it)).collect()
+            }
+        };
         let mut missing = None;
         if found.is_empty() {
             let _progress = terminal::progress("searching the history", None);

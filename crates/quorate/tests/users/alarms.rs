@@ -122,6 +122,8 @@ fn a_stream_repeats_a_proposal_at_each_alarm_to_members_and_guardians() {
     assert_told("open", 0);
     desk.json(&format!("quorate rotation veto vault {id} -p alice"));
     assert_told("open", 1);
+    desk.json(&format!("quorate rotation veto vault {id} -p bob"));
+    assert_told("vetoed", 2);
 }
 
 #[test]

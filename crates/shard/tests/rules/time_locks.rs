@@ -239,6 +239,35 @@ fn a_founder_cannot_choose_the_time_of_activation() {
 }
 
 #[test]
+fn every_alarm_comes_once_however_many_decisions_fill_the_pages() {
+    let mut shard = five();
+    let (topic, mut after) = (Topic::Committee(shard.name), Some(shard.state.cursor()));
+    let recovery = shard.propose('x', guarded("amn", 2)).unwrap();
+    shard.approve(&recovery, "xyamn");
+    for _ in 0..MAX_PAGE - 1 {
+        shard.open('b').unwrap();
+    }
+    shard.vote(&recovery, 'b', Veto).unwrap();
+
+    let mut next_page = || {
+        let Ok(Reply::Events(page)) = shard.run(Request::Events { topic, after, wait_ms: 0 })
+        else {
+            panic!("no events")
+        };
+        after = Some(page.cursor);
+        (page.events.len(), Vec::from_iter(page.alarms.iter().map(|it| it.alarm.unwrap().cause)))
+    };
+    assert_eq!(next_page(), (MAX_PAGE as usize, vec![AlarmCause::Recovery, AlarmCause::Waiting]));
+    assert_eq!(next_page(), (0, vec![AlarmCause::Veto]));
+
+    let (committee, key) = (None, Some(key('m').public_key()));
+    let list =
+        Request::Proposals { shard: 0, committee, key, alarming: true, after: None, limit: 1 };
+    let Ok(Reply::Items(page)) = shard.run(list) else { panic!("no list") };
+    assert_eq!((page.proposals.len(), page.next), (1, None));
+}
+
+#[test]
 fn a_decision_takes_no_veto() {
     let mut shard = five();
     let decision = shard.open('a').unwrap();
