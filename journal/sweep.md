@@ -38,6 +38,7 @@ every missing node and prints the one command. Removed nodes are in no survey, s
 | No witness has it at all: those that had synced it are lost, and the replicas' own were late | The same, though the shard had lost one disk of three | Each replica gives its own witness the records that it applies, so replaying the log puts them back |
 | A wiped witness answers with nothing, then finishes a catch-up that it began before. Another is wiped, and answers with nothing too | The record was missed with never two disks lost at once. I had known this, and stretched the meaning of "lost" to cover it | Answering a sweep ends a catch-up. The next needs a leader, and there is none until the sweep is over |
 | The fleet committee rotates, and the power fails. The news that its epoch passed the gate had not been saved | Orders were judged by the retired committee, and the present one was refused | An epoch that a majority holds counts too |
+| Every node of the founding roster loses its data, after the fleet has grown to more than twice that | They were "everyone", and founded their shards anew | A sweep without a sure majority also hears the newest roster. It first learns that roster from the nodes that `node.peers.json` names |
 
 Fallback reads and the gate count only sure majorities, catch-up takes only a leader's word, and a rebuild sweeps like any other election. None of them guessed.
 

@@ -25,8 +25,8 @@
 //! - **An intact quorum drops nothing.** Its host does not treat that election as a possible loss.
 //! - **Acceptances count only from the latest membership on,** since an earlier entry had other quorums.
 //!   What was committed before that step is in the record that was written along with it.
-//! - **A joint membership always takes two rounds.** A narrowed group of five needs three of four to
-//!   prove an entry, and may lose two of them.
+//! - **A joint membership always takes two rounds.** To prove an entry takes a majority of the outgoing
+//!   voters too, and the first round does not wait for them all.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -2,6 +2,7 @@
 
 use crate::harness::{Network, until};
 use std::fs;
+use std::time::{Duration, Instant};
 
 #[test]
 fn after_a_power_cut_status_names_the_missing_nodes_and_one_order_writes_them_off() {
@@ -26,6 +27,26 @@ fn after_a_power_cut_status_names_the_missing_nodes_and_one_order_writes_them_of
     network.quorate("fleet status --wait 60s");
     network.check(&committees);
     network.work(&mut committees);
+}
+
+/// The three are all of the roster that their charter knows, and a minority of today's.
+#[test]
+fn founders_that_are_wiped_after_the_fleet_has_grown_wait_for_the_later_nodes() {
+    let network = Network::up(3, 3);
+    let committees = network.found_committees();
+    network.cluster.grow(4).unwrap();
+    network.kill(network.cluster.ids());
+    for id in 0..3 {
+        fs::remove_dir_all(network.data_dir(id)).unwrap();
+        network.cluster.start(id).unwrap();
+    }
+    let (started, path) = (Instant::now(), format!("/v1/committees/{}", committees[0].name()));
+    while started.elapsed() < Duration::from_secs(4) {
+        let response = network.get(0, &path);
+        assert!(response.starts_with("HTTP/1.1 503"), "{response}");
+    }
+    network.heal();
+    network.check(&committees);
 }
 
 #[test]

@@ -303,6 +303,39 @@ fn a_sweep_of_the_old_roster_goes_on_to_the_new() {
     assert_eq!(world.shards[0].head(), head);
 }
 
+/// The founders are a minority by now, and all of the only roster that their ledger names. Their disks
+/// are empty, or from just after the others were admitted.
+#[test]
+fn a_sweep_by_founders_that_lost_their_disks_waits_for_the_nodes_that_joined_later() {
+    for is_wiped in [true, false] {
+        let mut world = five_nodes();
+        let newcomers: Vec<_> = (0..6).map(|_| world.add_host()).collect();
+        newcomers.iter().for_each(|&node| world.start(node));
+        world.order_roster(&newcomers, &[]);
+        world.expect_within(10_000, "admission", World::has_converged);
+        let backups = Vec::from_iter(world.hosts[..5].iter().map(|host| host.disk.snapshot()));
+        world.append(0, Record::Witnesses(1));
+        let head = world.rotate_and_wait(0);
+        world.expect_within(10_000, "gossip", World::has_converged);
+
+        world.isolate(0..5);
+        (0..5).for_each(|node| world.stop(node));
+        for (host, backup) in world.hosts.iter().zip(&backups) {
+            if is_wiped { host.disk.wipe() } else { host.disk.restore(backup) }
+        }
+        (0..5).for_each(|node| world.start(node));
+        world.lose_records(0, 0);
+        world.elect_unanimously(0, 0);
+        world.run(10_000);
+        assert_eq!(world.shards[0].phase, Phase::Sweeping);
+        assert_eq!(world.witness(0).unheard(0), newcomers.iter().copied().collect());
+
+        world.heal();
+        world.expect_within(20_000, "the sweep", World::is_settled);
+        assert_eq!(world.shards[0].head(), head);
+    }
+}
+
 /// The fleet committee's own shard is lost with 7 of 15 nodes. The orders that repair it cannot go
 /// through that shard, so they spread and are kept without it.
 #[test]

@@ -34,6 +34,8 @@ pub struct Host {
     life: u32,
     wakes_at: u64,
     pub paused_until: u64,
+    /// The nodes of each roster that it has known. This outlives its disk.
+    recalled: Vec<NodeId>,
     /// The running nodes that it has sent to.
     pub peers: BTreeSet<NodeId>,
 }
@@ -111,7 +113,15 @@ impl World {
 
     pub fn add_host(&mut self) -> NodeId {
         let (disk, peers) = (SimDisk::new(self.rng.random()), BTreeSet::new());
-        self.hosts.push(Host { disk, witness: None, life: 0, wakes_at: 0, paused_until: 0, peers });
+        self.hosts.push(Host {
+            disk,
+            witness: None,
+            life: 0,
+            wakes_at: 0,
+            paused_until: 0,
+            recalled: Vec::new(),
+            peers,
+        });
         self.hosts.len() as NodeId - 1
     }
 
@@ -143,7 +153,8 @@ impl World {
             contacts: self.nodes().filter(|&other| self.is_up(other)).take(16).collect(),
         };
         let host = &mut self.hosts[node as usize];
-        host.witness = Some(Witness::open(setup, Arc::new(host.disk.clone()), self.now).unwrap());
+        let witness = Witness::open(setup, Arc::new(host.disk.clone()), self.now).unwrap();
+        host.witness.insert(witness).recall(host.recalled.clone());
         (host.life, host.wakes_at, host.paused_until) = (host.life + 1, 0, 0);
         self.schedule(self.now, node, Input::Wake);
     }
@@ -151,7 +162,9 @@ impl World {
     /// Cuts a node's power. Its peers find out when they next send to it, if the link is open.
     pub fn stop(&mut self, node: NodeId) {
         let host = &mut self.hosts[node as usize];
-        host.witness = None;
+        if let Some(witness) = host.witness.take() {
+            host.recalled.extend(witness.roster().nodes().iter().map(|node| node.id));
+        }
         host.disk.power_loss();
         self.floors.retain(|&(asker, _), _| asker != node);
         for shard in &mut self.shards {
