@@ -19,6 +19,7 @@ pub const NODES: &str = "nodes";
 pub const REMOVED: &str = "removed";
 pub const MACHINES: &str = "machines";
 pub const TOKEN: &str = "client.token";
+pub const CREDENTIALS: &str = "credentials.toml";
 pub const AUTHORITY: &str = "ca.pem";
 pub const AUTHORITY_KEY: &str = "ca.key";
 pub const CERTIFICATE: &str = "server.pem";

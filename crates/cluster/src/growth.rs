@@ -118,7 +118,8 @@ impl LocalCluster {
         let newest = self.ids().pop().context("no nodes live in this directory")?;
         let like: Config = read_toml(&self.process(newest).dir.join(NODE_CONFIG))?;
         ensure!(like.tls.is_none(), "nodes for a fleet's machines are prepared from a fleet file");
-        let template = Config { threads: like.threads, ..<_>::default() };
+        crate::access::Access::of_fleet(&self.dir)?;
+        let template = Config { threads: like.threads, ..crate::access::shared_with(like)? };
 
         let contacts = Contacts::fetch(&self.dir)?;
         let zones: BTreeSet<_> = contacts.nodes.iter().map(|node| node.zone.clone()).collect();

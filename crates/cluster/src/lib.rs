@@ -17,6 +17,7 @@
 
 #![warn(missing_docs)]
 
+mod access;
 mod authority;
 mod backup;
 mod command;
@@ -31,6 +32,7 @@ mod machines;
 mod ports;
 mod process;
 mod retention;
+mod source;
 
 pub use backup::{BackupSummary, read_chains, take_backup, verify_backup};
 pub use command::{Args, run};

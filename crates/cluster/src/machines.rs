@@ -1,5 +1,6 @@
 //! A network on several machines: one self-contained directory for each.
 
+use crate::access::Access;
 use crate::authority::Authority;
 use crate::files::{self, *};
 use crate::fleet_file::FleetFile;
@@ -9,7 +10,6 @@ use crate::layout;
 use anyhow::{Context, Result, ensure};
 use quorate_client::ClusterFile;
 use quorate_node::config::{Config, Tls, read_charter, read_toml};
-use quorate_node::private;
 use quorate_protocol::fleet::{Charter, Node};
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -35,11 +35,12 @@ pub fn found(path: &Path, out: &Path) -> Result<Charter> {
         layout::check_spread(&founding.charter)?;
     }
     founding.write(out, &cluster_file(&founding.charter))?;
-    write_with_new_secrets(&fleet, &machines, &founding.charter, out)?;
+    let access = Access::with_new_token(None, out)?;
+    write_with_new_authority(&fleet, &machines, &founding.charter, &access, out)?;
     Ok(founding.charter)
 }
 
-/// What clients need of machines that [`write_with_new_secrets`] has written.
+/// What clients need of machines that [`write_with_new_authority`] has written.
 pub fn cluster_file(charter: &Charter) -> ClusterFile {
     let mut clients = ClusterFile::new(charter);
     clients.ca_file = Some(AUTHORITY.into());
@@ -47,14 +48,14 @@ pub fn cluster_file(charter: &Charter) -> ClusterFile {
     clients
 }
 
-pub fn write_with_new_secrets(
+pub fn write_with_new_authority(
     fleet: &FleetFile,
     machines: &Machines,
     charter: &Charter,
+    access: &Access,
     out: &Path,
 ) -> Result<()> {
-    private::write(&out.join(TOKEN), &(hex::encode(rand::random::<[u8; 32]>()) + "\n"))?;
-    write(fleet, machines, Some(&Authority::create(out, charter.network())?), out)
+    write(fleet, machines, Some(&Authority::create(out, charter.network())?), access, out)
 }
 
 /// Adds the machines of a fleet file to the network that was founded in `out`.
@@ -75,8 +76,9 @@ pub fn prepare(path: &Path, out: &Path, certify: bool) -> Result<Vec<Node>> {
     );
     let machines = fleet.newcomers(path, contacts.next_id)?;
     let joining = nodes(&machines, &contacts.nodes)?;
+    let access = Access::of_fleet(out)?;
     contacts.write(out, &joining)?;
-    write(&fleet, &machines, authority.as_ref(), out)?;
+    write(&fleet, &machines, authority.as_ref(), &access, out)?;
     for (host, newcomers) in &machines {
         let dir = out.join(MACHINES).join(host);
         newcomers.iter().try_for_each(|newcomer| contacts.introduce(&dir, newcomer.node.id))?;
@@ -110,21 +112,22 @@ fn write(
     fleet: &FleetFile,
     machines: &Machines,
     authority: Option<&Authority>,
+    access: &Access,
     out: &Path,
 ) -> Result<()> {
     let template = Config {
         threads: fleet.threads,
-        token_file: Some(shared(TOKEN)),
         tls: Some(Tls { certificate: shared(CERTIFICATE), key: shared(CERTIFICATE_KEY) }),
-        ..Config::default()
+        ..access.config()
     };
     for (host, newcomers) in machines {
         let dir = out.join(MACHINES).join(host);
         files::create_private_dir(&dir)?;
         let optional = [AUTHORITY, STAND_INS].into_iter().filter(|name| out.join(name).exists());
-        for name in [CHARTER, CONTACTS, CLUSTER_FILE, TOKEN].into_iter().chain(optional) {
+        for name in [CHARTER, CONTACTS, CLUSTER_FILE].into_iter().chain(optional) {
             files::share(name, out, &dir)?;
         }
+        access.write(&dir)?;
         authority.map_or(Ok(()), |authority| authority.certify(host, &dir))?;
         for newcomer in newcomers {
             // A machine's own name may resolve, on that machine, to a loopback address, and

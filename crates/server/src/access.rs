@@ -16,6 +16,7 @@ use quorate_crypto::Hash;
 use quorate_protocol::Name;
 use rustls::crypto::ring;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -23,7 +24,28 @@ use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 /// The name of the credential that `Security::token` makes, and that of all clients if there is none.
-const DEFAULT_NAME: &str = "default";
+pub const DEFAULT_CREDENTIAL: &str = "default";
+const HASHED: &str = "sha256:";
+
+/// Whom a node lets in. It holds no token, so it can be copied to a new node or into a backup.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AccessList {
+    /// Their tokens are [`hashed`]. There are none if the node asks for no token.
+    pub credentials: BTreeMap<Name, Credential>,
+    /// The credential that asked for this list.
+    pub caller: Name,
+}
+
+/// What stands for a token in a node's files: `sha256:` and its hash in hex. It opens nothing itself.
+pub fn hashed(token: &str) -> String {
+    format!("{HASHED}{}", digest(token))
+}
+
+fn digest(token: &str) -> Hash {
+    let given = token.trim().strip_prefix(HASHED).and_then(|hex| hex.parse().ok());
+    given.unwrap_or_else(|| Hash::of(token.trim().as_bytes()))
+}
 
 /// A listener off loopback needs TLS, and a token or named credentials.
 #[derive(Clone, Default)]
@@ -161,6 +183,17 @@ impl Access {
         Ok(Self { tls, grants, users: self.users.clone(), network: self.network })
     }
 
+    pub fn list(&self, caller: Name) -> AccessList {
+        let mut credentials = BTreeMap::<Name, Credential>::new();
+        for (digest, grant) in self.grants.iter().filter_map(|(key, it)| Some((key.as_ref()?, it)))
+        {
+            let credential = credentials.entry(grant.account.name).or_insert(grant.terms.clone());
+            credential.tokens.push(format!("{HASHED}{digest}"));
+        }
+        credentials.values_mut().for_each(|it| it.tokens.sort());
+        AccessList { credentials, caller }
+    }
+
     pub fn accounts(&self) -> BTreeMap<Name, &Arc<Account>> {
         self.grants.values().map(|grant| (grant.account.name, &grant.account)).collect()
     }
@@ -194,7 +227,7 @@ fn credentials(security: &Security) -> Result<BTreeMap<Name, Credential>, SetupE
     if security.token.is_some() || security.named.is_none() {
         let lines = security.token.iter().flat_map(|text| text.lines());
         let tokens = lines.filter(|line| !line.trim().is_empty()).map(String::from).collect();
-        let name = DEFAULT_NAME.parse().expect("a valid name");
+        let name = DEFAULT_CREDENTIAL.parse().expect("a valid name");
         if all.insert(name, Credential::full(tokens)).is_some() {
             return Err(SetupError::NameOfToken(name));
         }
@@ -210,7 +243,7 @@ fn digests(name: Name, tokens: &[String]) -> Result<Vec<Option<Hash>>, SetupErro
     if tokens.len() == 0 || !tokens.clone().all(is_sound) {
         return Err(SetupError::WeakToken(name));
     }
-    Ok(tokens.map(|token| Some(Hash::of(token.as_bytes()))).collect())
+    Ok(tokens.map(|token| Some(digest(token))).collect())
 }
 
 fn presented_token_digest(authorization: &str) -> Option<Hash> {

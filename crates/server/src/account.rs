@@ -2,7 +2,7 @@
 
 use crate::throttle::Work;
 use quorate_protocol::{Name, Refusal, Request, Unknown};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -259,7 +259,7 @@ impl fmt::Display for Account {
 }
 
 /// What a credential may take of one node, however much room the node has.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Quota {
     /// Governance is counted apart from the rest.

@@ -111,7 +111,8 @@ impl Contents {
             for &cut in &listing.cuts {
                 let mut shard = copy.shard(charter, cut)?;
                 // One flipped bit could have moved the cut back, past any number of approvals.
-                if !is_summed && let Some(later) = BackedUp::recorded_cut(&copy.store, cut)? {
+                let again = manifest.witness.cuts.iter().find(|it| it.group() == cut.group());
+                if !is_summed && let Some(later) = BackedUp::later_cut(&copy.store, cut, again)? {
                     let later = copy.shard(charter, later)?;
                     if ledgers.holds(cut.shard, later.ledger_head())? {
                         shard = later;

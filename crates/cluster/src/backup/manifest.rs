@@ -9,6 +9,7 @@ use quorate_protocol::fleet::RosterHistory;
 use quorate_protocol::proof::Trust;
 use quorate_protocol::reply::NetworkView;
 use quorate_protocol::{Millis, checked};
+use quorate_server::AccessList;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -36,6 +37,8 @@ pub struct Manifest {
     /// Files with an entry that was damaged on the node, and may since have been repaired there.
     #[serde(default)]
     pub flawed: BTreeSet<Hash>,
+    #[serde(default)]
+    pub access: Option<AccessList>,
 }
 
 impl Manifest {

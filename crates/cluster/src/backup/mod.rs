@@ -11,7 +11,6 @@ mod earlier;
 mod folder;
 mod manifest;
 mod restore;
-mod source;
 mod take;
 
 use anyhow::{Context, Result};

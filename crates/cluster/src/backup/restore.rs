@@ -4,6 +4,7 @@ use super::contents::{Contents, StoreCopy};
 use super::folder::Folder;
 use super::manifest::Manifest;
 use super::{BackupSummary, lock_for_reading, read_chains, side_by_side};
+use crate::access::Access;
 use crate::files::{self, *};
 use crate::fleet_file::FleetFile;
 use crate::founding::Newcomer;
@@ -160,7 +161,8 @@ fn write_nodes(
         machines::nodes(&machines, &[])?;
         let newcomers = machines.iter_mut().flat_map(|(_, newcomers)| newcomers).collect();
         let nodes = stand_in(manifest, newcomers, machines::cluster_file(charter), out)?;
-        machines::write_with_new_secrets(&fleet, &machines, charter, out)?;
+        let access = Access::with_new_token(manifest.access.clone(), out)?;
+        machines::write_with_new_authority(&fleet, &machines, charter, &access, out)?;
         for (host, newcomers) in &machines {
             homes.extend(newcomers.iter().map(|it| (it.node.id, out.join(MACHINES).join(host))));
         }
@@ -168,9 +170,14 @@ fn write_nodes(
     } else {
         let mut newcomers =
             Newcomer::local(0, manifest.network.nodes.len() as u32, &[String::new()])?;
-        let nodes =
-            stand_in(manifest, newcomers.iter_mut().collect(), ClusterFile::new(charter), out)?;
-        newcomers.iter().try_for_each(|it| it.write(out, &Config::default()))?;
+        let (mut clients, mut template) = (ClusterFile::new(charter), Config::default());
+        if let Some(list) = manifest.access.clone().filter(|it| !it.credentials.is_empty()) {
+            let access = Access::with_new_token(Some(list), out)?;
+            access.write(out)?;
+            (clients.token_file, template) = (Some(TOKEN.into()), access.config());
+        }
+        let nodes = stand_in(manifest, newcomers.iter_mut().collect(), clients, out)?;
+        newcomers.iter().try_for_each(|it| it.write(out, &template))?;
         homes.extend(nodes.iter().map(|node| (node.id, out.to_owned())));
         nodes
     };
@@ -206,7 +213,7 @@ fn stand_in(
     clients.retire(trust.nodes.iter().copied());
     files::write(&out.join(CLUSTER_FILE), &clients.to_toml())?;
     files::write_json(&out.join(CHARTER), &roster.charter)?;
-    files::write_json(&out.join(CONTACTS), &nodes)?;
+    files::write(&out.join(CONTACTS), &quorate_node::config::contacts_text(&nodes))?;
     files::write_json(&out.join(STAND_INS), &stand_ins).map(|()| nodes)
 }
 
@@ -224,6 +231,10 @@ fn report(manifest: &Manifest, later: &Later) -> String {
     }
     for missing in BackupSummary::of(manifest, |_| false).missing {
         text += &format!("  the backup lacks {missing}, which no node had\n");
+    }
+    let named = manifest.access.iter().flat_map(|it| it.credentials.keys());
+    for name in named.filter(|name| name.as_str() != quorate_server::DEFAULT_CREDENTIAL) {
+        text += &format!("  the credential {name} has the tokens that it had then\n");
     }
     text + "Decisions and proposals that had not ended by then read `interrupted`.\n\
         WARNING: any other committee that rotated since is back at its old epoch, removed keys included, \

@@ -5,8 +5,8 @@ use super::contents::{Contents, StoreCopy, blame};
 use super::earlier::{ADVICE, Earlier, Irreplaceable};
 use super::folder::{Checksum, FILES, Folder};
 use super::manifest::{Manifest, VERSION};
-use super::source::Source;
 use crate::files::create_private_dir;
+use crate::source::Source;
 use anyhow::{Context, Result, bail, ensure};
 use quorate_client::{Client, ClusterFile};
 use quorate_core::{BackedUp, LOG_DIR};
@@ -121,6 +121,7 @@ impl Taker<'_> {
         self.earlier.iter().try_for_each(|it| it.check_ledgers_covered(&contents.ledgers))?;
 
         // Shards that were cut on either side of a change would name different rosters.
+        let access = Some(self.source.access(entry(&fleet, witness.node)?)?);
         self.asked_last = None;
         let network = self.survey()?.network;
         let versions = [roster.version(), network.roster_version];
@@ -138,6 +139,7 @@ impl Taker<'_> {
             extents: contents.shards.iter().map(BackedUp::extent).collect(),
             checksums: self.held().into_iter().filter(|(it, _)| stamps.contains(it)).collect(),
             flawed: &self.flawed & &stamps,
+            access,
         };
         manifest.check_consistency().map(|()| manifest)
     }

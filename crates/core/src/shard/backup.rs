@@ -125,10 +125,12 @@ impl BackedUp {
         Ok(Self { extent, replay })
     }
 
-    /// A later cut than `cut`, if the store itself says that more was committed.
-    pub fn recorded_cut(store: &Store, cut: Cut) -> Result<Option<Cut>, Stop> {
-        let log = Log { store, group: Group::from_id(cut.group()) };
-        let index = log.recorded_commit()?.max(store.checkpoint_index(cut.group()).unwrap_or(0));
+    /// A later cut than `cut`, if more of the store is known to be committed. A busy shard's log says
+    /// so itself. An idle one's ends where it was cut `again`, a moment later.
+    pub fn later_cut(store: &Store, cut: Cut, again: Option<&Cut>) -> Result<Option<Cut>, Stop> {
+        let (id, log) = (cut.group(), Log { store, group: Group::from_id(cut.group()) });
+        let idle_end = again.map(|it| it.index).filter(|index| *index == store.last_index(id));
+        let index = log.recorded_commit()?.max(idle_end.max(store.checkpoint_index(id)).unwrap_or(0));
         Ok((index > cut.index).then_some(Cut { index, ..cut }))
     }
 

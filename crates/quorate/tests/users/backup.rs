@@ -18,14 +18,14 @@ use std::time::{Duration, Instant};
 use tokio::runtime::Runtime;
 
 const PAGE: &str = include_str!("../../../../docs/backup.md");
-const RESTORED: &str = "--cluster restored/cluster.toml";
+pub const RESTORED: &str = "--cluster restored/cluster.toml";
 /// The command on a machine that has seen no chain.
-const UNPINNED: &str = "QUORATE_HOME=elsewhere QUORATE_CLUSTER=restored/cluster.toml quorate";
+pub const UNPINNED: &str = "QUORATE_HOME=elsewhere QUORATE_CLUSTER=restored/cluster.toml quorate";
 
 type Approvals = Arc<Mutex<Vec<(Name, Id)>>>;
 
 /// Stops the nodes in a directory of the desk.
-struct Stopper<'a>(&'a Desk, &'a str);
+pub struct Stopper<'a>(pub &'a Desk, pub &'a str);
 
 impl Drop for Stopper<'_> {
     fn drop(&mut self) {
@@ -42,7 +42,7 @@ impl Drop for Stopper<'_> {
     }
 }
 
-fn connect(desk: &Desk, dir: &str) -> Client {
+pub fn connect(desk: &Desk, dir: &str) -> Client {
     let file = ClusterFile::load(desk.path(dir).join("cluster.toml")).unwrap();
     Client::new(&file, Options { deadline: Duration::from_secs(60), ..Options::default() }).unwrap()
 }
@@ -85,14 +85,14 @@ fn wait_for(approvals: &Approvals, count: usize) -> usize {
     approvals.lock().unwrap().len()
 }
 
-fn remove_carol(desk: &Desk, committee: &str) {
+pub fn remove_carol(desk: &Desk, committee: &str) {
     desk.json(&format!(
         "quorate rotation propose {committee} --remove carol --approve -k alice.key -k bob.key"
     ));
     desk.ok(&format!("quorate committee history {committee} --out {committee}.json"));
 }
 
-fn approve(desk: &Desk, options: &str) -> String {
+pub fn approve(desk: &Desk, options: &str) -> String {
     desk.id(&format!(
         "quorate decision open treasury pay --approve -k alice.key -k bob.key {options}"
     ))

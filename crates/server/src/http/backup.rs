@@ -1,11 +1,18 @@
-//! `POST /backup`, which only `quorate fleet backup` calls. The backend gives both bodies their meaning.
+//! `POST /backup` and `GET /access`, from which `quorate` makes backups and new nodes.
 
-use super::{App, Caller, Problem, body::read};
+use super::{App, Caller, Problem, body::read, json};
 use axum::body::Body;
 use axum::extract::{Extension, Request, State};
+use axum::{http::StatusCode, response::Response};
 use futures_util::stream::poll_fn;
 use quorate_protocol::Refusal;
 
+pub(super) async fn access(State(app): App, Extension(grant): Caller) -> Result<Response, Problem> {
+    grant.permit_everything("read who has access").map_err(Problem::of)?;
+    Ok(json(StatusCode::OK, &app.gauges.credentials.access().list(grant.account.name)))
+}
+
+/// The backend gives both bodies their meaning.
 pub(super) async fn backup(
     State(app): App,
     Extension(grant): Caller,

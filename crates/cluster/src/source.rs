@@ -1,4 +1,4 @@
-//! Fetching a store's files from a node.
+//! What is asked of one particular node: its files, and whom it lets in.
 
 use anyhow::{Result, bail, ensure};
 use quorate_api::NETWORK_HEADER;
@@ -6,6 +6,7 @@ use quorate_client::ClusterFile;
 use quorate_crypto::Hash;
 use quorate_node::backup::{Asked, Listing, Wanted};
 use quorate_protocol::fleet::Node;
+use quorate_server::AccessList;
 use reqwest::blocking::{Client, RequestBuilder, Response};
 use std::io::{BufRead, BufReader, Read};
 use std::time::Duration;
@@ -44,6 +45,11 @@ impl Source {
     /// Has the node inspect one of its files.
     pub fn report_damage(&self, node: &Node, path: &str) -> Result<()> {
         self.ask(node, &Asked::Inspection { damaged: path.into() }).map(drop)
+    }
+
+    pub fn access(&self, node: &Node) -> Result<AccessList> {
+        let request = self.http.get(format!("{}://{}/access", self.scheme, node.client_address));
+        Ok(serde_json::from_reader(self.send(request)?)?)
     }
 
     fn ask(&self, node: &Node, asked: &Asked) -> Result<Response> {

@@ -1,0 +1,208 @@
+//! A backup's directory: success means that it restores, and nothing in it is lost to a later backup.
+
+use crate::backup::{RESTORED, Stopper, approve, connect};
+use crate::desk::{Desk, ONE_NODE, treasury};
+use quorate_protocol::{Choice, Open, Payload, Subject, Vote};
+use serde_json::Value;
+use std::collections::BTreeSet;
+use std::fs;
+use std::os::unix::fs::FileExt;
+use tokio::runtime::Runtime;
+
+const BACK_UP: &str = "quorate fleet backup --out backup";
+const VERIFY: &str = "quorate fleet backup --verify backup";
+const RESTORE: &str = "quorate cluster restore --from backup --dir restored";
+const THREE_NODES: &str = "--nodes 3 --shards 1 --threads 1";
+const V1_BACKUP: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v2-backup/files.tar.xz");
+
+/// Approves `count` decisions of `bytes` each, one after another.
+fn approve_many(desk: &Desk, count: usize, bytes: usize) {
+    let key = |file| quorate_keys::read_secret_key(desk.path(file), quorate_keys::no_passphrase);
+    let keys = ["alice.key", "bob.key"].map(|file| key(file).unwrap());
+    Runtime::new().unwrap().block_on(async {
+        let (client, committee) = (connect(desk, "net"), "treasury".parse().unwrap());
+        let live = client.committee(committee).await.unwrap();
+        for _ in 0..count {
+            let (genesis, opener) = (live.epoch.genesis(), keys[0].public_key());
+            let (terms, payload) =
+                (quorate_client::terms(&live, 600_000), Payload(vec![7; bytes].into()));
+            let open =
+                Open { committee, genesis, opener, terms, payload, reference: None }.sign(&keys[0]);
+            client.open(open.clone()).await.unwrap();
+            for key in &keys {
+                let vote = Vote::sign(
+                    Subject::Decision,
+                    &live.epoch,
+                    open.body.id(),
+                    Choice::Approve,
+                    key,
+                );
+                client.vote(vote).await.unwrap();
+            }
+        }
+    });
+}
+
+/// The node then has a checkpoint, an archive, and segments that it copied from its peers.
+fn refill(desk: &Desk, node: u32) {
+    desk.ok(&format!("quorate cluster stop --dir net {node} && rm -r net/nodes/{node}/data"));
+    desk.ok("quorate cluster up --dir net && quorate fleet status --healthy --wait 120s");
+}
+
+/// Each file of the backup, by its path on the node and its stamp.
+fn files(desk: &Desk) -> Vec<(String, String)> {
+    let manifest: Value = serde_json::from_str(&desk.read("backup/backup.json")).unwrap();
+    let listings = manifest["logs"].as_array().unwrap().iter().chain([&manifest["witness"]]);
+    let text = |file: &Value, field| file[field].as_str().unwrap().to_owned();
+    let files = listings.flat_map(|listing| listing["files"].as_array().unwrap());
+    files.map(|file| (text(file, "path"), text(file, "stamp"))).collect()
+}
+
+fn flip(desk: &Desk, file: &str, at: usize) {
+    let byte = fs::read(desk.path(file)).unwrap()[at];
+    let file = fs::File::options().write(true).open(desk.path(file)).unwrap();
+    file.write_all_at(&[byte ^ 1], at as u64).and_then(|()| file.sync_all()).unwrap();
+}
+
+fn contents(desk: &Desk) -> String {
+    desk.ok("find backup -type f | sort | xargs sha256sum")
+}
+
+#[test]
+fn a_flipped_bit_in_any_file_of_a_backup_is_refused_by_name_and_the_next_backup_repairs_it() {
+    let desk = treasury(THREE_NODES);
+    approve_many(&desk, 100, 32_768);
+    refill(&desk, 2);
+    desk.json(BACK_UP);
+    let all = files(&desk);
+    let kinds = BTreeSet::from_iter(all.iter().filter_map(|(path, _)| path.split('.').next_back()));
+    assert!(kinds.is_superset(&["log", "checkpoint", "archive"].into()), "{all:?}");
+
+    let stored = all.iter().map(|(_, stamp)| (format!("backup/files/{stamp}"), &**stamp, 4));
+    for (file, name, places) in stored.chain([("backup/backup.json".into(), "backup.json", 60)]) {
+        let size = fs::metadata(desk.path(&file)).unwrap().len() as usize;
+        for at in (0..size).step_by(size.div_ceil(places)).chain([size - 1]) {
+            flip(&desk, &file, at);
+            desk.exits(1, VERIFY, name);
+            desk.exits(1, RESTORE, name);
+            flip(&desk, &file, at);
+        }
+    }
+
+    flip(&desk, "backup/backup.json", 100);
+    let before = contents(&desk);
+    desk.exits(1, BACK_UP, "backup.json");
+    assert_eq!(contents(&desk), before);
+    flip(&desk, "backup/backup.json", 100);
+
+    all.iter().for_each(|(_, stamp)| flip(&desk, &format!("backup/files/{stamp}"), 40));
+    desk.json(BACK_UP);
+    desk.ok(&format!("{VERIFY} && {RESTORE}"));
+}
+
+#[test]
+fn a_backup_of_a_refilled_node_reads_each_byte_only_a_few_times() {
+    let desk = treasury(THREE_NODES);
+    approve_many(&desk, 200, 16_384);
+    refill(&desk, 2);
+    let said = desk.ok(&format!("{BACK_UP} --json > summary.json && grep rchar /proc/$$/io"));
+    let read: u64 = said.split_whitespace().next_back().unwrap().parse().unwrap();
+    let summary: Value = serde_json::from_str(&desk.read("summary.json")).unwrap();
+    assert!(desk.read("backup/backup.json").contains(r#""node":2"#), "another node was copied");
+    assert!(read < 10 * summary["bytes"].as_u64().unwrap(), "it read {read} bytes for {summary}");
+}
+
+#[test]
+fn no_flipped_bit_in_the_cuts_of_a_backup_without_checksums_loses_an_approval() {
+    let desk = Desk::new();
+    let _stopper = Stopper(&desk, "restored");
+    desk.ok(&format!("tar xJf '{V1_BACKUP}' --no-same-owner"));
+    let text = desk.read("backup/backup.json");
+    let logs = &text[..text.rfind(r#""witness""#).unwrap()];
+    for (at, field) in logs.match_indices(r#""index":"#) {
+        let start = at + field.len();
+        let digits = logs[start..].bytes().take_while(u8::is_ascii_digit).count();
+        for (at, bit) in (start..start + digits).flat_map(|at| [1, 2, 4, 8].map(|bit| (at, bit))) {
+            let mut bytes = text.clone().into_bytes();
+            bytes[at] ^= bit;
+            desk.write("backup/backup.json", bytes);
+            match desk.run(RESTORE) {
+                (0, _) => desk.ok("quorate cluster up --dir restored"),
+                (_, said) if said.contains("backup.json") => continue,
+                (_, said) => panic!("{said}"),
+            };
+            let (_, listed) = desk.run(&format!("quorate decision list treasury --all {RESTORED}"));
+            assert!(listed.contains("approved"), "bit {bit} of byte {at}: {listed}");
+            assert_eq!(
+                desk.json(&format!("quorate committee show treasury {RESTORED}"))["epoch"],
+                2
+            );
+            desk.ok("quorate cluster down --dir restored && rm -r restored");
+        }
+    }
+}
+
+#[test]
+fn a_backup_replaces_none_that_holds_what_it_lacks() {
+    let desk = treasury(ONE_NODE);
+    let _stopper = Stopper(&desk, "restored");
+    let restart = |between: &str| {
+        desk.ok(&format!(
+            "quorate cluster down --dir net && {between} && quorate cluster up --dir net"
+        ))
+    };
+    restart("cp -a net/nodes/0/data old");
+    approve(&desk, "");
+    desk.json(BACK_UP);
+    restart("true");
+    desk.json(BACK_UP);
+    let before = contents(&desk);
+    let assert_kept = |options: &str| {
+        desk.exits(1, &format!("{BACK_UP} {options}"), "needs another directory");
+        assert_eq!(contents(&desk), before);
+        desk.json(&format!("rm -rf other && quorate fleet backup --out other {options}"));
+    };
+
+    desk.ok(&format!("{RESTORE} && quorate cluster up --dir restored"));
+    assert_kept(RESTORED);
+    // The log of a disk that was put back soon grows past the backup's.
+    restart("rm -r net/nodes/0/data && mv old net/nodes/0/data");
+    approve_many(&desk, 20, 1);
+    assert_kept("");
+    restart("rm -r net/nodes/0/data");
+    assert_kept("");
+}
+
+#[test]
+fn an_entry_that_is_damaged_on_every_node_stops_no_backup_and_is_kept_by_an_earlier_one() {
+    let desk = treasury(THREE_NODES);
+    let _stopper = Stopper(&desk, "restored");
+    let id =
+        desk.id("quorate decision open treasury the-last-copy --approve -k alice.key -k bob.key");
+    approve_many(&desk, 40, 131_072);
+    refill(&desk, 2);
+    desk.json(BACK_UP);
+    for file in desk.ok("grep -l the-last-copy net/nodes/*/data/log/*.log").lines() {
+        let bytes = fs::read(desk.path(file)).unwrap();
+        flip(&desk, file, bytes.windows(13).position(|it| it == b"the-last-copy").unwrap());
+    }
+
+    desk.exits(0, "quorate fleet backup --out other", "lacks entry");
+    desk.exits(0, "quorate cluster restore --from other --dir partial", "lacks entry");
+    assert_eq!(desk.json(BACK_UP)["missing"], Value::Array(Vec::new()));
+    desk.ok(&format!("{RESTORE} && quorate cluster up --dir restored"));
+    desk.exits(0, &format!("quorate decision show treasury {id} {RESTORED}"), "the-last-copy");
+}
+
+#[test]
+fn what_an_interrupted_backup_left_is_deleted_before_anything_is_copied() {
+    let desk = treasury(ONE_NODE);
+    desk.json(BACK_UP);
+    let before = contents(&desk);
+    desk.write("backup/files/.tmpAbCdEf", "half of a segment");
+    desk.write(&format!("backup/files/{}", "0".repeat(64)), "a file that no manifest names");
+    desk.cluster().down().unwrap();
+    assert_ne!(desk.run(&format!("{BACK_UP} --timeout 100ms")).0, 0);
+    assert_eq!(contents(&desk), before);
+}

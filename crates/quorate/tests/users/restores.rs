@@ -1,0 +1,224 @@
+//! Neither a restore nor a new node opens a door that the fleet had shut.
+
+use crate::backup::{Stopper, UNPINNED, approve, connect, remove_carol};
+use crate::desk::{Desk, ONE_NODE, treasury};
+use quorate_client::ClusterFile;
+use quorate_cluster::reserve_ports;
+use quorate_crypto::SecretKey;
+use quorate_protocol::proof::{Chain, TimeReceipt};
+use quorate_protocol::{Choice, Endorsement, Link, Proposal, Signed, Subject, Vote, Wait};
+use std::sync::Arc;
+use tokio::runtime::Runtime;
+
+const BACK_UP: &str = "quorate fleet backup --out backup";
+const OPS: &str = "the-token-of-the-operators";
+const ACME: &str = "the-token-of-one-tenant";
+
+fn lose_and_restore(desk: &Desk) -> Stopper<'_> {
+    desk.ok(
+        "quorate cluster down --dir net && quorate cluster restore --from backup --dir restored",
+    );
+    let stopper = Stopper(desk, "restored");
+    desk.ok("quorate cluster up --dir restored");
+    stopper
+}
+
+fn key(desk: &Desk, file: &str) -> SecretKey {
+    quorate_keys::read_secret_key(desk.path(file), quorate_keys::no_passphrase).unwrap()
+}
+
+fn approval(proposal: &Signed<Proposal>, by: &SecretKey) -> Endorsement {
+    let Proposal { next, .. } = &proposal.body;
+    let vote =
+        Vote::message_for(Subject::Proposal, &next.parent(), &proposal.body.id(), Choice::Approve);
+    Endorsement::new(by, &vote)
+}
+
+#[test]
+fn a_true_chain_with_a_vote_added_is_refused_and_stops_no_node() {
+    let desk = treasury(ONE_NODE);
+    desk.json(BACK_UP);
+    remove_carol(&desk, "treasury");
+    let _stopper = lose_and_restore(&desk);
+    for extra in ["dana.key", "bob.key"] {
+        let mut chain: Chain = serde_json::from_str(&desk.read("treasury.json")).unwrap();
+        let Link::Rotation { proposal, approvals, .. } = Arc::make_mut(&mut chain.links[1]) else {
+            panic!("epoch 2 comes from a rotation")
+        };
+        approvals.push(approval(proposal, &key(&desk, extra)));
+        let show = format!("{UNPINNED} rotation show treasury {}", proposal.body.id());
+        desk.write("padded.json", serde_json::to_string(&chain).unwrap());
+        desk.exits(3, &format!("{UNPINNED} committee prove padded.json"), "not have been counted");
+        desk.exits(
+            1,
+            "quorate cluster restore --from backup --dir x --chain padded.json",
+            "counted",
+        );
+        desk.exits(6, &show, "interrupted");
+    }
+    desk.exits(0, &format!("{UNPINNED} committee prove treasury.json"), "at epoch 2");
+}
+
+#[test]
+fn what_a_restore_lost_exits_as_unknown_and_never_as_refused() {
+    let desk = treasury(ONE_NODE);
+    desk.json(BACK_UP);
+    let id = approve(&desk, "");
+    let _stopper = lose_and_restore(&desk);
+    for read in ["decision wait", "decision show", "decision certificate", "rotation wait"] {
+        for id in [&id, &id[..12]] {
+            desk.exits(6, &format!("{UNPINNED} {read} treasury {id}"), "interrupted");
+        }
+    }
+    for list in ["decision list treasury --all", "rotation list treasury --all", "key signed bob.pub"] {
+        for form in ["", "--json"] {
+            desk.exits(6, &format!("{UNPINNED} {list} {form}"), "incomplete");
+        }
+    }
+}
+
+#[test]
+fn the_key_of_a_lost_node_gets_no_takeover_past_a_lock_or_a_veto() {
+    let found = |quorate: &str, name: &str| {
+        format!(
+            "{quorate} committee found {name} alice.pub bob.pub carol.pub --threshold 2 \
+             --rotation-delay 30d --veto-threshold 1 -k alice.key -k bob.key -k carol.key"
+        )
+    };
+    let propose = |quorate: &str, name: &str| {
+        format!(
+            "{quorate} rotation propose {name} --remove carol --approve -k alice.key -k bob.key"
+        )
+    };
+    let desk = treasury(ONE_NODE);
+    ["old", "waiting"].iter().for_each(|name| drop(desk.json(&found("quorate", name))));
+    let waiting = desk.id(&propose("quorate", "waiting"));
+    desk.json(BACK_UP);
+    let _stopper = lose_and_restore(&desk);
+    desk.json(&found(UNPINNED, "new"));
+    let vetoed = |name| {
+        let id = desk.id(&propose(UNPINNED, name));
+        desk.json(&format!("{UNPINNED} rotation veto {name} {id} -k carol.key"));
+        id
+    };
+
+    let (lost, runtime) = (key(&desk, "net/nodes/0/node.key"), Runtime::new().unwrap());
+    let client = runtime.block_on(async { connect(&desk, "restored") });
+    for (name, id, why) in [
+        ("new", vetoed("new"), "activated after the restore"),
+        ("old", vetoed("old"), "was not open between"),
+        ("waiting", waiting, "delay cannot have passed"),
+    ] {
+        let (name, id) = (name.parse().unwrap(), id.parse().unwrap());
+        let proposal = runtime.block_on(client.proposal(name, id)).unwrap().proposal;
+        let approvals =
+            ["alice.key", "bob.key"].map(|it| approval(&proposal, &key(&desk, it))).into();
+        let (wait, activated_ms) = (Some(Wait { approved_ms: 1, vetoes: vec![] }), Some(1 << 40));
+        let links = vec![Arc::new(Link::Rotation { proposal, approvals, wait, activated_ms })];
+        let receipt = Endorsement::new(&lost, &TimeReceipt::message(&links));
+        let time_receipts = vec![TimeReceipt { first: 2, last: 2, receipt }];
+        let receipt = Endorsement::new(&lost, &Chain::receipt_message(links[0].epoch()));
+        let proved =
+            runtime.block_on(client.prove(Chain { links, receipt, live: 2, time_receipts }));
+        assert!(
+            proved.as_ref().is_err_and(|it| it.to_string().contains(why)),
+            "{name}: {proved:?}"
+        );
+        assert_eq!(desk.json(&format!("{UNPINNED} committee show {name}"))["epoch"], 1);
+    }
+}
+
+/// The HTTP status of a read of `committee` with this token, on the node `only` of the network in `dir`.
+fn read_with(desk: &Desk, dir: &str, only: usize, token: &str, committee: &str) -> i32 {
+    let file = ClusterFile::load(desk.path(dir).join("cluster.toml")).unwrap();
+    let address = format!("{}/v1/committees/{committee}", file.nodes[only].address);
+    let (scheme, ca) = file
+        .ca_file
+        .map_or(("http", String::new()), |_| ("https", format!("--cacert {dir}/ca.pem")));
+    let curl = format!(
+        "curl -s -o /dev/null -w '%{{http_code}}' -H 'Authorization: Bearer {}'",
+        token.trim()
+    );
+    desk.ok(&format!("{curl} {ca} {scheme}://{address}")).parse().unwrap()
+}
+
+#[track_caller]
+fn assert_access(desk: &Desk, dir: &str, node: usize, dropped: &str) {
+    let read = |token: &str, committee| read_with(desk, dir, node, token, committee);
+    let stands_for_ops = format!("sha256:{}", quorate_crypto::Hash::of(OPS.as_bytes()));
+    let codes = [OPS, ACME, dropped, &stands_for_ops].map(|token| read(token, "fleet"));
+    assert_eq!((codes, read(ACME, "acme-1")), ([200, 403, 401, 401], 404), "node {node} of {dir}");
+}
+
+/// Has the nodes in `dir` take two named credentials, and no other token.
+fn use_named_credentials(desk: &Desk, dir: &str) {
+    let ops = format!("[ops]\ntokens = ['{OPS}']\nread = ['*']\nwrite = ['*']\n");
+    let acme = format!("[acme]\ntokens = ['{ACME}']\nread = ['acme-']\nquota.connections = 9\n");
+    desk.write(&format!("{dir}/credentials.toml"), ops + &acme);
+    let setting = "credentials_file = \"../../credentials.toml\"";
+    desk.ok(&format!("sed -i -e '/^token_file/d' -e '1i {setting}' {dir}/nodes/*/node.toml"));
+    desk.ok(&format!("sed -i -e '/^token_file/d' -e '1i token = \"{OPS}\"' {dir}/cluster.toml"));
+}
+
+fn fleet_file(head: &str) -> String {
+    let mut pairs = std::iter::repeat_with(|| reserve_ports(2).unwrap());
+    let port = pairs.find(|pair| pair[0] + 1 == pair[1]).unwrap()[0];
+    format!("{head}\nthreads = 1\n[[machine]]\nhost = '127.0.0.1'\nzone = 'a'\nbase_port = {port}")
+}
+
+#[test]
+fn new_and_restored_machines_let_in_whom_the_fleet_does() {
+    const MACHINE: &str = "machines/127.0.0.1";
+    let desk = Desk::new();
+    let dirs =
+        ["first".into(), format!("out/{MACHINE}"), format!("moved/{MACHINE}"), "restored".into()];
+    let _stoppers = dirs.each_ref().map(|dir| Stopper(&desk, dir));
+    desk.write("fleet.toml", fleet_file("replicas = 1\nshards = 1"));
+    desk.ok(&format!("quorate cluster found fleet.toml --out out && cp -R out/{MACHINE} first"));
+    desk.ok(&format!("rm -r out/{MACHINE}"));
+    let dropped = desk.read("out/client.token");
+    use_named_credentials(&desk, "first");
+    desk.ok("cp first/cluster.toml out/ && quorate cluster up --dir first");
+    desk.json(&format!("{BACK_UP} --cluster out/cluster.toml"));
+    assert!(!desk.read("backup/backup.json").contains("the-token"));
+
+    desk.write("more.toml", fleet_file(""));
+    desk.ok(&format!(
+        "quorate cluster prepare --dir out more.toml && quorate cluster start --dir out/{MACHINE}"
+    ));
+    desk.json(
+        "quorate fleet add out/joining.json -k out/fleet/operator.key --cluster out/cluster.toml",
+    );
+    desk.ok("quorate fleet status --healthy --wait 120s --cluster out/cluster.toml");
+    assert_access(&desk, "out", 1, &dropped);
+
+    desk.write("new.toml", fleet_file(""));
+    desk.ok("quorate cluster restore --from backup --dir moved --fleet new.toml");
+    desk.ok(&format!("quorate cluster up --dir moved/{MACHINE}"));
+    assert_access(&desk, "moved", 0, &dropped);
+    let new_token = desk.read("moved/client.token");
+    assert_eq!(read_with(&desk, "moved", 0, &new_token, "fleet"), 200);
+    desk.ok(
+        "quorate cluster restore --from backup --dir restored && quorate cluster up --dir restored",
+    );
+    assert_access(&desk, "restored", 0, &dropped);
+}
+
+#[test]
+fn a_local_cluster_grows_with_its_credentials_and_only_while_its_nodes_agree_on_them() {
+    let desk = Desk::with_cluster("--nodes 1 --replicas 1 --shards 1 --threads 1", &[]);
+    desk.cluster().down().unwrap();
+    use_named_credentials(&desk, "net");
+    desk.ok("quorate cluster up --dir net && quorate cluster grow --dir net --nodes 1");
+    assert_access(&desk, "net", 1, "a-token-that-nobody-has");
+
+    desk.ok(
+        "quorate cluster stop --dir net 1 && sed -i /^credentials_file/d net/nodes/1/node.toml",
+    );
+    desk.ok("quorate cluster up --dir net");
+    desk.exits(
+        1,
+        "quorate cluster grow --dir net --nodes 1",
+        "nodes 0 and 1 have different tokens",
+    );
+}
