@@ -20,6 +20,8 @@ const NOT_FOUND: Class = Class { http: 404, grpc: Code::NotFound, exit: 4 };
 const CONFLICT: Class = Class { http: 409, grpc: Code::FailedPrecondition, exit: 3 };
 const STALE: Class = Class { http: 409, grpc: Code::Aborted, exit: 5 };
 const GONE: Class = Class { http: 410, grpc: Code::OutOfRange, exit: 3 };
+/// The request is refused for good, but what it names may have run.
+const FORGOTTEN: Class = Class { exit: 6, ..GONE };
 const LIMITED: Class = Class { http: 429, grpc: Code::ResourceExhausted, exit: 3 };
 const UNKNOWN: Class = Class { http: 503, grpc: Code::Unavailable, exit: 6 };
 
@@ -53,9 +55,9 @@ fn classify(failure: &Failure) -> (&'static str, Class) {
             Frozen { .. } => ("frozen", CONFLICT),
             TooLate { .. } => ("too_late", CONFLICT),
             OrderRefused { .. } => ("order_refused", CONFLICT),
-            Interrupted => ("interrupted", GONE),
+            Interrupted => ("interrupted", FORGOTTEN),
             CursorExpired => ("cursor_expired", GONE),
-            PastRetention => ("past_retention", GONE),
+            PastRetention => ("past_retention", FORGOTTEN),
             LimitReached { .. } => ("limit_reached", LIMITED),
         },
         Failure::Unknown(unknown) => match unknown {

@@ -489,6 +489,7 @@ fn codes_are_the_names_of_the_cases_and_only_unknowns_invite_a_retry() {
         assert!(case == code(&failure) || case.get(code(&failure)).is_some(), "{failure:?}");
         assert_eq!(http_status(&failure) == 503, unknown);
         assert_eq!(grpc_code(&failure) == tonic::Code::Unavailable, unknown);
-        assert_eq!(exit_code(&failure) == 6, unknown);
+        let is_forgotten = ["interrupted", "past_retention"].contains(&quorate_api::code(&failure));
+        assert_eq!(exit_code(&failure) == 6, unknown || is_forgotten);
     }
 }

@@ -18,6 +18,7 @@ Exit codes:
   3 refused      7 does not verify           11 approvals are held";
 
 pub const USAGE: u8 = 2;
+const REFUSED: u8 = 3;
 pub const UNKNOWN: u8 = 6;
 pub const PARTLY_DONE: u8 = 10;
 pub const HELD: u8 = 11;
@@ -44,6 +45,9 @@ pub enum Stop {
         "it MAY HAVE TAKEN EFFECT if a copy was sent before, and a retry will not tell; find out before you sign it anew ({0})"
     )]
     Untraceable(Refusal),
+    /// A command that must be complete found a gap, and did nothing.
+    #[error("{0}")]
+    Incomplete(Refusal),
     #[error("no vote is known to have counted:\n{0}")]
     NoVoteCounted(Votes),
     /// A result that lists this failure has been printed.
@@ -70,6 +74,7 @@ fn classify(error: &anyhow::Error) -> (u8, &'static str) {
     match error.downcast_ref() {
         Some(Stop::Usage(_)) => (USAGE, "usage"),
         Some(Stop::Untraceable(why)) => (UNKNOWN, quorate_api::code(&why.clone().into())),
+        Some(Stop::Incomplete(why)) => (REFUSED, quorate_api::code(&why.clone().into())),
         Some(Stop::NoVoteCounted(votes)) => classify(votes.gravest()),
         Some(Stop::Unverified(_)) => (7, "unverified"),
         Some(Stop::NotApproved(_)) => (8, "not_approved"),
@@ -126,6 +131,7 @@ pub fn to_json(error: &anyhow::Error) -> Value {
     let mut body = match (error.downcast_ref::<Failure>(), error.downcast_ref()) {
         (Some(failure), _) => json!(ErrorBody::from(failure)),
         (_, Some(Stop::Untraceable(_))) => bare("unknown"),
+        (_, Some(Stop::Incomplete(_))) => bare("refused"),
         (_, Some(Stop::NoVoteCounted(votes))) => {
             let mut body = to_json(votes.gravest());
             body["keys"] = votes.json();

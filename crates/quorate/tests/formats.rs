@@ -221,7 +221,7 @@ fn a_backup_and_the_files_of_version_2_are_still_read() {
     desk.ok("quorate cluster restore --from backup --dir net && quorate cluster up --dir net");
     let run = |line: &str| desk.ok(&format!("QUORATE_CLUSTER=net/cluster.toml quorate {line}"));
     assert!(run("verify chain.json audit.jsonl").contains("verified treasury: 2 epochs"));
-    assert!(run("decision list treasury --all").contains("approved"));
+    desk.exits(6, "quorate decision list treasury --all --cluster net/cluster.toml", "approved");
 
     let execute = |state| {
         run(&format!(

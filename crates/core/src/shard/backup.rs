@@ -130,7 +130,8 @@ impl BackedUp {
     pub fn later_cut(store: &Store, cut: Cut, again: Option<&Cut>) -> Result<Option<Cut>, Stop> {
         let (id, log) = (cut.group(), Log { store, group: Group::from_id(cut.group()) });
         let idle_end = again.map(|it| it.index).filter(|index| *index == store.last_index(id));
-        let index = log.recorded_commit()?.max(idle_end.max(store.checkpoint_index(id)).unwrap_or(0));
+        let index =
+            log.recorded_commit()?.max(idle_end.max(store.checkpoint_index(id)).unwrap_or(0));
         Ok((index > cut.index).then_some(Cut { index, ..cut }))
     }
 

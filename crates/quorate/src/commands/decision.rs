@@ -1,6 +1,6 @@
 //! `quorate decision`.
 
-use super::{Ballot, List, Target, Wait, missing_from_list, print_done, succeeded};
+use super::{Ballot, List, Target, Wait, missing_from_list, none_missing, print_done, succeeded};
 use crate::describe::{self, fields, holder, moment, past_holder, short};
 use crate::exit::{failure, unverified, usage};
 use crate::hindsight::{self, Hindsight};
@@ -123,11 +123,13 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             let gaps = list.pages(session, keep).await?;
             decisions.sort_by_key(|view| view.opened_ms);
             if session.options.json {
-                return terminal::print_json(&Listed { decisions: &decisions, gaps: &gaps });
+                terminal::print_json(&Listed { decisions: &decisions, gaps: &gaps })?;
+                return none_missing(&gaps);
             }
             let live = session.client()?.committee(list.committee).await?.epoch;
             let epochs = session.captured(&live, &decisions).await?;
-            terminal::print(table(&decisions, &epochs, &live) + &missing_from_list(&gaps))
+            terminal::print(table(&decisions, &epochs, &live) + &missing_from_list(&gaps))?;
+            none_missing(&gaps)
         }
         Command::Certificate { target, out } => {
             let certificate = fetch(session, &target).await?;

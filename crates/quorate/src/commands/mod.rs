@@ -114,6 +114,13 @@ fn missing_from_list(gaps: &[Gap]) -> String {
     certain.map(|gap| format!("This list is incomplete: {}.\n", describe::gap(gap))).collect()
 }
 
+/// Follows a list from the history.
+fn none_missing<'a>(gaps: impl IntoIterator<Item = &'a Gap>) -> Result<()> {
+    let Some(gap) = gaps.into_iter().find(|gap| describe::is_certain(gap)) else { return Ok(()) };
+    let summary = format!("this is incomplete: {}", describe::gap(gap));
+    Err(Stop::Partly { code: crate::exit::UNKNOWN, summary }.into())
+}
+
 /// Prints the result, unless a file was written in its place.
 fn print_done(session: &Session, done: Option<Done>) -> Result<()> {
     done.map_or(Ok(()), |done| done.print(session))

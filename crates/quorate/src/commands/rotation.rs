@@ -1,6 +1,6 @@
 //! `quorate rotation`.
 
-use super::{Ballot, List, Target, Wait, missing_from_list, print_done, succeeded};
+use super::{Ballot, List, Target, Wait, missing_from_list, none_missing, print_done, succeeded};
 use crate::describe::{self, fields, holder, moment, past_holder, short};
 use crate::edits::{self, Edits};
 use crate::exit::{failure, unverified, usage};
@@ -135,7 +135,8 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             let live = session.client()?.committee(list.committee).await?.epoch;
             session.print(&Listed { proposals: &proposals, gaps: &gaps }, || {
                 table(&proposals, &live) + &missing_from_list(&gaps)
-            })
+            })?;
+            none_missing(&gaps)
         }
     }
 }

@@ -70,7 +70,9 @@ fn what_a_restore_lost_exits_as_unknown_and_never_as_refused() {
             desk.exits(6, &format!("{UNPINNED} {read} treasury {id}"), "interrupted");
         }
     }
-    for list in ["decision list treasury --all", "rotation list treasury --all", "key signed bob.pub"] {
+    for list in
+        ["decision list treasury --all", "rotation list treasury --all", "key signed bob.pub"]
+    {
         for form in ["", "--json"] {
             desk.exits(6, &format!("{UNPINNED} {list} {form}"), "incomplete");
         }

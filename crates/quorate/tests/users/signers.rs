@@ -393,7 +393,8 @@ fn what_is_past_the_retention_fails_an_export_and_is_reported_by_a_watch() {
     assert!(!desk.path("audit.jsonl").exists());
     desk.ok(&format!("{export} --allow-gaps"));
     assert!(!desk.exits(0, "quorate verify audit.jsonl", "GAP").contains("from the founding"));
-    desk.exits(0, "quorate decision list treasury --all", "This list is incomplete");
+    desk.exits(6, "quorate decision list treasury --all", "This list is incomplete");
+    desk.exits(6, &show.replace("show", "wait"), "past_retention");
 
     desk.ok(RESTART);
     desk.exits(6, "quorate watch treasury --state state.json --json", r#"{"missing":{"period""#);

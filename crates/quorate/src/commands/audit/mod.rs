@@ -11,7 +11,7 @@ mod spans;
 
 use crate::clock::now_ms;
 use crate::describe::{self, count, exact_time, is_certain};
-use crate::exit::{failure, usage};
+use crate::exit::{Stop, usage};
 use crate::files::{self, Draft, Version};
 use crate::session::{IN_FLIGHT, Session};
 use crate::verified::epoch_in;
@@ -104,7 +104,7 @@ impl Coverage {
             GapCause::Retention => Refusal::PastRetention,
             _ => Refusal::Interrupted,
         };
-        Err(failure(refusal).context(format!(
+        Err(anyhow::Error::from(Stop::Incomplete(refusal)).context(format!(
             "nothing is written, because {}; pass --since {}, or --allow-gaps",
             describe::gap(gap),
             exact_time(self.complete_from_ms)

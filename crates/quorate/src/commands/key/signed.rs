@@ -1,7 +1,7 @@
 //! `quorate key signed`: everything that the service holds with one key's signature.
 
 use super::each;
-use crate::commands::{all_reached, missing_from_list, nothing};
+use crate::commands::{all_reached, missing_from_list, none_missing, nothing};
 use crate::describe::{self, short, verb};
 use crate::session::Session;
 use crate::verified::{chain_error, epoch_in};
@@ -78,7 +78,7 @@ pub async fn run(session: &Session, Args { signer, mut committees }: Args) -> Re
         terminal::listing(headings, rows.iter().map(cells), empty)
             + &missing.map(|(name, text)| format!("{name}: {text}")).collect::<String>()
     })?;
-    all_reached(&unreachable)
+    all_reached(&unreachable).and(none_missing(gaps.values().flatten()))
 }
 
 /// A key that a committee never held may still have consented to a proposal that failed, so every
