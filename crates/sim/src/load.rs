@@ -1,5 +1,7 @@
 //! The members of the committees: what they ask for, and what they do with the answers.
 
+mod references;
+
 use crate::client::Client;
 use crate::executor::Executor;
 use crate::keys::secret;
@@ -15,6 +17,7 @@ use quorate_protocol::{
 };
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
+use references::References;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -48,6 +51,7 @@ pub(crate) struct Load {
     signed: Vec<Request>,
     /// Topics with a poll under way.
     watched: Vec<Topic>,
+    references: References,
 }
 
 /// A committee as its members last read it.
@@ -72,6 +76,7 @@ impl Load {
             awaited: BTreeSet::new(),
             signed: Vec::new(),
             watched: Vec::new(),
+            references: References::new(world),
         };
         for number in 0..world.scenario.committees {
             let name = format!("c{number}").parse().expect("a valid name");
@@ -203,6 +208,10 @@ impl Load {
                 let wait_ms = pick(&mut world.rng, &[0, 300, 3000]);
                 Request::Item { committee, subject, id, wait_ms }
             }
+            (8, _) => match self.references.any(world) {
+                Some(reference) => Request::Referenced { committee, reference },
+                None => Request::Committee { committee },
+            },
             _ => Request::Committee { committee },
         };
         self.client.send(world, 0, request);
@@ -278,8 +287,8 @@ impl Load {
         let opener = self.draw_author(world, &epoch, |member| member.may_open);
         let most_bytes = if world.rng.random_bool(0.005) { MAX_PAYLOAD_BYTES } else { 600 };
         let payload = Payload(vec![7; world.rng.random_range(0..=most_bytes)].into());
-        let open =
-            Open { committee, genesis: epoch.genesis(), opener, terms, payload, reference: None };
+        let (reference, payload) = self.references.draw(world, payload, self.is_calm);
+        let open = Open { committee, genesis: epoch.genesis(), opener, terms, payload, reference };
         let id = open.id();
         self.items.insert(id, (committee, Subject::Decision));
         self.send_signed(world, 0, Request::Open(Box::new(open.sign(secret(&opener)))));
@@ -339,6 +348,11 @@ impl Load {
 
     fn handle_reply(&mut self, world: &mut World, request: Request, reply: Reply) {
         match (request, reply) {
+            (Request::Open(open), Reply::Opened(opened))
+                if opened.id.as_ref().is_some_and(|id| **id != open.body.id()) =>
+            {
+                self.client.summary.add("runs", "found_by_reference", 1)
+            }
             (Request::Open(open), Reply::Opened(opened)) => {
                 let captured = self.epochs[&opened.epoch_hash].clone();
                 self.cast_votes(world, open.body.id(), open.body.opener, &captured, &captured);

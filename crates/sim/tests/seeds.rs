@@ -7,8 +7,11 @@ const EXPECTED: &[(&str, &str)] = &[
     ("outcomes", "Approved Rejected Withdrawn Expired Executed Stale Interrupted Vetoed"),
     ("refusals", "AlreadyVoted BadSignature CursorExpired DecisionEnded Frozen Interrupted"),
     ("refusals", "LimitReached NoSuchItem NotAVoter NotAnOpener NotTheAuthor PastRetention"),
-    ("refusals", "ProposalEnded Stale TooFarAhead TooLate WrongEpoch AlreadyApproved"),
-    ("runs", "rotten_bits rewinds collected"),
+    (
+        "refusals",
+        "ProposalEnded Stale TooFarAhead TooLate WrongEpoch AlreadyApproved ReferenceTaken",
+    ),
+    ("runs", "rotten_bits rewinds collected found_by_reference"),
     ("ailments", "Death Pause Cut Wipe"),
     ("unknowns", "Unsettled"),
     ("orders", "ChangeRoster SetRetention WriteOff Rebuild"),

@@ -144,6 +144,10 @@ impl Committee {
                 Ask::Referenced(reference),
                 Answer::Refused(Refusal::NoSuchItem | Refusal::Interrupted),
             ) => self.handle_search(reference, None, moment),
+            (
+                Ask::Submit(item) | Ask::Vote(item, _) | Ask::Item(item),
+                Answer::Refused(Refusal::PastRetention),
+            ) if self.may_seem_dropped(item, moment) => Ok(()),
             (Ask::Certificate(item), _) => self.handle_answer(Ask::Item(item), answer, moment),
             (Ask::Submit(item) | Ask::Vote(item, _) | Ask::Item(item), _) => {
                 self.on_item(item, moment, |this| this.handle_item(item, ask, answer, moment))

@@ -97,6 +97,14 @@ impl Committee {
         shown.map_or(Ok(()), |shown| self.handle_answer(Ask::Submit(holder), shown, moment))
     }
 
+    /// All that a shard keeps of an open that it turned away is that the id is spent. Once it has
+    /// dropped anything, that looks like a decision past the retention.
+    pub(super) fn may_seem_dropped(&self, item: ItemId, moment: &Moment) -> bool {
+        let own = self.decisions.get(&item).filter(|it| it.item.accepted_at.is_none());
+        let sharing = own.and_then(|it| self.references.get(&it.claim?.0));
+        sharing.is_some_and(|all| all.len() > 1) && moment.may_have_dropped(0)
+    }
+
     /// A read by reference has found `latest`, or nothing.
     pub(super) fn handle_search(
         &mut self,

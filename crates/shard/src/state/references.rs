@@ -367,7 +367,12 @@ impl Referenced {
         let Some((captured, latest)) =
             (was_turned_away || is_over).then(latest).transpose()?.flatten()
         else {
-            return Err(absence);
+            let has_dropped = lookup.recall.retention_gap(true).is_some();
+            return Err(match archive.lost() {
+                Some(_) if was_turned_away => Refusal::Interrupted.into(),
+                None if was_turned_away && has_dropped => Refusal::PastRetention.into(),
+                _ => absence,
+            });
         };
         let captured = captured.map_or_else(|| links.epoch(latest.epoch), Ok)?;
         match latest.answer_rival(&payload, &captured) {

@@ -53,10 +53,19 @@ impl Script {
     }
 
     pub fn sign_open_of(&mut self, node: NodeId, life_ms: u64, payload: Payload) -> Item {
+        self.sign_open_with(node, life_ms, payload, None)
+    }
+
+    pub fn sign_open_with(
+        &mut self,
+        node: NodeId,
+        life_ms: u64,
+        payload: Payload,
+        reference: Option<Reference>,
+    ) -> Item {
         let (terms, epoch) = (self.terms_for(node, life_ms), self.epoch.clone());
         let (committee, genesis, key) = (self.name, epoch.genesis(), signer(&epoch));
-        let open =
-            Open { committee, genesis, opener: key.public_key(), terms, payload, reference: None };
+        let open = Open { committee, genesis, opener: key.public_key(), terms, payload, reference };
         let (id, request) = (open.id(), Request::Open(Box::new(open.sign(key))));
         Item { request, id, subject: Subject::Decision, epoch }
     }

@@ -211,14 +211,14 @@ impl Writer {
         Ok(self.table.file.sync()?)
     }
 
-    /// The caller syncs the directory.
-    pub fn finish(mut self, disk: &dyn Disk) -> Result<Table, Error> {
+    pub fn finish(mut self, disk: &dyn Disk, dir: &str) -> Result<Table, Error> {
         self.close_page()?;
         self.write()?;
         put_page(&mut self.unwritten, &encode(&self.table.header), (0, 0));
         self.table.file.write_at(0, &self.unwritten)?;
         self.sync()?;
         disk.rename(&self.draft, &self.table.path)?;
+        disk.sync_dir(dir)?;
         Ok(self.table)
     }
 }

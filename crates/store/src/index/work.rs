@@ -91,7 +91,7 @@ impl Work {
                     let mut writer =
                         Writer::new(disk, path_of(&header), header, entries.len() as u64)?;
                     entries.iter().try_for_each(|entry| writer.push(*entry))?;
-                    writer.finish(disk)
+                    writer.finish(disk, &dir)
                 };
                 discarding_draft(disk, &path_of(&header), write()).map(Outcome::Flushed)
             }
@@ -250,8 +250,7 @@ impl Merge {
         };
         for _ in 0..ENTRIES_PER_STEP {
             let Some(entry) = self.next()? else {
-                let table = writer.finish(disk)?;
-                disk.sync_dir(dir)?;
+                let table = writer.finish(disk, dir)?;
                 self.paths.iter().filter(|it| *it != path).try_for_each(|it| disk.remove(it))?;
                 return Ok(Outcome::Merged(table));
             };

@@ -1,0 +1,238 @@
+//! Promise U: a reference opens one decision, wherever the first has gone and whoever leads.
+
+use crate::items::{FIVE, Item};
+use crate::script::Script;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::*;
+use quorate_sim::Scenario;
+use quorate_store::Disk;
+
+/// Long enough for a checkpoint, and for what it archived to leave memory.
+const ARCHIVED_MS: u64 = 4000;
+
+fn archiving(scenario: Scenario) -> Script {
+    let mut scenario = scenario;
+    (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (1000, 200);
+    Script::new(scenario)
+}
+
+impl Script {
+    fn refer(&mut self, node: NodeId, reference: &str, payload: &'static str) -> Item {
+        let (payload, reference) = (Payload(payload.into()), reference.parse().ok());
+        self.sign_open_with(node, 50_000, payload, reference)
+    }
+
+    /// The decision that the open is given.
+    fn given(&mut self, node: NodeId, item: &Item) -> Result<(Id, Outcome), Refusal> {
+        let Reply::Opened(opened) = self.insist(node, item.request.clone())? else { panic!() };
+        Ok((*opened.id.expect("it has a reference"), opened.tally.outcome))
+    }
+
+    fn ended(&mut self, node: NodeId, reference: &str, choice: Choice) -> Item {
+        let item = self.refer(node, reference, "pay");
+        assert_eq!(self.given(node, &item), Ok((item.id, Outcome::Open)));
+        self.send(node, item.vote(choice)).unwrap();
+        item
+    }
+
+    fn latest(&mut self, node: NodeId, reference: &str) -> Result<Id, Refusal> {
+        let (committee, reference) = (self.name, reference.parse().unwrap());
+        let reply = self.insist(node, Request::Referenced { committee, reference })?;
+        let Reply::Decision(view) = reply else { panic!("{reply:?}") };
+        Ok(view.id)
+    }
+
+    fn assert_taken(&mut self, node: NodeId, reference: &str, by: &Item, outcome: Outcome) {
+        let (same, other) =
+            (self.refer(node, reference, "pay"), self.refer(node, reference, "steal"));
+        assert_eq!(self.given(node, &same), Ok((by.id, outcome)));
+        assert_eq!(self.given(node, &other), Err(Refusal::ReferenceTaken { id: by.id.into() }));
+        assert_eq!(self.latest(node, reference), Ok(by.id));
+        assert_eq!(self.outcome(node, &same), Err(Refusal::NoSuchItem));
+    }
+}
+
+#[test]
+fn an_open_signed_anew_finds_the_first_decision_in_memory_and_in_the_archive() {
+    let mut script = archiving(Scenario::calm(5, 5, 1));
+    assert_eq!(script.latest(0, "17"), Err(Refusal::NoSuchItem));
+    let first = script.refer(0, "17", "pay");
+    script.given(0, &first).unwrap();
+    script.assert_taken(0, "17", &first, Outcome::Open);
+    script.send(0, first.vote(Choice::Approve)).unwrap();
+    for _ in 0..30 {
+        script.assert_taken(0, "17", &first, Outcome::Approved);
+        script.world.sleep(100);
+    }
+    let leader = script.replicas(0)[0];
+    script.world.kill(leader);
+    script.assert_taken((leader + 1) % 5, "17", &first, Outcome::Approved);
+    script.restart(&FIVE);
+    script.assert_taken(0, "17", &first, Outcome::Approved);
+    assert_eq!(script.given(0, &first), Ok((first.id, Outcome::Approved)));
+}
+
+#[test]
+fn of_two_opens_in_one_entry_one_opens() {
+    let mut script = archiving(Scenario::calm(3, 3, 1));
+    let leader = script.replicas(0)[0];
+    let rivals = [(); 2].map(|()| script.refer(leader, "17", "pay"));
+    for (ticket, rival) in (1 << 40..).zip(&rivals) {
+        script.world.submit(leader, ticket, rival.request.clone());
+    }
+    script.world.sleep(100);
+    let [a, b] = [0, 1].map(|nth| script.given(leader, &rivals[nth]).unwrap());
+    assert_eq!(a, b);
+    assert_eq!(rivals.iter().filter(|it| script.outcome(leader, it).is_ok()).count(), 1);
+}
+
+#[test]
+fn a_reference_is_free_after_a_rejection_a_withdrawal_or_an_expiry() {
+    for pause_ms in [0, ARCHIVED_MS] {
+        let mut script = archiving(Scenario::calm(3, 3, 1));
+        for choice in [Choice::Reject, Choice::Withdraw] {
+            let ended = script.ended(0, "17", choice);
+            script.world.sleep(pause_ms);
+            assert_eq!(script.latest(0, "17"), Ok(ended.id));
+        }
+        let brief = script.sign_open_with(0, 300, Payload::default(), "17".parse().ok());
+        assert_eq!(script.given(0, &brief), Ok((brief.id, Outcome::Open)));
+        script.world.sleep(400 + pause_ms);
+        let last = script.ended(0, "17", Choice::Approve);
+        script.world.sleep(pause_ms);
+        script.assert_taken(0, "17", &last, Outcome::Approved);
+    }
+}
+
+#[test]
+fn an_open_that_was_turned_away_does_not_open_once_the_reference_is_free() {
+    let mut script = archiving(Scenario::calm(3, 3, 1));
+    let [first, same, other] = ["pay", "pay", "steal"].map(|it| script.refer(0, "17", it));
+    let taken = Err(Refusal::ReferenceTaken { id: first.id.into() });
+    script.given(0, &first).unwrap();
+    assert_eq!(script.given(0, &same), Ok((first.id, Outcome::Open)));
+    assert_eq!(script.given(0, &other), taken);
+    script.send(0, first.vote(Choice::Reject)).unwrap();
+    for pause_ms in [0, ARCHIVED_MS] {
+        script.world.sleep(pause_ms);
+        assert_eq!(script.given(0, &same), Ok((first.id, Outcome::Rejected)));
+        assert_eq!(script.given(0, &other), taken);
+    }
+}
+
+#[test]
+fn an_interrupted_decision_keeps_its_reference() {
+    let mut script = archiving(Scenario::calm(5, 5, 1));
+    let first = script.refer(0, "17", "pay");
+    script.given(0, &first).unwrap();
+    script.restart(&FIVE);
+    assert_eq!(script.send(0, first.vote(Choice::Withdraw)), Ok(Outcome::Interrupted));
+    for pause_ms in [0, ARCHIVED_MS] {
+        script.world.sleep(pause_ms);
+        script.assert_taken(0, "17", &first, Outcome::Interrupted);
+    }
+}
+
+/// Until then, a power cut can still make it `interrupted`.
+#[test]
+fn a_withdrawal_frees_nothing_until_it_is_witnessed() {
+    let mut script = archiving(Scenario::calm(7, 3, 1));
+    let replicas = script.replicas(0);
+    let (leader, others) = (replicas[0], script.others(&replicas));
+    let [first, second] = ["pay"; 2].map(|it| script.refer(leader, "17", it));
+    script.given(leader, &first).unwrap();
+    script.world.isolate(&others);
+    for request in [first.vote(Choice::Withdraw), second.request.clone()] {
+        assert!(matches!(script.world.call(leader, request), Err(Failure::Unknown(_))));
+    }
+    assert_eq!(script.outcome(leader, &second), Err(Refusal::NoSuchItem));
+    script.world.cuts.clear();
+    assert_eq!(script.given(leader, &second), Ok((second.id, Outcome::Open)));
+}
+
+#[test]
+fn a_late_or_frozen_duplicate_is_given_the_decision_too() {
+    let mut script = archiving(Scenario::calm(3, 3, 1));
+    let first = script.ended(0, "17", Choice::Approve);
+    let late = script.refer(0, "17", "pay");
+    script.world.sleep(60_000);
+    assert_eq!(script.given(0, &late), Ok((first.id, Outcome::Approved)));
+
+    let freeze = script.propose(0, |config| config.frozen = true);
+    script.execute(0, freeze.vote(Choice::Approve));
+    script.assert_taken(0, "17", &first, Outcome::Approved);
+    let new = script.refer(0, "18", "pay");
+    assert_eq!(script.given(0, &new), Err(Refusal::Frozen { epoch: 2 }));
+}
+
+#[test]
+fn a_leader_that_is_still_copying_its_history_waits() {
+    let mut script = archiving(Scenario::calm(3, 3, 1));
+    let first = script.ended(0, "17", Choice::Approve);
+    script.add_history(0, 40);
+    script.world.sleep(ARCHIVED_MS);
+    let again = script.refer(0, "17", "pay");
+    script.leave_the_history_on_a_dead_node();
+    script.approved(1);
+    let answer = script.world.call(1, again.request.clone());
+    let is_right = |it: &Reply| matches!(it, Reply::Opened(it) if it.id == Some(first.id.into()));
+    assert!(
+        answer.as_ref().map_or_else(|it| matches!(it, Failure::Unknown(_)), is_right),
+        "{answer:?}"
+    );
+    script.start(&[0]);
+    script.assert_taken(1, "17", &first, Outcome::Approved);
+}
+
+#[test]
+fn an_index_that_every_node_has_lost_or_damaged_is_made_again() {
+    let mut script = archiving(Scenario::calm(3, 3, 1));
+    let references = Vec::from_iter((0..20).map(|number| format!("w-{number}")));
+    let firsts = Vec::from_iter(references.iter().map(|it| script.ended(0, it, Choice::Approve)));
+    for is_lost in [false, true] {
+        script.world.sleep(ARCHIVED_MS);
+        script.cut_power(&[0, 1, 2]);
+        for node in 0..3 {
+            let disk = &script.world.machine(node).disk;
+            let tables =
+                Vec::from_iter(disk.files().into_iter().filter(|it| it.0.contains(".index/")));
+            assert!(!tables.is_empty());
+            for (path, _) in tables {
+                if is_lost { disk.remove(&path) } else { disk.flip_bit(&path, 8 * 1040) }.unwrap();
+            }
+        }
+        script.start(&[0, 1, 2]);
+        for (reference, first) in references.iter().zip(&firsts) {
+            script.assert_taken(0, reference, first, Outcome::Approved);
+        }
+    }
+}
+
+#[test]
+fn a_reference_goes_with_its_decision_when_the_retention_has_passed() {
+    let mut script = archiving(Scenario { retention_ms: Some(20_000), ..Scenario::calm(3, 3, 1) });
+    let first = script.ended(0, "17", Choice::Approve);
+    script.world.sleep(19_000);
+    script.assert_taken(0, "17", &first, Outcome::Approved);
+    let spent = script.refer(0, "17", "pay");
+    script.given(0, &spent).unwrap();
+    script.world.sleep(20_000);
+    assert_eq!(script.given(0, &spent), Err(Refusal::PastRetention));
+    assert_eq!(script.latest(0, "17"), Err(Refusal::NoSuchItem));
+    script.ended(0, "17", Choice::Approve);
+}
+
+#[test]
+fn after_a_known_loss_an_unknown_reference_is_not_denied() {
+    let mut script = archiving(Scenario::calm(7, 3, 1));
+    let kept = script.ended(0, "17", Choice::Approve);
+    script.world.sleep(ARCHIVED_MS);
+    let replicas = script.replicas(0);
+    let backups = script.back_up(&replicas);
+    script.ended(0, "18", Choice::Approve);
+    script.rotate(0);
+    script.restore(&backups);
+    assert_eq!(script.latest(0, "18"), Err(Refusal::Interrupted));
+    let again = script.refer(0, "17", "pay");
+    assert_eq!(script.given(0, &again), Ok((kept.id, Outcome::Approved)));
+}
