@@ -34,8 +34,11 @@ pub struct InboxStream {
 impl Client {
     /// Connects when it is first read.
     pub fn follow_inbox(&self, keys: &[PublicKey]) -> InboxStream {
-        let query =
-            pb::InboxQuery { keys: keys.iter().map(Wire::to_wire).collect(), shards: Vec::new() };
+        let query = pb::InboxQuery {
+            keys: keys.iter().map(Wire::to_wire).collect(),
+            shards: Vec::new(),
+            references: true,
+        };
         // The chosen node needs no map, which is large, and thousands of streams may begin at once.
         let chosen = self.dialer.listed().iter().filter(|it| Some(it.id) == self.via);
         let nodes = chosen.map(|it| (it.id, it.address.clone())).collect();

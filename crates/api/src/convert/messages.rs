@@ -176,7 +176,6 @@ structs! {
     NodeReport { node, version, disk_low, witness_sure, lacks, damaged, replicas, near_limits }
     NearLimit { name, committee, whose, used, limit }
     FeedQuery { shard, selection, after, from_now, wait_ms, may_lag }
-    Selection { committee, prefix, proofs }
     Ending { number, committee, id, tally, opened_ms, proof }
     Proof { open, approvals, rejections, withdrawal, receipt }
     Invitation { id, open, epoch, epoch_hash, opened_ms }
@@ -313,6 +312,24 @@ impl Wire<pb::Epoch> for Epoch {
     }
 }
 nested!(Epoch, Epoch);
+
+impl Wire<pb::Selection> for Selection {
+    fn to_wire(&self) -> pb::Selection {
+        let (committee, prefix) = (self.committee.to_wire(), self.prefix.to_wire());
+        pb::Selection { committee, prefix, proofs: self.proofs, references: !self.omits_references }
+    }
+
+    fn from_wire(wire: pb::Selection) -> Result<Self, Malformed> {
+        let pb::Selection { committee, prefix, proofs, references } = wire;
+        Ok(Self {
+            committee: field!(committee),
+            prefix: field!(prefix),
+            proofs,
+            omits_references: !references,
+        })
+    }
+}
+nested!(Selection, Selection);
 
 /// The tag is left at zero.
 impl Wire<pb::Response> for Response {

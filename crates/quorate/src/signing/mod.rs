@@ -19,6 +19,7 @@ use crate::session::Session;
 use crate::{describe, terminal};
 use anyhow::{Context, Result};
 use quorate_crypto::PublicKey;
+use quorate_protocol::reply::Outcome;
 use quorate_protocol::reply::{Cast, CommitteeView};
 use quorate_protocol::{Choice, MAX_SUBMIT_WINDOW_MS, Millis, Refusal, Reply, Terms};
 use serde::{Deserialize, Serialize};
@@ -214,12 +215,26 @@ impl Session {
                 }
                 _ => own.epoch.clone(),
             };
-            let mut vote = own.approval(judge).context("it takes no votes")?;
+            let mut vote = match self.first_opened(&started).await? {
+                Some(first) if first.outcome != Outcome::Open => return Ok(None),
+                Some(first) => {
+                    let (choice, hindsight) = (Choice::Approve, self.hindsight(&first).await?);
+                    // Nobody has been shown these, since the review was of a new decision.
+                    let doubts = hindsight.doubts(&first.epoch, &first.open.body.opener);
+                    anyhow::ensure!(
+                        doubts.is_empty(),
+                        "it was opened before: {}",
+                        doubts.join("; ")
+                    );
+                    Signable::new(first.epoch, Act::VoteOnDecision { choice, open: first.open })
+                }
+                None => own.approval(judge).context("it takes no votes")?,
+            };
             self.sign_confirmed(&mut vote)?;
-            self.submit_one(&vote).await
+            self.submit_one(&vote).await.map(Some)
         };
         match approve.await.context("your approval is not known to count; repeat only that") {
-            Ok(approved) => approved,
+            Ok(approved) => approved.unwrap_or(started),
             Err(why) => Done { setback: Some(why), ..started },
         }
     }

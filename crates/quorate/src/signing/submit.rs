@@ -6,10 +6,11 @@ use crate::describe::holder;
 use crate::exit::{self, KeyVote, Stop, Votes, failure};
 use crate::session::{IN_FLIGHT, Session};
 use crate::terminal;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use quorate_crypto::Hash;
 use quorate_protocol::fleet::Order;
+use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{Failure, Refusal, Reply, Request};
 use serde_json::json;
@@ -46,7 +47,25 @@ impl Session {
             Act::Order { order: Order::ChangeRoster { put, .. }, .. } => self.trust_nodes(put),
             _ => Ok(()),
         };
-        Ok(Done { item: item.clone(), reply, votes, setback: afterwards.err() })
+        let mut done = Done { item: item.clone(), reply, votes, setback: afterwards.err() };
+        if let Err(why) = self.first_opened(&done).await {
+            done.setback = Some(why.context("the decision that has the reference is not verified"));
+        }
+        Ok(done)
+    }
+
+    /// The decision that an open has found under its reference. It is never taken on the server's word.
+    pub(super) async fn first_opened(&self, done: &Done) -> Result<Option<Certificate>> {
+        let (Some(id), Act::Open { payload, reference, .. }) =
+            (done.first_opened(), &done.item.act)
+        else {
+            return Ok(None);
+        };
+        let certificate = self.decision(done.item.epoch.committee(), id).await?;
+        let first = &certificate.open.body;
+        let is_same = (&first.payload, &first.reference) == (payload, reference);
+        ensure!(is_same, exit::unverified("it has another payload or reference"));
+        Ok(Some(certificate))
     }
 
     async fn send(&self, request: &Request) -> Result<Reply> {

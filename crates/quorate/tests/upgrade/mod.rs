@@ -149,7 +149,12 @@ impl Fleet {
         let (decisions, _) = self.history(committee);
         let ended = decisions.iter().filter(|it| it.tally.outcome != Outcome::Open);
         let mut due = std::collections::BTreeMap::from_iter(ended.map(|it| (it.id, it.tally)));
-        let selection = Selection { committee: Some(committee), prefix: None, proofs: true };
+        let selection = Selection {
+            committee: Some(committee),
+            prefix: None,
+            proofs: true,
+            ..Selection::default()
+        };
         let (mut query, mut inherited) = (FeedQuery { selection, ..FeedQuery::default() }, 0);
         for _ in 0..1000 {
             let Reply::Outcomes(page) = self.ask(Request::Outcomes(query.clone().into())) else {

@@ -154,8 +154,18 @@ fn streams(table: Table) -> Table {
     let feed =
         Route("listOutcomes", "/v1/outcomes/{shard}", "Wait for the next outcomes of one shard");
     table.get::<_, Outcomes>(feed, |page: FeedPage| {
-        let FeedPage { shard, committee, prefix, proofs, after, from_now, wait_ms, may_lag } = page;
-        let selection = Selection { committee, prefix, proofs };
+        let FeedPage {
+            shard,
+            committee,
+            prefix,
+            proofs,
+            references,
+            after,
+            from_now,
+            wait_ms,
+            may_lag,
+        } = page;
+        let selection = Selection { committee, prefix, proofs, omits_references: !references };
         Request::Outcomes(
             FeedQuery { shard, selection, after, from_now, wait_ms: wait_ms.0, may_lag }.into(),
         )
@@ -263,6 +273,8 @@ parameters! {
         /// Only committees whose names start with this.
         prefix: Option<Name>,
         #[serde(default)] proofs: bool,
+        /// The reader can verify an open that has a reference. Otherwise such an ending has no proof.
+        #[serde(default)] references: bool,
         /// If absent, it starts with the oldest that is kept, or with `from_now` after the newest.
         after: Option<Bookmark>,
         #[serde(default)] from_now: bool,

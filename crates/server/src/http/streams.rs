@@ -37,6 +37,9 @@ const MOST_SHARDS: usize = 128;
 pub(super) struct InboxParameters {
     /// With commas between them.
     keys: String,
+    /// The reader can verify an open that has a reference. Otherwise such a decision is left out.
+    #[serde(default)]
+    references: bool,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -49,6 +52,9 @@ pub(super) struct FeedParameters {
     shards: Option<String>,
     #[serde(default)]
     proofs: bool,
+    /// The reader can verify an open that has a reference. Otherwise such an ending has no proof.
+    #[serde(default)]
+    references: bool,
     /// The id of the last event that was dealt with. The header `Last-Event-ID` replaces it.
     after: Option<String>,
     /// A shard with no bookmark starts after its newest outcome, and not with its oldest.
@@ -102,10 +108,10 @@ pub(super) async fn inbox(
     headers: HeaderMap,
     RawQuery(query): RawQuery,
 ) -> Result<Response, Problem> {
-    let InboxParameters { keys } =
+    let InboxParameters { keys, references } =
         parse_parameters([], &query.unwrap_or_default()).map_err(Problem::of)?;
     let keys = parse_list("keys", &keys, |key| Ok(key.parse()?))?;
-    Ok(match app.inboxes.follow(&grant, keys, Vec::new(), Form::Events).await {
+    Ok(match app.inboxes.follow(&grant, keys, Vec::new(), Form::Events { references }).await {
         Ok(batches) => respond(batches.map(|batch| Ok(batch?.concat()))),
         Err(failure) => turn_away(&headers, failure),
     })
@@ -117,7 +123,7 @@ pub(super) async fn feed(
     headers: HeaderMap,
     RawQuery(query): RawQuery,
 ) -> Result<Response, Problem> {
-    let FeedParameters { committee, prefix, shards, proofs, after, from_now } =
+    let FeedParameters { committee, prefix, shards, proofs, references, after, from_now } =
         parse_parameters([], &query.unwrap_or_default()).map_err(Problem::of)?;
     let resumed = headers.get("last-event-id").filter(|id| !id.is_empty());
     let resumed = resumed.map(|id| String::from_utf8_lossy(id.as_bytes()).into());
@@ -129,7 +135,10 @@ pub(super) async fn feed(
     });
     let bookmarks = bookmarks.transpose()?.unwrap_or_default();
     let only = shards.map(|list| parse_list("shards", &list, |shard| Ok(shard.parse()?)));
-    let (intake, selection) = (app.intake.clone(), Selection { committee, prefix, proofs });
+    let (intake, selection) = (
+        app.intake.clone(),
+        Selection { committee, prefix, proofs, omits_references: !references },
+    );
     let mut feed = Feed { intake, grant, selection, bookmarks, asked: FuturesUnordered::new() };
     let first = match feed.start(only.transpose()?, from_now).await {
         Ok(first) => first,

@@ -21,7 +21,7 @@ use crate::intake::Intake;
 use crate::room::Room;
 use bytes::Bytes;
 use foldhash::HashMap;
-use futures_util::{Stream, StreamExt};
+use futures_util::{Stream, StreamExt, TryStreamExt};
 use quorate_crypto::PublicKey;
 use quorate_protocol::stream::MAX_INBOX_KEYS;
 use quorate_protocol::{Failure, Name, Refusal, Reply, Request, ShardId, Unknown};
@@ -91,6 +91,10 @@ impl Inboxes {
             return Err(Unknown::Busy.into());
         }
         let batches = self.tenant(grant).open(keys, (shards, count), form);
+        let batches = batches.map_ok(|mut notices| {
+            notices.retain(|it| it != letter::LEFT_OUT);
+            notices
+        });
         Ok(batches.take_until(async move { (place.evicted().await, job).0 }))
     }
 

@@ -36,7 +36,7 @@ impl Executor<'_> {
                 self.prover.live(committee).await?;
             }
             let options = FeedOptions {
-                selection: Selection { committee, prefix, proofs: true },
+                selection: Selection { committee, prefix, proofs: true, ..Selection::default() },
                 after: self.state.bookmarks(),
                 from_now,
                 shards: Some((0..self.shards.get()).filter(|it| it % parts == part).collect()),
@@ -177,7 +177,12 @@ impl Executor<'_> {
         let proofs = self.program.is_long_lived();
         let query = FeedQuery {
             shard: committee.shard(self.shards.get()),
-            selection: Selection { committee: Some(committee), prefix: None, proofs },
+            selection: Selection {
+                committee: Some(committee),
+                prefix: None,
+                proofs,
+                ..Selection::default()
+            },
             // The reader's bookmarks are named for its own selection.
             after: Some(after.unnamed()),
             ..FeedQuery::default()

@@ -22,6 +22,7 @@ pub(super) struct Page {
     reply: Outcomes,
     source: Source,
     proofs: bool,
+    omits_references: bool,
     /// Its reader had no bookmark, so it has missed nothing that the retention took.
     is_first: bool,
 }
@@ -123,7 +124,13 @@ impl ShardState {
                 Answering::Done(self.gated_by(Ok(Reply::Outcomes(Box::new(reply))), 0))
             }
             source => {
-                let page = Page { reply, source, proofs, is_first: query.after.is_none() };
+                let page = Page {
+                    reply,
+                    source,
+                    proofs,
+                    omits_references: query.selection.omits_references,
+                    is_first: query.after.is_none(),
+                };
                 self.hand_to_reader(super::Page::Feed(page.into()), 0)
             }
         }
@@ -241,7 +248,7 @@ impl Page {
         let (mut collected, mut bytes) = (Vec::new(), 0);
         for each in chosen {
             let mut found = None;
-            if self.proofs {
+            if self.proofs && !(self.omits_references && each.decision.claim.is_some()) {
                 let captured = cache.epoch(&each.epoch, each.decision.epoch, archive)?;
                 found = match cache.evidence.signed_by_members(&each.decision, &captured, archive) {
                     Err(Failure::Refused(Refusal::PastRetention | Refusal::Interrupted)) => None,
