@@ -139,6 +139,8 @@ fn a_history_is_put_together_from_a_replica_that_is_behind_and_one_that_is_copyi
     script.world.sleep(3000);
     assert!(script.is_copying(EARLY) && script.replicas(0)[0] != EARLY);
     OTHERS.iter().for_each(|id| script.world.machine(*id).slow_lanes_ms.clear());
+    // It lends slowly, so the leader has time to give up.
+    script.world.machine(BEHIND).slow_lanes_ms.insert(Lane::Reader, 500);
     script.world.start(BEHIND);
     OTHERS.into_iter().for_each(|node| _ = script.await_standing(node, None));
     assert_eq!(script.certify(0, &oldest), Ok(Outcome::Approved));
