@@ -118,15 +118,12 @@ fn a_replica_that_the_shard_has_left_is_kept_until_most_voters_say_that_they_are
 fn a_history_is_put_together_from_a_replica_that_is_behind_and_one_that_is_copying() {
     const EARLY: NodeId = 3;
     const BEHIND: NodeId = 4;
-    const OTHERS: [NodeId; 4] = [0, 1, 2, BEHIND];
     let (mut script, oldest) = with_history(5, 5, 30);
-    // Their loans come too late to be taken.
-    OTHERS
-        .iter()
-        .for_each(|id| _ = script.world.machine(*id).slow_lanes_ms.insert(Lane::Reader, 3500));
+    // A node that is low on space neither copies nor leads.
+    script.world.scenario.tuning.disk_reserve_bytes = 64 << 20;
     script.replace_disk(EARLY);
+    script.world.machine(EARLY).disk.set_capacity(32 << 20);
     script.await_standing(EARLY, Some("copying_history"));
-    script.world.hand_over(EARLY);
     script.add_history(0, 1);
     script.world.sleep(1500);
     script.world.kill(BEHIND);
@@ -138,11 +135,11 @@ fn a_history_is_put_together_from_a_replica_that_is_behind_and_one_that_is_copyi
     }
     script.world.sleep(3000);
     assert!(script.is_copying(EARLY) && script.replicas(0)[0] != EARLY);
-    OTHERS.iter().for_each(|id| script.world.machine(*id).slow_lanes_ms.clear());
+    script.world.machine(EARLY).disk.set_capacity(u64::MAX);
     // It lends slowly, so the leader has time to give up.
     script.world.machine(BEHIND).slow_lanes_ms.insert(Lane::Reader, 500);
     script.world.start(BEHIND);
-    OTHERS.into_iter().for_each(|node| _ = script.await_standing(node, None));
+    (0..5).for_each(|node| _ = script.await_standing(node, None));
     assert_eq!(script.certify(0, &oldest), Ok(Outcome::Approved));
     assert!(!script.has_set_aside(BEHIND));
 }

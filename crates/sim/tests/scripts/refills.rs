@@ -4,7 +4,7 @@ use crate::items::Item;
 use crate::script::Script;
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::*;
-use quorate_sim::Scenario;
+use quorate_sim::{Lane, Scenario};
 
 /// A megabyte of history takes this long to write on a disk that was replaced.
 pub const SLOW_DISK_MS: u64 = 40;
@@ -76,6 +76,17 @@ fn ten_times_the_history_does_not_delay_the_vote() {
         (votes_after, script.await_standing(leader, None))
     });
     assert!(long.0 <= short.0 + 200 && long.1 > 2 * short.1, "{short:?}, {long:?}");
+}
+
+#[test]
+fn a_history_is_copied_though_every_piece_comes_late() {
+    let (mut script, _) = with_history(3, 3, 5);
+    for lender in [0, 1] {
+        script.world.machine(lender).slow_lanes_ms.insert(Lane::Reader, 3500);
+    }
+    script.replace_disk(2);
+    script.await_standing(2, Some("copying_history"));
+    script.await_standing(2, None);
 }
 
 #[test]
