@@ -6,7 +6,6 @@ use crate::script::Script;
 use quorate_protocol::fleet::Order;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
-use quorate_sim::Lane;
 
 impl Script {
     /// Makes a copy to any other node take longer than the wait before a dead replica is replaced.
@@ -135,10 +134,10 @@ fn a_history_is_put_together_from_a_replica_that_is_behind_and_one_that_is_copyi
     }
     script.world.sleep(3000);
     assert!(script.is_copying(EARLY) && script.replicas(0)[0] != EARLY);
-    script.world.machine(EARLY).disk.set_capacity(u64::MAX);
-    // It lends slowly, so the leader has time to give up.
-    script.world.machine(BEHIND).slow_lanes_ms.insert(Lane::Reader, 500);
     script.world.start(BEHIND);
+    script.world.sleep(10_000);
+    assert!(!script.is_denied(0, &oldest));
+    script.world.machine(EARLY).disk.set_capacity(u64::MAX);
     (0..5).for_each(|node| _ = script.await_standing(node, None));
     assert_eq!(script.certify(0, &oldest), Ok(Outcome::Approved));
     assert!(!script.has_set_aside(BEHIND));
