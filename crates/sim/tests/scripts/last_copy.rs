@@ -120,18 +120,19 @@ fn a_history_is_put_together_from_a_replica_that_is_behind_and_one_that_is_copyi
     let (mut script, oldest) = with_history(5, 5, 30);
     // A node that is low on space neither copies nor leads.
     script.world.scenario.tuning.disk_reserve_bytes = 64 << 20;
-    script.replace_disk(EARLY);
-    script.world.machine(EARLY).disk.set_capacity(32 << 20);
-    script.await_standing(EARLY, Some("copying_history"));
+    let replace_by_a_small_disk = |script: &mut Script, node| {
+        script.replace_disk(node);
+        script.world.machine(node).disk.set_capacity(32 << 20);
+        script.await_standing(node, Some("copying_history"));
+    };
+    replace_by_a_small_disk(&mut script, EARLY);
     script.add_history(0, 1);
     script.world.sleep(1500);
     script.world.kill(BEHIND);
     script.add_history(0, 10);
     script.world.sleep(1500);
-    for node in 0..3 {
-        script.replace_disk(node);
-        script.await_standing(node, Some("copying_history"));
-    }
+    (0..3).for_each(|node| replace_by_a_small_disk(&mut script, node));
+    (0..3).for_each(|node| script.world.machine(node).disk.set_capacity(u64::MAX));
     script.world.sleep(3000);
     assert!(script.is_copying(EARLY) && script.replicas(0)[0] != EARLY);
     script.world.start(BEHIND);
