@@ -27,8 +27,17 @@ k abusers who come one after another:
 | An even part, P / 6k | P / 6 | P / 36 | P / 126 |
 | Less than half of what is free | P / 3 | P / 15 | Next to nothing |
 
-The second is better for the cases that happen, and needs no count of users. Its tail is covered by a floor, the fair share. No rule
-helps against someone who can found any number of committees, since each is a new user. That is what a credential's `found` scope and quota are for.
+The second is better for the cases that happen, and needs no count of users. Its tail is covered by a floor, the fair share. Neither
+helps against someone who can found any number of committees, since each is a new user. At first that was left to an optional quota, and so
+by default one credential could fill the pool of committees, which is never freed. With 128 MiB, the next credential then founded none.
+
+| Option | Verdict |
+|---|---|
+| A default for `foundings_per_day` | It counts on each node from its start, so it only delays the end. It does not count growth by rotation |
+| Charge the names in a credential's `found` scope | Stores nothing, but two scopes of `*` are then one user, and a tenant can stop the administrator |
+| **Log the founder's name beside the founding** | Chosen. It survives restarts and backups, and the other pools can count a founder's committees together. A rebuild from the witnesses forgets it |
+
+A founder stops at half and not at a third, since one tenant beside a read-only auditor is common, and it pays for this rule too.
 
 A removal cannot be told from other proposals by who sends it, so each member has two reserved proposals that barely grow the committee.
 Unbounded, that reserve is n² bytes for a founding of n. So it shrinks to eight for the committee once the pool is overdrawn twice.

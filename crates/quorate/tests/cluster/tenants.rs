@@ -233,3 +233,47 @@ fn the_fleet_committee_changes_a_limit_and_the_status_shows_who_has_reached_it()
     until("it is lifted", || open("vault").is_ok());
     assert!(network.quorate("fleet limits --json").contains("1000"));
 }
+
+#[test]
+fn a_credential_with_no_quota_cannot_found_so_much_that_another_cannot() {
+    let network = Network::up(1, 1);
+    let node = network.cluster.node(0).unwrap();
+    let terms = |name| format!("[{name}]\ntokens = ['{name}-{TOKEN}']\nfound = ['*']\n");
+    fs::write(node.config.with_file_name("who.toml"), ["greedy", "modest"].map(terms).concat())
+        .unwrap();
+    let rest = fs::read_to_string(&node.config).unwrap();
+    fs::write(&node.config, format!("credentials_file = 'who.toml'\nmemory_mib = 128\n{rest}"))
+        .unwrap();
+    let keys = Vec::from_iter((0..100).map(|seed| SecretKey::from_seed([seed; 32])));
+    let member = |(seat, key): (usize, &SecretKey)| {
+        Member::voter(format!("m{seat}").parse().unwrap(), key.public_key())
+    };
+    let config = Config::new(keys.iter().enumerate().map(member).collect(), 1);
+    let names = (0..).map(|number| format!("c{number}").parse::<Name>().unwrap());
+    let mut names = names.filter(|name| name.shard(4) == 0);
+    let (path, file) = (
+        network.cluster.cluster_file(),
+        fs::read_to_string(network.cluster.cluster_file()).unwrap(),
+    );
+    let mut found_all_as = |name: &str| {
+        network.kill([0]);
+        network.cluster.start(0).unwrap();
+        // A founding that was sent too early would be in doubt, and its refusal would not count.
+        until("it serves", || network.get(0, "/readyz").starts_with("HTTP/1.1 200"));
+        fs::write(&path, format!("token = '{name}-{TOKEN}'\n{file}")).unwrap();
+        network.with_client(async |client| {
+            for count in 0.. {
+                let epoch =
+                    Epoch::first(client.trust().network, names.next().unwrap(), config.clone());
+                if let Err(failure) = client.found(Link::found(epoch.unwrap(), &keys)).await {
+                    return (count, failure.to_string());
+                }
+            }
+            unreachable!("the pool is not endless")
+        })
+    };
+    let [(greedy, why), (again, _), (modest, _)] =
+        ["greedy", "greedy", "modest"].map(&mut found_all_as);
+    assert!(again == 0 && modest > greedy / 4, "{greedy}, {again} and {modest}");
+    assert!(why.contains("`committee_bytes`") && why.ends_with("credential `greedy`"), "{why}");
+}

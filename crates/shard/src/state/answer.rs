@@ -178,7 +178,7 @@ impl ShardState {
     }
 
     /// Every answer reveals the generation too.
-    pub(super) fn gated_by(&self, answer: Answer, reveals: u64) -> Gated {
+    pub(crate) fn gated_by(&self, answer: Answer, reveals: u64) -> Gated {
         Gated { answer, reveals: reveals.max(self.saved.recovery.position) }
     }
 

@@ -4,6 +4,7 @@
 //! acts on the counts, in [`share`](super::share), so they never change what an entry does.
 
 use super::committee::Committee;
+use super::founders::Holdings;
 use super::{ProposalState, Serial, ShardState, Slot};
 use quorate_protocol::{Epoch, EpochNumber, Id, Millis, Seat};
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,14 @@ pub(super) struct Usage {
 }
 
 impl Usage {
+    pub fn add(&mut self, other: &Self) {
+        self.decisions += other.decisions;
+        self.decision_bytes += other.decision_bytes;
+        self.long_ids += other.long_ids;
+        self.proposal_bytes += other.proposal_bytes;
+        self.committee_bytes += other.committee_bytes;
+    }
+
     /// Towards the limit `decisions_per_shard`. An open decision may be among the long ids too.
     pub fn decision_count(&self) -> u64 {
         self.decisions.max(self.long_ids)
@@ -76,6 +85,7 @@ impl LongIds {
 #[derive(Default)]
 pub(super) struct Totals {
     pub all: Usage,
+    pub holdings: Holdings,
     /// Proposals from here on are not yet charged.
     next_proposal: Serial,
 }
@@ -103,6 +113,7 @@ impl ShardState {
     pub(super) fn charge(&mut self, slot: Slot, change: impl Fn(&mut Usage)) {
         change(&mut self.saved.committees[slot.0 as usize].usage);
         change(&mut self.totals.all);
+        self.totals.holdings.of_mut(slot).into_iter().for_each(change);
     }
 
     /// For an open that was logged, and whose id is remembered.
@@ -180,7 +191,8 @@ impl ShardState {
     }
 
     pub(super) fn count_usage_afresh(&mut self) {
-        self.totals = Totals::default();
+        let holdings = Holdings::of_none_yet(&self.saved.founders, self.saved.committees.len());
+        self.totals = Totals { holdings, ..Totals::default() };
         for slot in (0..self.saved.committees.len() as u32).map(Slot) {
             let committee = self.committee_mut(slot);
             committee.usage = Usage::default();

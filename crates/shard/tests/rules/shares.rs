@@ -157,6 +157,48 @@ fn the_last_room_for_committees_goes_to_small_ones() {
     assert!(large > 10 && until_refused(|| found("ab")).0 > 50);
 }
 
+fn found_next(shard: &mut Shard, credential: &str, number: &mut usize) -> Result<(), Refusal> {
+    shard.name = format!("{credential}-{number}").parse().unwrap();
+    *number += 1;
+    shard.found_as(credential, config("ab", 2))
+}
+
+#[test]
+fn a_credential_that_founds_and_grows_all_it_can_leaves_room_for_others() {
+    let (mut shard, mut number) = (Shard::new("ab", 2), 0);
+    let room = Room { witnessed_bytes: 256 << 10, ..Room::default() };
+    shard.state.set_room(room);
+    let (count, whose) = until_refused(|| found_next(&mut shard, "greedy", &mut number));
+    assert_eq!(whose, "committee_bytes: credential `greedy`");
+    assert!((160..=171).contains(&count), "{count} are not half of the pool");
+    shard.restart();
+    shard.state.set_room(room);
+    assert_eq!(until_refused(|| found_next(&mut shard, "greedy", &mut number)).0, 0);
+
+    let mut numbers = 0..count;
+    let (grown, whose) = until_refused(|| {
+        shard.name = format!("greedy-{}", numbers.next().unwrap()).parse().unwrap();
+        shard.propose('a', config("abcdefghij", 2))
+    });
+    assert!(grown > 10 && whose.ends_with("credential `greedy`"), "{grown}, {whose}");
+    shard.rotate(config("ac", 2));
+    assert!(until_refused(|| found_next(&mut shard, "modest", &mut number)).0 > 50);
+}
+
+#[test]
+fn a_credential_gets_no_more_foundings_or_decisions_for_having_many_committees() {
+    let limits = Limits { foundings_per_min: 41, decisions_per_shard: 1200, ..Limits::default() };
+    let (mut shard, mut number) = (Shard::with(limits, config("ab", 2)), 0);
+    let founded = until_refused(|| found_next(&mut shard, "greedy", &mut number));
+    assert_eq!(founded, (20, "foundings_per_min: credential `greedy`".into()));
+    for number in 0..20 {
+        shard.name = format!("greedy-{number}").parse().unwrap();
+        until_refused(|| shard.open('a'));
+    }
+    found_next(&mut shard, "modest", &mut number).unwrap();
+    assert!(until_refused(|| shard.open('a')).0 > 150);
+}
+
 #[test]
 fn committees_cannot_grow_past_their_pool_and_still_replace_members() {
     let mut shard = Shard::new("ab", 2);
