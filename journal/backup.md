@@ -14,7 +14,7 @@ open again, and a removed key counts again. Copies made under load are also from
 | Every node's files | 5× | Copy back | Needs every node up |
 | **The files of a few nodes that hold every shard, and one witness** | 1× on five nodes, and up to a few where placements overlap | Copy, and cut | Chosen |
 
-Sealed files never change, so a second backup skips them, and the store's own checksums verify a copy with no second format. A file
+Sealed files never change, so a second backup skips them. A file
 is known by its node, inode, size and time of change, because a refilled node uses the same names for other bytes.
 
 ## Cutting
@@ -55,6 +55,45 @@ proposal looks at the link of its number, if there is one, and answers from that
 
 Freezing every committee until it confirms its epoch would close the remaining window. It would also make each of 4,000 committees act
 before any work could go on. We did not build it, and say so in the docs and in the command's output.
+
+## Replacing a backup
+
+Release 0.2.0 took a ready node's word that it was whole, and a file's name as proof that it was still good. So a backup during a loss of history
+replaced 86 MiB by 1.8 and exited with 0. So did one from a drill, and one over a damaged file stayed unusable. One flipped digit in the manifest moved a cut back past 12 of 16 approvals.
+
+| To know that nothing is given up | Verdict |
+|---|---|
+| Ask the nodes whether they are whole | That was the fault. A node that has given its history up is ready |
+| Compare sizes, or the cuts' indexes | A drill is a little longer than its backup, and a rolled-back log soon grows past it |
+| Read the old backup, and compare records | Fails exactly when the old one is damaged and most needs replacing |
+| Keep every old backup | The disk fills, and the retention means nothing |
+| **The manifest records each shard's extent, and the new copy is held against it** | Chosen |
+
+An extent is the lineage, the hash of the entry at the cut, the ledger's head, the oldest entry and the last known loss. Entries carry their term and time, so the same
+bytes at the same index mean the same log up to there. A restore shows as a loss, which also keeps the real restored fleet out of its own backup's directory.
+
+We first thought that the store's checksums made a second kind needless. They cover neither the manifest, nor files that the store has let go, nor the end of an
+archive that was growing. So each file has an XXH3-128, taken as it arrives. A new file is also read back record by record, and an old one only summed, so each is read once.
+
+An entry that was damaged on every replica made every backup fail. Refusing to replace the old backup would have been safe, and the same dead end. Instead the old
+backup hands the entry on: its place and checksum are in the new copy, and its bytes are the same on every node. Failing that, the node is told, since its scrubber may be hours away.
+
+A manifest of 0.2.0 has no checksum, so its cuts are checked against the files. Our first rule, the commit that the log itself records, still lost the last approval of the fixture:
+an idle shard never writes that record. The manifest happens to hold the first node's cuts twice, and the second settles an idle shard. On other nodes of a larger fleet the last entry or two stay unchecked.
+
+## What a backup holds up
+
+A backup took the same pin as any reader, which also keeps every file that is let go later. At 1 MB/s that stopped the retention, and 6,000 opens were refused.
+Opening every file at the start would have needed no change in the store, but thousands of descriptors, and hard links would be left behind by a crash.
+So the store keeps a set of names for each backup, which shrinks as they are sent.
+
+A segment that a refill had copied has its index at the end. The check read one place and then one entry, and each of them reloaded a window of 1 MiB: 153 s for 1.2 GiB. It now reads all the places first.
+
+## Access
+
+New nodes took the files of the founding, so a token that had been dropped came back with every scope. Copying another machine's directory would not do, since the docs say to delete those.
+Only the running nodes know, so they are asked, and answer with the tokens' hashes, which a node accepts in a token's place. The same answer goes into a backup.
+Keeping credentials in the roster would make them the same everywhere by construction. But withdrawing a token would then need the fleet committee's quorum and a serving shard.
 
 ## Speed
 

@@ -180,6 +180,7 @@ impl Samples {
             Request::Found(self.link()),
             order(Order::ChangeRoster { from_version: self.any(), put, remove: nodes() }),
             order(Order::WriteOff { nodes: nodes() }),
+            order(Order::CloseProving {}),
             order(Order::Rebuild { shard, lineage, replicas: nodes() }),
             Request::Committee { committee },
             Request::Chain { committee, from: self.any(), limit, times: self.any() },

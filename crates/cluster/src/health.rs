@@ -40,6 +40,8 @@ pub struct Health {
     pub damaged: Vec<NodeId>,
     /// Nodes with less free space than their reserve.
     pub disk_low: Vec<NodeId>,
+    /// Nodes whose tokens or credentials differ from those that most have.
+    pub other_access: Vec<NodeId>,
     /// These harm nobody else, so they leave the fleet healthy.
     pub near_limits: Vec<quorate_protocol::reply::NearLimit>,
     /// By shard number.
@@ -158,12 +160,19 @@ impl Health {
             entries_to_copy: reports.iter().map(to_copy).filter(|(_, left)| *left > 0).collect(),
             damaged: reporting(|it| it.damaged > 0),
             disk_low: reporting(|it| it.disk_low),
+            other_access: with_other_access(reports),
             near_limits: reports.iter().flat_map(|it| it.near_limits.clone()).collect(),
             shards,
             roster: nodes.roster,
             next_node: network.next_node,
         };
-        let ailing = [&health.down, &health.catching_up, &health.damaged, &health.disk_low];
+        let ailing = [
+            &health.down,
+            &health.catching_up,
+            &health.damaged,
+            &health.disk_low,
+            &health.other_access,
+        ];
         health.healthy = ailing.iter().all(|nodes| nodes.is_empty())
             && !health.bare_majority
             && health.shards.iter().all(ShardHealth::is_sound);
@@ -222,6 +231,13 @@ impl Health {
         let moving = self.shards.iter().find(|shard| shard.moving);
         moving.map_or(Ok(()), |it| Err(format!("shard {} is still moving", it.shard)))
     }
+}
+
+fn with_other_access(reports: &[NodeReport]) -> Vec<NodeId> {
+    let mut counts = BTreeMap::<u32, usize>::new();
+    reports.iter().for_each(|report| *counts.entry(report.access).or_default() += 1);
+    let usual = counts.into_iter().max_by_key(|(_, count)| *count).map(|(access, _)| access);
+    reports.iter().filter(|it| Some(it.access) != usual).map(|it| it.node).collect()
 }
 
 impl ShardHealth {

@@ -3,6 +3,7 @@
 use crate::backend::Node;
 use crate::certificate::Validity;
 use crate::config::Config;
+use crate::input::Input;
 use crate::{make_durable, private};
 use anyhow::{Result, anyhow};
 use quorate_keys::read_text;
@@ -28,6 +29,7 @@ pub struct Reloader {
 impl Reloader {
     pub async fn run(self, mut hangups: Signal) {
         let this = Arc::new(self);
+        this.report_access();
         while hangups.recv().await.is_some() {
             let reloader = this.clone();
             let Ok(reloaded) = tokio::task::spawn_blocking(move || reloader.reload()).await else {
@@ -41,6 +43,10 @@ impl Reloader {
         }
     }
 
+    fn report_access(&self) {
+        self.node.input_queue.push(Input::Access(self.credentials.digest()));
+    }
+
     fn reload(&self) -> Result<()> {
         let mut config = Config::load(&self.path)?;
         guard_secrets(&config);
@@ -49,6 +55,7 @@ impl Reloader {
         // One that expired in service must not keep a token from being withdrawn.
         new.filter(|_| new != running).map(Validity::check).transpose()?;
         self.credentials.replace(&security)?;
+        self.report_access();
         self.node.report().certificate = new;
         let changed = needing_restart(&self.running, &config)?;
         if !changed.is_empty() {

@@ -374,6 +374,9 @@ pub struct NodeReport {
     /// In the shards that it leads, the nearest first. Only the first few are given.
     #[serde(default)]
     pub near_limits: Vec<NearLimit>,
+    /// The same on nodes that have the same tokens and credentials.
+    #[serde(default)]
+    pub access: u32,
 }
 
 /// A committee, or a member of it, that has lately used four fifths or more of a limit.

@@ -135,6 +135,17 @@ impl Credentials {
         Ok(())
     }
 
+    /// Tells listeners with other tokens or credentials apart. It is 0 if no token is asked for.
+    pub fn digest(&self) -> u32 {
+        let credentials = self.access().hashed_credentials();
+        let hash = Hash::of(&serde_json::to_vec(&credentials).expect("credentials serialise")).0;
+        if credentials.is_empty() {
+            0
+        } else {
+            u32::from_le_bytes([hash[0], hash[1], hash[2], hash[3]])
+        }
+    }
+
     pub(crate) fn access(&self) -> Arc<Access> {
         self.access.borrow().clone()
     }
@@ -183,7 +194,7 @@ impl Access {
         Ok(Self { tls, grants, users: self.users.clone(), network: self.network })
     }
 
-    pub fn list(&self, caller: Name) -> AccessList {
+    pub fn hashed_credentials(&self) -> BTreeMap<Name, Credential> {
         let mut credentials = BTreeMap::<Name, Credential>::new();
         for (digest, grant) in self.grants.iter().filter_map(|(key, it)| Some((key.as_ref()?, it)))
         {
@@ -191,7 +202,7 @@ impl Access {
             credential.tokens.push(format!("{HASHED}{digest}"));
         }
         credentials.values_mut().for_each(|it| it.tokens.sort());
-        AccessList { credentials, caller }
+        credentials
     }
 
     pub fn accounts(&self) -> BTreeMap<Name, &Arc<Account>> {

@@ -173,7 +173,7 @@ structs! {
         shard, sure, leads, serving, term, applied, waiting_for, roster_version, moving,
         entries_to_copy
     }
-    NodeReport { node, version, disk_low, witness_sure, lacks, damaged, replicas, near_limits }
+    NodeReport { node, version, disk_low, witness_sure, lacks, damaged, replicas, near_limits, access }
     NearLimit { name, committee, whose, used, limit }
     FeedQuery { shard, selection, after, from_now, wait_ms, may_lag }
     Ending { number, committee, id, tally, opened_ms, proof }
@@ -235,6 +235,7 @@ oneofs! {
         Rebuild { shard, lineage, replicas }
         SetRetention { from_version, retention_ms }
         SetLimits { from_version, limits }
+        CloseProving {}
     }
     Reply in reply {
         Voted, Opened, Committee, Decision, Proposal, Chain, Certificate, Items, Events, Committees,

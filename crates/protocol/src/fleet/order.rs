@@ -25,6 +25,8 @@ pub enum Order {
     SetRetention { from_version: u64, retention_ms: Option<Millis> },
     /// Makes the next version of the roster, with the same nodes and these limits.
     SetLimits { from_version: u64, limits: Limits },
+    /// A restored fleet takes no more proofs of epochs that its backup lacked.
+    CloseProving {},
 }
 
 impl Order {
@@ -39,7 +41,7 @@ impl Order {
             Self::ChangeRoster { from_version, .. }
             | Self::SetRetention { from_version, .. }
             | Self::SetLimits { from_version, .. } => Some(from_version),
-            Self::WriteOff { .. } | Self::Rebuild { .. } => None,
+            Self::WriteOff { .. } | Self::Rebuild { .. } | Self::CloseProving {} => None,
         }
     }
 
@@ -49,6 +51,7 @@ impl Order {
             Self::WriteOff { nodes } | Self::Rebuild { replicas: nodes, .. } => nodes.len(),
             Self::SetRetention { retention_ms, .. } => return check_retention(*retention_ms),
             Self::SetLimits { limits, .. } => return check_limits(limits),
+            Self::CloseProving {} => return Ok(()),
         };
         if (1..=MAX_NODES).contains(&named) { Ok(()) } else { Err(FleetError::OrderSize) }
     }
@@ -75,6 +78,7 @@ impl Order {
             Self::SetLimits { from_version, limits } => {
                 limits.write(to.number(5u8).number(*from_version))
             }
+            Self::CloseProving {} => to.number(6u8),
         }
     }
 }

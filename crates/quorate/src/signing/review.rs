@@ -121,6 +121,7 @@ pub fn order(order: &Order) -> String {
         Order::Rebuild { shard, lineage, replicas } => {
             format!("rebuild shard {shard} on {} (lineage {lineage})", numbered("node", replicas))
         }
+        Order::CloseProving {} => "close proving".into(),
         Order::SetLimits { from_version, .. } => {
             format!("set the limits, from roster version {from_version}")
         }
@@ -152,6 +153,7 @@ fn consequences(order: &Order) -> String {
             "Every node deletes what is older, with its signatures, for good.".into()
         }
         Order::SetLimits { limits, .. } => table(limits.named().into_iter().map(|(name, it)| [name.into(), it.to_string()])),
+        Order::CloseProving {} => "This is final. An epoch that the restore lost, and that nobody has proved, stays lost.".into(),
         Order::SetRetention { .. } => "Nothing more is deleted.".into(),
     })
 }

@@ -60,6 +60,37 @@ fn a_true_chain_with_a_vote_added_is_refused_and_stops_no_node() {
 }
 
 #[test]
+fn the_fleet_committee_closes_proving_for_good() {
+    let desk = treasury("--nodes 3 --shards 2 --threads 1");
+    desk.json(BACK_UP);
+    remove_carol(&desk, "treasury");
+    let _stopper = lose_and_restore(&desk);
+    desk.exits(3, &format!("{UNPINNED} fleet close-proving -k alice.key -y"), "");
+    desk.json(&format!("{UNPINNED} fleet close-proving -k net/fleet/operator.key"));
+    for _and_after_a_power_cut in 0..2 {
+        desk.exits(3, &format!("{UNPINNED} committee prove treasury.json"), "takes no more proofs");
+        desk.ok("quorate cluster down --dir restored && quorate cluster up --dir restored");
+    }
+    desk.json(&format!("{UNPINNED} fleet backup --out second"));
+    let again = "quorate cluster restore --from second --dir again --chain treasury.json";
+    desk.exits(1, again, "was not open between the backup and the restore");
+}
+
+#[test]
+fn a_rival_chain_is_refused_however_far_the_restored_committee_has_gone() {
+    let desk = treasury(ONE_NODE);
+    desk.json(BACK_UP);
+    remove_carol(&desk, "treasury");
+    let _stopper = lose_and_restore(&desk);
+    for change in ["--threshold 1", "--threshold 2"] {
+        desk.json(&format!(
+            "{UNPINNED} rotation propose treasury {change} --approve -k alice.key -k bob.key"
+        ));
+        desk.exits(3, &format!("{UNPINNED} committee prove treasury.json"), "another epoch 2");
+    }
+}
+
+#[test]
 fn what_a_restore_lost_exits_as_unknown_and_never_as_refused() {
     let desk = treasury(ONE_NODE);
     desk.json(BACK_UP);
@@ -218,6 +249,11 @@ fn a_local_cluster_grows_with_its_credentials_and_only_while_its_nodes_agree_on_
         "quorate cluster stop --dir net 1 && sed -i /^credentials_file/d net/nodes/1/node.toml",
     );
     desk.ok("quorate cluster up --dir net");
+    desk.exits(
+        6,
+        "quorate fleet status --healthy --wait 1s --cluster net/cluster.toml",
+        "other tokens",
+    );
     desk.exits(
         1,
         "quorate cluster grow --dir net --nodes 1",

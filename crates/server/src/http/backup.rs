@@ -1,6 +1,7 @@
 //! `POST /backup` and `GET /access`, from which `quorate` makes backups and new nodes.
 
 use super::{App, Caller, Problem, body::read, json};
+use crate::AccessList;
 use axum::body::Body;
 use axum::extract::{Extension, Request, State};
 use axum::{http::StatusCode, response::Response};
@@ -9,7 +10,8 @@ use quorate_protocol::Refusal;
 
 pub(super) async fn access(State(app): App, Extension(grant): Caller) -> Result<Response, Problem> {
     grant.permit_everything("read who has access").map_err(Problem::of)?;
-    Ok(json(StatusCode::OK, &app.gauges.credentials.access().list(grant.account.name)))
+    let credentials = app.gauges.credentials.access().hashed_credentials();
+    Ok(json(StatusCode::OK, &AccessList { credentials, caller: grant.account.name }))
 }
 
 /// The backend gives both bodies their meaning.

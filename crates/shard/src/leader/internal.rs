@@ -64,6 +64,9 @@ impl InternalCommands {
             let lease_ms = LEASE_MS_PER_SHARD * u64::from(cx.settings.charter.shards);
             commands.push(Command::Mark { lease_ms });
         }
+        if cx.has_closed_proving && state.takes_proofs() {
+            commands.push(Command::CloseProving);
+        }
         let limits = cx.roster.limits(&cx.settings.charter);
         if limits != *state.limits() && is_roster_current(cx, shard) {
             commands.push(Command::Limits(limits));

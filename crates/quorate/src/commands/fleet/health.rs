@@ -53,6 +53,7 @@ fn describe(health: &Health) -> String {
         ("catching up", &health.catching_up),
         ("awaiting repair", &health.damaged),
         ("low on disk", &health.disk_low),
+        ("other tokens", &health.other_access),
     ];
     let ailing = ailing.into_iter().filter(|(_, nodes)| !nodes.is_empty());
     let mut facts = vec![("retention", Retention(health.retention_ms).to_string())];

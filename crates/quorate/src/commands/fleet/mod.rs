@@ -83,6 +83,11 @@ pub enum Command {
         #[command(flatten)]
         how: How,
     },
+    /// After a restore, take no more proofs: the lost nodes' keys then count for nothing here
+    CloseProving {
+        #[command(flatten)]
+        how: How,
+    },
     /// Bring the nodes and keys in cluster.toml up to date with the roster
     Trust {
         /// Also drop nodes that have left or were written off; their receipts stop verifying
@@ -165,6 +170,10 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
                     .print(&serde_json::json!({"results": []}), || "no shard is lost".into());
             }
             give(session, order_epoch(session, &fleet)?, orders, "", &how).await
+        }
+        Command::CloseProving { how } => {
+            let epoch = order_epoch(session, &client.fleet().await?)?;
+            give(session, epoch, vec![Order::CloseProving {}], "", &how).await
         }
         Command::Trust { prune } => trust::run(session, prune).await,
     }
