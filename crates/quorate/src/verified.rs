@@ -46,7 +46,7 @@ impl Session {
         let behind = view.epoch.number() - known.as_ref().map_or(0, |known| known.number());
         let _progress = (behind > LONG_CHAIN)
             .then(|| terminal::progress(format!("verifying {behind} epochs of {committee}"), None));
-        let epoch = last_epoch(&self.fetch_chain(committee, known.as_deref()).await?)?;
+        let epoch = last_epoch(&self.fetch_chain(committee, known).await?)?;
         if epoch.genesis() != view.epoch.genesis() || epoch.number() < view.epoch.number() {
             return Err(unverified(format!("the chain of {committee} lacks its live epoch")));
         }
@@ -76,8 +76,11 @@ impl Session {
         Ok(chain)
     }
 
-    async fn fetch_chain(&self, committee: Name, after: Option<&Epoch>) -> Result<Chain> {
-        self.accept(committee, self.client()?.chain(committee, after).await).await
+    /// On a worker, since a daemon may meet thousands of new committees and has one thread for the rest.
+    async fn fetch_chain(&self, committee: Name, after: Option<Arc<Epoch>>) -> Result<Chain> {
+        let client = self.client()?.clone();
+        let chain = tokio::spawn(async move { client.chain(committee, after.as_deref()).await });
+        self.accept(committee, chain.await?).await
     }
 
     async fn accept(&self, committee: Name, chain: Result<Chain, ChainError>) -> Result<Chain> {

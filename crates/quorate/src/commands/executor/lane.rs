@@ -17,7 +17,7 @@ use std::{collections::HashSet, pin::pin, time::Duration};
 use tokio::time::{Instant, timeout};
 
 /// A turn mostly waits: for the cluster, for a job, or for a long-lived program's answers.
-pub const TURNS_AT_ONCE: usize = 1024;
+pub const TURNS_AT_ONCE: usize = 256;
 /// A live epoch that was read longer ago than this is read once more.
 const FRESH: Duration = Duration::from_millis(20);
 /// How often a lane looks whether a freeze has ended or a pin has come. Many lanes share this rate.

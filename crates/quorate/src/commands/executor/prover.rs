@@ -20,6 +20,8 @@ use tokio::sync::Semaphore;
 
 /// Tables for some ten thousand keys. Any other costs little more than without a table.
 const VERIFIER_BYTES: usize = 64 << 20;
+/// More would outrun the one thread that feeds them, and each keeps a heap of its own.
+const MOST_THREADS: usize = 8;
 const CERTIFICATES_PER_TASK: usize = 128;
 /// Past this, the chains are all forgotten and read again as they are needed.
 const MOST_PAST_EPOCHS: usize = 16_384;
@@ -54,7 +56,9 @@ impl<'a> Prover<'a> {
             verified: RefCell::default(),
             pasts: RefCell::default(),
             verifier: BulkVerifier::new(VERIFIER_BYTES).into(),
-            threads: Semaphore::new(thread::available_parallelism().map_or(1, Into::into)),
+            threads: Semaphore::new(
+                thread::available_parallelism().map_or(1, |it| MOST_THREADS.min(it.get())),
+            ),
         }
     }
 
