@@ -6,7 +6,7 @@ from contextlib import suppress
 
 from . import faults
 from .cluster import CommandFailed
-from .record import NAME_PREFIX, Execution, Export, Verdict, now
+from .record import HELD, NAME_PREFIX, Execution, Export, Verdict, now
 from .stage import Stage
 
 _FOLLOWED = ("--prefix", NAME_PREFIX, "--trust-prefix")
@@ -18,7 +18,22 @@ _POLICY = r"""sed 's/.*"payload_text":"\([a-z]*\)".*/\1/'"""
 
 
 async def execute(stage: Stage, state: str, kill_after_s: float | None = None) -> None:
-    """One life of the executor. Unless it is to be killed, it ends when it has caught up."""
+    """Runs the executor until it is killed, or has caught up and holds nothing."""
+    while await _live(stage, state, kill_after_s) == HELD:
+        pass
+
+
+async def _release(stage: Stage, state: str) -> list[str]:
+    """The load freezes its committees at random, which the executor takes for incidents."""
+    options = ("--cluster", stage.cluster.file, "--state", stage.cluster.beside(state), "--json")
+    status = json.loads(await stage.cluster.quorate("executor", "status", *options))
+    held = [each for each in status["approvals"] if each["status"] == "held"]
+    for name in {each["committee"] for each in held}:
+        await stage.cluster.quorate("executor", "release", name, "--all-held", "--yes", *options)
+    return [each["id"] for each in held]
+
+
+async def _live(stage: Stage, state: str, kill_after_s: float | None) -> int | None:
     cluster, start, long_lived = stage.cluster, now(), stage.rng.random() < 0.5
     (given := cluster.beside(f"given-{start}")).touch()
     options = ["--cluster", cluster.file, "--state", cluster.beside(state), *_FOLLOWED]
@@ -35,7 +50,9 @@ async def execute(stage: Stage, state: str, kill_after_s: float | None = None) -
                 exit_code = failure.exit_code
     await asyncio.sleep(0.2)  # The program may outlive it.
     lines = list(map(json.loads, given.read_text().splitlines()))
-    stage.recorder.add(Execution(state, start, long_lived, exit_code, lines))
+    released = await _release(stage, state) if exit_code == HELD else []
+    stage.recorder.add(Execution(state, start, long_lived, exit_code, lines, released))
+    return exit_code
 
 
 async def _crash_nodes(stage: Stage) -> None:

@@ -12,6 +12,8 @@ from .wire import Json
 
 VERSION = 3
 WRITES = ("found", "open", "propose", "vote")
+HELD = 11
+"""The exit code of an executor that holds approvals."""
 NAME_PREFIX = "audit-"
 """Tells the recorded committees from the fleet's and the bench's, and sorts before both."""
 LOCKED_PREFIX = "locked-"
@@ -157,6 +159,8 @@ class Execution:
     exit_code: int | None
     """`None` if it was killed. Otherwise it ran with `--once`."""
     lines: list[Json]
+    released: list[str] = field(default_factory=list)
+    """The ids that it held at its end, and that an operator then released."""
     """What its program was given."""
 
 

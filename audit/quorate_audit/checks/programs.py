@@ -4,7 +4,7 @@ from collections import defaultdict
 from math import inf
 
 from .. import wire
-from ..record import Execution, Export, Upset
+from ..record import HELD, Execution, Export, Upset
 from .history import History, Item
 from .rules import Findings, Rule
 
@@ -44,6 +44,7 @@ def _check_lines(history: History, findings: Findings, lives: list[Execution]) -
     }
     done: set[str] = set()
     may_repeat: set[str] = set()
+    released = {id for life in lives for id in life.released}
     for life in lives:
         places: dict[str, int] = {}
         for line in life.lines:
@@ -52,11 +53,12 @@ def _check_lines(history: History, findings: Findings, lives: list[Execution]) -
                 item is not None
                 and _is_approved(item)
                 and (line["committee"], line["payload"]) == (item.committee, item.body["payload"])
-                and places.get(item.committee, 0) < number
+                and (places.get(item.committee, 0) < number or item.id in released)
                 and (item.id not in done or item.id in may_repeat)
             )
             findings.expect(Rule.EXECUTOR, holds, life)
-            places[line["committee"]] = number
+            if line["id"] not in released:
+                places[line["committee"]] = number
         ids = [line["id"] for line in life.lines]
         done.update(ids)
         may_repeat.difference_update(ids)
@@ -67,7 +69,7 @@ def _check_lines(history: History, findings: Findings, lives: list[Execution]) -
 
 def _check_complete(history: History, findings: Findings, lives: list[Execution]) -> None:
     for life in lives:
-        findings.expect(Rule.EXECUTOR_GAP, life.exit_code in (None, 0), life)
+        findings.expect(Rule.EXECUTOR_GAP, life.exit_code in (None, 0, HELD), life)
     done = {line["id"] for life in lives for line in life.lines}
     for item in history.items.values():
         if item.ended and item.ended.call.received < lives[-1].start and _is_approved(item):
