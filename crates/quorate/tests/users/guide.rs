@@ -1,5 +1,7 @@
 //! The first things that a user runs: the demo, and the commands of the guide.
 
+mod pipeline;
+
 use crate::desk::Desk;
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Read, Write};
