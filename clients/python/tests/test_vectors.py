@@ -244,3 +244,17 @@ def test_an_old_chain_with_a_number_above_2_to_the_53_still_verifies():
     receipt = Endorsement.by(key_named("node"), epoch_receipt_message(epoch.hash))
     saved = quorate.to_json(Chain((Link(quorate.Genesis(epoch, founders)),), receipt, 1))
     assert quorate.verify_chain(quorate.from_json(saved, Chain), trust).head == epoch
+
+
+def test_references():
+    vectors = load("references")
+    for case in vectors["opens"]:
+        assert parse(case["signed"]["body"], Open).id == case["id"]
+    for reference in vectors["invalid"]:
+        with pytest.raises(Invalid):
+            parse(vectors["opens"][0]["signed"]["body"] | {"reference": reference}, Open)
+    chain = quorate.VerifiedChain.trusting(parse(vectors["captured"], Epoch))
+    for case in vectors["cases"]:
+        with verdict(case["valid"]):
+            certificate = parse(case["certificate"], Certificate)
+            quorate.verify_certificate(certificate, chain, parse(vectors["trust"], Trust))

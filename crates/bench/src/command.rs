@@ -89,6 +89,9 @@ pub struct Args {
     /// Spread the operators over this many inbox streams, and collect every certificate from the feed
     #[arg(long, value_name = "C", value_parser = value_parser!(u32).range(1..), conflicts_with = "shed")]
     signers: Option<u32>,
+    /// Give every open a reference, and sign some anew and send them again
+    #[arg(long)]
+    references: bool,
     /// Inject faults of these kinds at random, into a cluster on this machine
     #[arg(long, value_delimiter = ',', value_name = "KIND,...")]
     faults: Vec<FaultKind>,
@@ -258,6 +261,7 @@ fn play(args: &Args, file: &Path) -> Result<Raw> {
         origin_unix_us: clock.origin_unix_us,
         patience: u64::from(args.patience) * SECOND,
         shed: args.shed,
+        references: args.references,
         stray_read_share: if injector.is_some() { 1.0 } else { STRAY_READS },
         read_back_share: (read_back / expected).min(1.0),
         spread_above_per_s: args.spread_above,

@@ -163,6 +163,8 @@ pub enum Count {
     /// Proposals that were. They also count as rejected.
     Vetoed,
     Recovered,
+    /// Opens whose reference another decision had.
+    TurnedAway,
     /// Outcomes that the executor got from the feed.
     Collected,
     NoticesMissed,

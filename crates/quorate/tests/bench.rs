@@ -85,6 +85,17 @@ fn smoke_runs_clean_and_removes_its_cluster() {
 }
 
 #[test]
+fn opens_that_are_signed_anew_are_held_to_their_references() {
+    in_turn(&LIGHT, |dir| {
+        let workload = "duration_s = 3\ncommittees = 3\nsize = [[3, 3, 1]]\noperators = 20\nthreshold = \"2/3\"\n\
+                        phases = [[1, 700]]\nvote_delay_ms = [[5, 200, 1]]\nttl_ms = 1000\nreject_share = 0.1";
+        std::fs::write(dir.join("w.toml"), workload).unwrap();
+        let report = clean(dir, "w.toml --nodes 3 --replicas 3 --references");
+        assert!(report["counts"]["turned_away"].as_u64() > Some(0), "{report}");
+    });
+}
+
+#[test]
 fn lanes_take_turns_at_one_rotating_committee() {
     in_turn(&LIGHT, |dir| {
         let workload = "duration_s = 4\ncommittees = 1\nsize = [[5, 5, 1]]\noperators = 50\n\

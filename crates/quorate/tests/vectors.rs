@@ -11,8 +11,9 @@ use quorate_protocol::ledger::{Head, Record};
 use quorate_protocol::proof::{Certificate, Chain, TimeReceipt, Trust};
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
-    Choice, Config, Endorsement, Epoch, Guardian, Limits, Link, Member, Name, Nonce, Open, Payload,
-    Proposal, RecoveryQuorum, Safeguards, Signed, Subject, Terms, Vote, Wait,
+    Choice, Config, Endorsement, Epoch, Guardian, Limits, Link, MAX_REFERENCE_BYTES, Member, Name,
+    Nonce, Open, Payload, Proposal, RecoveryQuorum, Reference, Safeguards, Signed, Subject, Terms,
+    Vote, Wait,
 };
 use serde_json::{Value, json};
 use sha2::{Digest, Sha512};
@@ -472,6 +473,34 @@ fn certificates() {
         json!({"what": what, "certificate": certificate, "valid": valid})
     });
     check("certificates.json", json!({"trust": trust(), "captured": first, "cases": cases}));
+}
+
+#[test]
+fn references() {
+    let [first, ..] = &epochs();
+    let referring =
+        |text: &str| Open { reference: text.parse().ok(), ..open("bot").body }.sign(&key("bot"));
+    let longest = "é".repeat(MAX_REFERENCE_BYTES / 2);
+    let opens = ["w-17", "Zoë's rent / 2027?", &longest].map(|text| {
+        let signed = referring(text);
+        let (bytes, id) = (hex::encode(signed.body.canonical_bytes()), signed.body.id());
+        json!({"signed": signed, "bytes": bytes, "id": id})
+    });
+    let invalid = ["", " w-17", "w-17 ", "w-17\r", "w\u{85}17", &format!("{longest}a")];
+    assert!(invalid.iter().all(|text| text.parse::<Reference>().is_err()));
+    let cases = [("as signed", Some("w-17")), ("another reference", Some("w-18")), ("none", None)]
+        .map(|(what, shown)| {
+            let votes: [&[&str]; 3] = [&["alice", "carol"], &[], &[]];
+            let mut certificate = certificate(first, referring("w-17"), Outcome::Approved, votes);
+            certificate.open.body.reference = shown.map(|text| text.parse().unwrap());
+            let valid = certificate.verify(&trust(), first, &BulkVerifier::default()).is_ok();
+            assert_eq!(valid, shown == Some("w-17"), "{what}");
+            json!({"what": what, "certificate": certificate, "valid": valid})
+        });
+    check(
+        "references.json",
+        json!({"opens": opens, "invalid": invalid, "trust": trust(), "captured": first, "cases": cases}),
+    );
 }
 
 fn order(order: Order, fleet: &Epoch, approvers: &[&str]) -> Arc<SignedOrder> {

@@ -10,7 +10,9 @@ from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import timedelta
+from itertools import repeat
 from typing import TYPE_CHECKING, cast
+from urllib.parse import quote
 
 from msgspec.structs import replace
 
@@ -20,7 +22,7 @@ from .errors import CursorExpired, Failure, Invalid, Unknown
 from .items import Decision, Rotation
 from .keys import Signer, check_enrollable, check_signature, signature_by
 from .lists import PAGE, History, chain_page
-from .messages import Open, Proposal, SignedOpen, SignedProposal, Terms, unsent
+from .messages import Open, Proposal, SignedOpen, SignedProposal, Terms, check_reference, unsent
 from .position import Position
 from .proofs import Certificate, Chain
 from .streams import Stream
@@ -89,18 +91,39 @@ class Committee:
         self.check_activated(verified.head.number, verified.head.hash)
         return replace(chain, roster=history)
 
-    def open(self, payload: bytes, opener: Signer, *, life: timedelta | None = None) -> Decision:
-        """Opens a decision. This is not a vote."""
-        request = self._sign_open(payload, opener, self._read_live().generation, life)
+    def open(
+        self,
+        payload: bytes,
+        opener: Signer,
+        *,
+        life: timedelta | None = None,
+        reference: str | None = None,
+    ) -> Decision:
+        """Opens a decision. This is not a vote.
+
+        `reference` is your own id for it. If a decision that is open, approved or interrupted has
+        that, you are given that decision, or `ReferenceTaken` if it has another payload.
+        """
+        request = self._sign_open(payload, reference, opener, self._read_live().generation, life)
         return self._opened(request, cast(Opened, self.client.submit(request)))
 
     def open_many(
-        self, payloads: Iterable[bytes], opener: Signer, *, life: timedelta | None = None
+        self,
+        payloads: Iterable[bytes],
+        opener: Signer,
+        *,
+        life: timedelta | None = None,
+        references: Iterable[str] | None = None,
     ) -> list[Decision | Failure]:
         """Opens decisions in batches, and gives each one's result in its place."""
         generation = self._read_live().generation
+        pairs: Iterable[tuple[bytes, str | None]] = (
+            zip(payloads, repeat(None))
+            if references is None
+            else zip(payloads, references, strict=True)
+        )
         # All are signed first, so that a bad payload cannot strand decisions already sent.
-        requests = [self._sign_open(payload, opener, generation, life) for payload in payloads]
+        requests = [self._sign_open(*pair, opener, generation, life) for pair in pairs]
         results: list[Decision | Failure] = []
         for request, answer in zip(requests, self.client.batch(requests), strict=True):
             try:
@@ -117,6 +140,16 @@ class Committee:
         """Fetches and verifies a decision, to review and vote on."""
         certificate = self._certificate(id)
         return Decision(self, certificate.open.body, certificate.epoch.hash)
+
+    def find(self, reference: str) -> Decision:
+        """Fetches and verifies the latest decision that has this reference."""
+        # With its dots escaped too, no library takes it for a step up the path.
+        escaped = quote(check_reference(reference), safe="").replace(".", "%2E")
+        view = self.client.transport.get(f"{self._path}/references/{escaped}", DecisionView)
+        decision = self.decision(view.id)
+        if decision.reference != reference:
+            raise Invalid("the answer holds a decision with another reference")
+        return decision
 
     def certificate(self, id: str) -> Certificate:
         """The verified proof of where a decision stands, to hand to an offline verifier."""
@@ -189,10 +222,15 @@ class Committee:
         return certificate
 
     def _sign_open(
-        self, payload: bytes, opener: Signer, generation: int, life: timedelta | None
+        self,
+        payload: bytes,
+        reference: str | None,
+        opener: Signer,
+        generation: int,
+        life: timedelta | None,
     ) -> SignedOpen:
         terms = self._terms(generation, life, DECISION_LIFE)
-        body = Open(self.name, self.genesis, opener.public_key, terms, payload.hex())
+        body = Open(self.name, self.genesis, opener.public_key, terms, payload.hex(), reference)
         return unsent(SignedOpen(body, signature_by(opener, body.message)))
 
     def _terms(self, generation: int, life: timedelta | None, usual: timedelta) -> Terms:
@@ -204,11 +242,22 @@ class Committee:
 
     def _opened(self, request: SignedOpen, reply: Opened) -> Decision:
         try:
+            if reply.id not in (None, request.body.id):
+                return self._first_opened(request.body, reply.id)
             self.check_activated(reply.tally.epoch, reply.epoch_hash)
         except Failure as failure:
             # The decision did open, so a failure to read its epoch must not pass for a refusal.
             raise Unknown.about(request, failure) from None
         return Decision(self, request.body, reply.epoch_hash)
+
+    def _first_opened(self, again: Open, id: str) -> Decision:
+        first = self.decision(id)
+        if first.reference is None or (first.reference, first.payload) != (
+            again.reference,
+            again.payload,
+        ):
+            raise Invalid("the answer holds a decision with another reference or payload")
+        return first
 
     def _rotation(self, proposal: Proposal) -> Rotation:
         epoch = proposal.next

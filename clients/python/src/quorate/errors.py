@@ -72,6 +72,10 @@ class Stale(Refused):
     """The committee has moved on from the epoch that the request names."""
 
 
+class ReferenceTaken(Refused):
+    """A decision with another payload has the reference. `details` has its `id`."""
+
+
 class Interrupted(Refused):
     """This was signed before most of its shard restarted, and the shard has no record of it.
 

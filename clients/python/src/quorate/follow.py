@@ -76,7 +76,8 @@ def follow_inbox(
     if not 1 <= len(checked) <= MAX_KEYS:
         raise Invalid(f"give from 1 to {MAX_KEYS} keys")
     chains = Chains(client, pinned)
-    with closing(client.transport.events("/inbox", keys=",".join(checked))) as batches:
+    stream = client.transport.events("/inbox", keys=",".join(checked), references="true")
+    with closing(stream) as batches:
         for events in batches:
             items = []
             for event in events:
@@ -159,6 +160,7 @@ class Feed:
     ) -> None:
         self._client, self._chains = client, Chains(client, pinned)
         self._query = {"committee": committee, "prefix": prefix, "proofs": "true"}
+        self._query["references"] = "true"
         self._query["from_now"] = "true" if from_now else None
         count = len(client.network.shards)
         every = [shard_of(committee, count)] if committee else range(count)

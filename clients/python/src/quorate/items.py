@@ -87,6 +87,10 @@ class Decision(_Item[Open, Tally]):
     def payload(self) -> bytes:
         return self.request.payload
 
+    @property
+    def reference(self) -> str | None:
+        return self.request.reference
+
     def status(self) -> DecisionView:
         """The votes so far, on the server's word."""
         return self._read(DecisionView)

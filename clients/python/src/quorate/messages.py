@@ -11,6 +11,7 @@ from collections.abc import Iterable
 from datetime import timedelta
 from functools import cached_property
 from typing import Literal, TypeVar
+from unicodedata import category
 from weakref import WeakValueDictionary
 
 from msgspec import field
@@ -36,6 +37,7 @@ from .errors import Invalid
 from .keys import Signer, signature_by
 
 MAX_PAYLOAD_BYTES = 131_072
+MAX_REFERENCE_BYTES = 128
 
 Subject = Literal["decision", "proposal"]
 Choice = Literal["approve", "reject", "withdraw", "veto"]
@@ -87,16 +89,29 @@ class Terms(Signable, frozen=True):
         return (digest(*body) + u64(self.submit_by_ms << 16 | self.generation)).hex()
 
 
-class Open(Signable, frozen=True, dict=True):
+def check_reference(reference: str) -> str:
+    """One that differed from another only by a stray space or line ending would be paid twice."""
+    is_text = not any(category(each) in ("Cc", "Cs") for each in reference)
+    if not (is_text and 1 <= len(reference.encode()) <= MAX_REFERENCE_BYTES):
+        raise Invalid(f"a reference is 1 to {MAX_REFERENCE_BYTES} bytes, with no control character")
+    if reference != reference.strip(" "):
+        raise Invalid("a reference has no space at either end")
+    return reference
+
+
+class Open(Signable, frozen=True, dict=True, omit_defaults=True):
     committee: Name
     genesis: Hash
     opener: PublicKey
     terms: Terms
     payload_hex: Hex = field(name="payload")
+    reference: str | None = None
 
     def __post_init__(self) -> None:
         if len(self.payload_hex) % 2 or len(self.payload_hex) > 2 * MAX_PAYLOAD_BYTES:
             raise Invalid(f"a payload is at most {MAX_PAYLOAD_BYTES} whole bytes")
+        if self.reference is not None:
+            check_reference(self.reference)
 
     @property
     def payload(self) -> bytes:
@@ -111,6 +126,7 @@ class Open(Signable, frozen=True, dict=True):
             key_bytes(self.opener),
             self.terms.encode(),
             sized(self.payload),
+            b"" if self.reference is None else sized(self.reference.encode()),
         )
 
     @property

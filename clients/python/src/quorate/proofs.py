@@ -61,6 +61,10 @@ class Certificate(Signable, frozen=True):
         return self.open.body.payload
 
     @property
+    def reference(self) -> str | None:
+        return self.open.body.reference
+
+    @property
     def receipt_message(self) -> bytes:
         if self.outcome == "unrecognized":
             raise Unrecognized("only a newer release of the client can verify this outcome")

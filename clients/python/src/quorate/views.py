@@ -33,6 +33,8 @@ class Tally(Struct, frozen=True):
 class Opened(Struct, frozen=True):
     epoch_hash: Hash
     tally: Tally
+    id: Id | None = None
+    """With a reference: the decision that has it, which may be an earlier one."""
 
 
 class Cast(Struct, frozen=True):
@@ -50,6 +52,7 @@ class DecisionView(Struct, frozen=True):
     opened_ms: int
     deadline_ms: int
     votes: tuple[Cast, ...]
+    reference: str | None = None
 
     @property
     def outcome(self) -> DecisionOutcome:

@@ -25,7 +25,6 @@ from .messages import (
     unsent,
 )
 from .novel import read
-from .novel import read
 from .transport import ErrorBody, Transport, attempts, most_telling
 from .views import LiveEpoch, Opened, ProposalView, Reply, Tally
 
@@ -46,6 +45,7 @@ _FINAL = {
     "not_a_voter",
     "not_the_author",
     "proposal_ended",
+    "reference_taken",
     "stale",
     "too_late",
     "wrong_epoch",

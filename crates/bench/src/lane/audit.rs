@@ -52,6 +52,7 @@ impl Lane<'_> {
         for (slot, item) in items {
             // One that was refused is read too: it must not exist.
             tasks.push(Task::Item(slot));
+            tasks.extend(item.reference.as_ref().map(|_| Task::Referenced(slot)));
             again.extend((item.accepted && item.request.is_some()).then_some(slot));
         }
         for slot in again {

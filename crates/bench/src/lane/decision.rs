@@ -1,6 +1,7 @@
 //! Opening a decision, and choosing who votes on it.
 
 use super::item::{Draft, Item, Planned, Role, Slot, Vote};
+use super::reference::Errand;
 use super::{Lane, Task, Timer};
 use crate::Micros;
 use quorate_crypto::Hash;
@@ -10,19 +11,26 @@ use rand::seq::IndexedRandom;
 
 impl Lane<'_> {
     pub(super) fn open(&mut self, committee: u32, due: Micros, probe: bool) {
+        let mut payload =
+            vec![0; self.plan.layout.workload.payload_bytes.draw(&mut self.rng) as usize];
+        self.rng.fill(payload.as_mut_slice());
+        let (payload, reference) = (Payload(payload.into()), self.draw_reference());
+        self.open_for(committee, Errand { payload, reference, is_signed_anew: false }, due, probe);
+    }
+
+    pub(super) fn open_for(&mut self, committee: u32, errand: Errand, due: Micros, probe: bool) {
+        let Errand { payload, reference, is_signed_anew } = errand;
         let layout = &self.plan.layout;
         let known = self.committee(committee).known().clone();
         let opener = known.draw(&mut self.rng, |member| member.may_open);
         let pace = layout.workload.pace.draw(&mut self.rng);
-        let mut payload = vec![0; layout.workload.payload_bytes.draw(&mut self.rng) as usize];
-        self.rng.fill(payload.as_mut_slice());
         let body = Open {
             committee: known.epoch.committee(),
             genesis: known.epoch.genesis(),
             opener: layout.key(opener).public_key(),
             terms: self.terms(committee, pace),
-            payload: Payload(payload.into()),
-            reference: None,
+            payload,
+            reference,
         };
         let (id, signature) = (body.id(), layout.key(opener).sign(&body.message()));
         let request = Request::Open(Box::new(Signed { body, signature }));
@@ -34,7 +42,12 @@ impl Lane<'_> {
             epoch: known,
             pace,
         };
-        self.submit(committee, draft, due);
+        let slot = self.submit(committee, draft, due);
+        if is_signed_anew {
+            self.items[slot].kept = true;
+        } else {
+            self.plan_signing_anew(slot);
+        }
     }
 
     /// The open was signed on old news. The wait of the new one runs from the same `due`.

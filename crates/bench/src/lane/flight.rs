@@ -50,6 +50,8 @@ pub enum Task {
     Item(Slot),
     AwaitEnd(Slot),
     Certificate(Slot),
+    /// Read the latest decision that has its reference.
+    Referenced(Slot),
 }
 
 impl Task {
@@ -59,6 +61,7 @@ impl Task {
             | Self::Vote(slot, _)
             | Self::Item(slot)
             | Self::AwaitEnd(slot)
+            | Self::Referenced(slot)
             | Self::Certificate(slot) => Some(slot),
             _ => None,
         }
@@ -193,6 +196,11 @@ impl Lane<'_> {
             Task::Certificate(slot) => {
                 let (committee, _, id) = about(slot);
                 Request::Certificate { committee, id }
+            }
+            Task::Referenced(slot) => {
+                let reference =
+                    self.items[slot].reference.clone().expect("it is asked for one that has");
+                Request::Referenced { committee: about(slot).0, reference }
             }
             Task::Roster { .. } => Request::Network,
             Task::Found(committee) => {
@@ -338,7 +346,7 @@ impl Lane<'_> {
                 // It will execute by itself, so a read waits for that as soon as nobody is left to vote.
                 self.items[slot].deadline = 0;
             }
-            wait_is_over = self.handle_news(task, slot, due, News::from(done));
+            wait_is_over = self.handle_news(task, slot, due, News::of(&self.items[slot].id, done));
             self.let_go(slot);
         }
         if let Some(kind) = kind.filter(|_| wait_is_over) {

@@ -9,7 +9,7 @@ use crate::measures::{Count, Kind};
 use crate::{MILLISECOND, Micros};
 use quorate_crypto::Hash;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Choice, Generation, Id, Nonce, Request, Subject, Terms};
+use quorate_protocol::{Choice, Generation, Id, Nonce, Reference, Request, Subject, Terms};
 use rand::Rng;
 use std::rc::Rc;
 
@@ -30,6 +30,7 @@ pub struct Item {
     pub epoch: Rc<Seating>,
     /// The signed open or proposal, while it may be sent again.
     pub request: Option<Box<Request>>,
+    pub reference: Option<Reference>,
     pub author: Operator,
     pub deadline: Micros,
     pub pace: u32,
@@ -140,12 +141,15 @@ impl Lane<'_> {
     }
 
     /// Sends an open or a proposal.
-    pub(super) fn submit(&mut self, committee: u32, draft: Draft, due: Micros) {
+    pub(super) fn submit(&mut self, committee: u32, draft: Draft, due: Micros) -> Slot {
         let Draft { id, author, request, role, epoch, pace } = draft;
         let (serial, deadline) = (self.next_serial, self.now + self.life(pace));
         self.next_serial += 1;
         let duplicated = self.chance(self.plan.layout.workload.duplicate_share);
+        let reference =
+            if let Request::Open(open) = &request { open.body.reference.clone() } else { None };
         let item = Item {
+            reference,
             serial,
             committee,
             id,
@@ -172,6 +176,7 @@ impl Lane<'_> {
             let again = self.after_delay(pace);
             self.set_timer(again, Timer::Send(Task::Submit(slot), Some(kind)));
         }
+        slot
     }
 
     pub(super) fn plan_votes(&mut self, slot: Slot, mut planned: Vec<Planned>) {
@@ -264,6 +269,11 @@ impl Lane<'_> {
         match news {
             News::Stands { captured, .. } => self.accept(slot, captured),
             _ if item.ended => {}
+            // It is no decision of its own, so it has no end to count.
+            News::TurnedAway => {
+                self.items[slot].ended = true;
+                self.measures.count(Count::TurnedAway, 1);
+            }
             News::Overtaken { by } if by > item.epoch.epoch.number() => {
                 self.open_again(slot, known >= by, due);
                 return false;

@@ -14,6 +14,7 @@ mod item;
 mod lists;
 mod news;
 mod recorder;
+mod reference;
 mod round;
 
 pub use recorder::Recorder;
@@ -60,6 +61,8 @@ pub struct Plan {
     /// An open that a node turns away as busy is dropped. It might yet take effect, so a watch
     /// would have to remember it for ever, and nothing is watched.
     pub shed: bool,
+    /// Every open has one.
+    pub references: bool,
     /// The share of decisions and proposals that are read back.
     pub read_back_share: f64,
     /// The share of the workload's reads that go to a random node.
@@ -100,6 +103,7 @@ enum Timer {
     /// The next of an item's planned votes.
     Votes(Slot),
     Outsider(Slot),
+    SignAnew(Slot, Box<reference::Errand>),
     /// A duplicate, or a wait for an expiry.
     Send(Task, Option<Kind>),
     /// A request whose answer was "unknown".
@@ -328,6 +332,9 @@ impl<'a> Lane<'a> {
         match timer {
             Timer::Votes(slot) => self.cast_due_votes(slot),
             Timer::Outsider(slot) => self.cast_outsider_vote(slot, due),
+            Timer::SignAnew(slot, errand) => {
+                self.open_for(self.items[slot].committee, *errand, due, false)
+            }
             Timer::Send(task, kind) => _ = self.send(task, due, kind),
             Timer::Retry(flight) => self.outbox.push(flight),
         }
@@ -347,7 +354,7 @@ impl<'a> Lane<'a> {
 impl Timer {
     fn slot(&self) -> Option<Slot> {
         match self {
-            Self::Votes(slot) | Self::Outsider(slot) => Some(*slot),
+            Self::Votes(slot) | Self::Outsider(slot) | Self::SignAnew(slot, _) => Some(*slot),
             Self::Send(task, _) => task.slot(),
             Self::Retry(_) => None,
         }

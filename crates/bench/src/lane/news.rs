@@ -2,7 +2,7 @@
 
 use quorate_crypto::Hash;
 use quorate_protocol::reply::Outcome;
-use quorate_protocol::{Answer, EpochNumber, Failure, Refusal, Reply};
+use quorate_protocol::{Answer, EpochNumber, Failure, Id, Refusal, Reply};
 
 #[derive(Clone, Copy)]
 pub enum News {
@@ -20,6 +20,8 @@ pub enum News {
         epoch: EpochNumber,
     },
     Stale,
+    /// Another decision has its reference.
+    TurnedAway,
     /// It is signed for another generation, and the shard has no record of it.
     Interrupted,
     /// The service does not know it, or no longer.
@@ -27,11 +29,15 @@ pub enum News {
     Nothing,
 }
 
-impl From<&Answer> for News {
-    fn from(answer: &Answer) -> Self {
+impl News {
+    pub fn of(item: &Id, answer: &Answer) -> Self {
         let stands = |outcome, captured, counted| Self::Stands { outcome, captured, counted };
         match answer {
             Ok(Reply::Voted(tally)) => stands(tally.outcome, None, true),
+            Ok(Reply::Opened(it)) if it.id.as_deref().is_some_and(|id| id != item) => {
+                Self::TurnedAway
+            }
+            Ok(Reply::Decision(view)) if view.id != *item => Self::Nothing,
             Ok(Reply::Opened(it)) => {
                 stands(it.tally.outcome, Some((it.tally.epoch, it.epoch_hash)), true)
             }
@@ -43,6 +49,7 @@ impl From<&Answer> for News {
                 Refusal::ProposalEnded { outcome } => stands(outcome, None, false),
                 Refusal::NotAnOpener { epoch } => Self::Overtaken { by: epoch },
                 Refusal::Frozen { epoch } => Self::Frozen { epoch },
+                Refusal::ReferenceTaken { .. } => Self::TurnedAway,
                 Refusal::Stale { .. } => Self::Stale,
                 Refusal::Interrupted | Refusal::WrongGeneration { .. } => Self::Interrupted,
                 Refusal::NoSuchItem | Refusal::NoSuchCommittee | Refusal::PastRetention => {

@@ -1,0 +1,47 @@
+"""A decision with a reference opens once, however often it is signed."""
+
+import pytest
+
+from quorate import Invalid, NotFound, ReferenceTaken
+
+
+@pytest.mark.parametrize("reference", ["w-17", "Zoë's rent / 2027?#%41", ".."])
+def test_opening_again_gives_the_first_decision(committee, alice, bob, reference):
+    first = committee.open(b"pay 400", alice, reference=reference)
+    assert committee.open(b"pay 400", bob, reference=reference) == first
+    with pytest.raises(ReferenceTaken) as taken:
+        committee.open(b"pay 900", alice, reference=reference)
+    assert taken.value.details["id"] == first.id
+    assert committee.find(reference) == first
+    assert first.status().reference == reference
+
+    first.withdraw(alice)
+    second = committee.open(b"pay 900", alice, reference=reference)
+    assert committee.find(reference) == second != first
+    with pytest.raises(NotFound):
+        committee.find("w-18")
+
+
+def test_a_batch_opens_each_reference_once(committee, alice):
+    a, b, again = committee.open_many([b"a", b"b", b"a"], alice, references=["1", "2", "1"])
+    assert a == again != b
+
+
+def test_streams_give_decisions_with_references(client, committee, alice, carol):
+    decision = committee.open(b"pay 400", alice, reference="w-17")
+    batches = client.follow_inbox([carol.public_key], pinned=[committee])
+    assert next(batch for batch in batches if batch) == [decision]
+    batches.close()
+    client.batch([decision.sign_vote("approve", key) for key in (alice, carol)])
+    with client.feed(committee=committee.name) as feed:
+        page = next(page for page in feed if page.certificates or page.gap == "retention")
+    assert [each.reference for each in page.certificates] == ["w-17"]
+
+
+def test_a_server_cannot_pass_off_another_decision(proxy, proxied, committee, alice):
+    other = committee.open(b"pay 900", alice, reference="w-18")
+    proxy.alter = lambda path, answer: (
+        answer | {"id": other.id} if path.endswith("/decisions") else answer
+    )
+    with pytest.raises(Invalid, match="another reference"):
+        proxied.open(b"pay 400", alice, reference="w-17")

@@ -1,0 +1,72 @@
+//! A withdrawal that is opened again is paid once.
+
+use crate::desk::{Desk, ONE_NODE, treasury};
+use serde_json::{Value, json};
+
+const OPEN: &str = "quorate decision open treasury 'pay 400' --reference 'w/17 ü'";
+
+fn get(desk: &Desk, path: &str) -> String {
+    desk.ok(&format!(
+        "curl -s --max-time 1 '{}/v1{path}'; true",
+        desk.cluster().node(0).unwrap().http
+    ))
+}
+
+fn read(desk: &Desk, path: &str) -> Value {
+    serde_json::from_str(&get(desk, path)).unwrap()
+}
+
+#[test]
+fn opening_again_gives_the_first_decision_even_after_a_restart() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.id(OPEN);
+    let again = desk.json(&format!("{OPEN} -p bob"));
+    assert_eq!((&again["id"], &again["opened_before"]), (&json!(id), &json!(true)));
+    desk.exits(
+        0,
+        "quorate decision open treasury 'pay 400' --reference \"$(printf ' w/17 ü\\r')\" -y",
+        "opened before",
+    );
+    desk.exits(3, "quorate decision open treasury 'pay 900' --reference 'w/17 ü' -y", &id);
+    desk.exits(2, "quorate decision open treasury pay --reference '' -y", "1 to 128 bytes");
+
+    desk.exits(9, &format!("echo n | quorate decision approve treasury {id}"), "w/17 ü");
+    assert_eq!(desk.json(&format!("{OPEN} --approve"))["approvals"], 1);
+    desk.ok("quorate signer -p bob --once -- sh -c 'cat >seen; echo approve'");
+    assert!(desk.read("seen").contains(r#""reference":"w/17 ü""#));
+
+    desk.ok("quorate cluster down --dir net && quorate cluster up --dir net");
+    let last = desk.json(&format!("{OPEN} --approve -p carol"));
+    assert_eq!((&last["id"], &last["outcome"]), (&json!(id), &json!("approved")));
+    desk.ok("quorate executor --committee treasury --state payer.json --once -- tee -a paid");
+    let paid: Value = serde_json::from_str(&desk.read("paid")).unwrap();
+    assert_eq!((&paid["id"], &paid["reference"]), (&json!(id), &json!("w/17 ü")));
+
+    assert_eq!(desk.json("quorate decision find treasury 'w/17 ü'")["id"], id);
+    desk.exits(4, "quorate decision find treasury w/18", "no such decision");
+    let by_id = read(&desk, &format!("/committees/treasury/decisions/{id}"));
+    assert_eq!(read(&desk, "/committees/treasury/references/w%2F17%20%C3%BC"), by_id);
+    assert_eq!(by_id["reference"], "w/17 ü");
+}
+
+#[test]
+fn a_stream_gives_a_reference_only_to_a_reader_that_asks() {
+    let desk = treasury(ONE_NODE);
+    let (referring, plain) = (desk.id(OPEN), desk.id("quorate decision open treasury plain"));
+    let key = read(&desk, "/committees/treasury")["members"][1]["key"].clone();
+    let inbox = format!("/inbox?keys={}", key.as_str().unwrap());
+    let unasked = get(&desk, &inbox);
+    assert!(unasked.contains(&plain) && !unasked.contains(&referring), "{unasked}");
+    assert!(get(&desk, &format!("{inbox}&references=true")).contains(&referring));
+
+    for id in [&referring, &plain] {
+        desk.json(&format!("quorate decision approve treasury {id} -k alice.key -k bob.key"));
+    }
+    let feed = "/outcomes/0?committee=treasury&proofs=true";
+    let has_proofs = |path: &str| {
+        let endings = read(&desk, path)["endings"].as_array().unwrap().clone();
+        Vec::from_iter(endings.iter().map(|it| it["proof"].is_object()))
+    };
+    assert_eq!(has_proofs(feed), [false, true]);
+    assert_eq!(has_proofs(&format!("{feed}&references=true")), [true, true]);
+}
