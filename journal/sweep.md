@@ -30,6 +30,13 @@ A record is on at least ⌊n/2⌋ + 1 disks, and up to ⌈n/2⌉ − 1 may be lo
 The price is that one dead machine keeps a fleet down after a power cut, and keeps a new one from being founded, until someone gives an order. So `fleet status` names
 every missing node and prints the one command. Removed nodes are in no survey, so a sweep reports those that it has never heard.
 
+With 300 node processes and 60 shards on one 32-core machine, all were killed and ten left down, three times over. `fleet status` named exactly those ten. All shards served
+1.9, 1.2 and 1.5 s after the order was typed, which was 8, 45 and 8 s after the restart. That was a release build, beside other work at a load average of 35 to 40.
+If the ten hold most of one shard, that shard also needs a rebuild.
+
+My first version wanted every answer within one try of the wave, since each try forgets the last. With 5% of frames lost, the simulator could not found 22 nodes. A sweep
+now keeps an answer once the local copy has what it spoke of.
+
 ## The same guess elsewhere
 
 | Where | What could happen | Now |
@@ -41,6 +48,8 @@ every missing node and prints the one command. Removed nodes are in no survey, s
 | Every node of the founding roster loses its data, after the fleet has grown to more than twice that | They were "everyone", and founded their shards anew | A sweep without a sure majority also hears the newest roster. It first learns that roster from the nodes that `node.peers.json` names |
 
 Fallback reads and the gate count only sure majorities, catch-up takes only a leader's word, and a rebuild sweeps like any other election. None of them guessed.
+
+A node that goes back whole, that file included, [cannot know](twins.md) that the fleet has grown.
 
 The second row is past P1, since most of the fleet's disks are gone. It is not closed entirely: a checkpoint can reach the disk before the witness's sync, and
 then no replay brings the record back. Holding checkpoints for the witness would close that, and would let a full disk stop the trimming that frees it. Keeping

@@ -50,6 +50,9 @@ any suffix of its log. Any minority of disks may be lost or written off. It has 
 | 3 | 2 | 1 | 1 | 1 | 187,000 | yes |
 | 3 | 3 | 2 | 0 | 0 | 170,686 | yes |
 | 5 | 2 | 1, already reported | 3 | 0 | 185,491 | yes |
+| 4 | 2 | 1 | 3 | 0 | 356,697 | no |
+| 5 | 2 | 1 | 2 | 0 | 870,345 | no |
+| 3 | 3 | 2 | 1 | 0 | 3,833,252 | no |
 
 With each of eleven guards off, the model finds a violation.
 

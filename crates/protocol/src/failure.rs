@@ -168,7 +168,7 @@ pub enum Unknown {
     NoLeader { shard: ShardId },
     #[error("shard {shard} has no sure majority and waits for nodes {nodes:?}")]
     WaitingForReplicas { shard: ShardId, nodes: Vec<NodeId> },
-    #[error("shard {shard} waits for a majority of the fleet to witness it")]
+    #[error("shard {shard} waits for more of the fleet to witness it")]
     WaitingForWitnesses { shard: ShardId },
     #[error("no answer in time")]
     TimedOut,
