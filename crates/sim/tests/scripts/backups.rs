@@ -1,0 +1,39 @@
+//! Whether a copy of a node holds all that an earlier copy did.
+
+use crate::refills::with_history;
+use crate::script::Script;
+use quorate_core::{BackedUp, Cut, Extent, LOG_DIR};
+use quorate_protocol::NodeId;
+use quorate_store::{Options, SimDisk, Store};
+use std::sync::Arc;
+
+/// The copy of an idle node's only shard, and why it may not replace `earlier`.
+fn copy(
+    script: &mut Script,
+    node: NodeId,
+    earlier: Option<&Extent>,
+) -> (Extent, Option<&'static str>) {
+    script.world.sleep(5000);
+    let (disk, charter) = (SimDisk::new(0), script.world.charter.clone());
+    disk.restore(&script.world.machine(node).disk.snapshot());
+    let (store, _) = Store::open(Arc::new(disk), LOG_DIR, Options::default()).unwrap();
+    let cut = Cut { shard: 0, lineage: 0, index: store.last_index(0) };
+    let shard = BackedUp::read(&store, &charter, &charter.roster(), cut).unwrap();
+    (shard.extent(), earlier.and_then(|it| shard.lack_of(it, &store).unwrap()))
+}
+
+#[test]
+fn a_ready_node_that_has_given_its_history_up_replaces_no_backup() {
+    let (mut script, _) = with_history(3, 3, 600);
+    let (before, _) = copy(&mut script, 0, None);
+    script.approved(0);
+    assert_eq!(copy(&mut script, 1, Some(&before)).1, None);
+
+    script.leave_the_history_on_a_dead_node();
+    script.replace_disk(0);
+    (0..3).for_each(|node| _ = script.await_standing(node, None));
+    let (after, lack) = copy(&mut script, 1, Some(&before));
+    assert_eq!(lack, Some("no node has its older history"));
+    script.approved(1);
+    assert_eq!(copy(&mut script, 2, Some(&after)).1, None, "a new directory takes later backups");
+}
