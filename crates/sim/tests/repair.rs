@@ -322,6 +322,32 @@ fn an_entry_with_no_good_copy_costs_only_its_own_certificate() {
     assert_eq!(aged.damaged(), [1; 5]);
 }
 
+/// Returns the decision whose vote is then spoilt on each of `holders`, which alone have heard of it.
+fn spoil_a_vote_on(aged: &mut Aged, holders: &[NodeId], settle_ms: u64) -> Id {
+    let (open, vote) = aged.script.decision(holders[0]);
+    let (Request::Open(signed), Request::Vote(cast)) = (&open, &vote) else { panic!() };
+    let (id, signature) = (signed.body.id(), cast.signature);
+    [open, vote].into_iter().for_each(|it| drop(aged.script.insist(holders[0], it).unwrap()));
+    aged.script.world.sleep(settle_ms);
+    holders.iter().for_each(|node| aged.spoil(*node, "log", &signature.0));
+    id
+}
+
+#[test]
+fn a_replica_that_was_away_gets_past_an_entry_with_no_good_copy() {
+    let mut scenario = Scenario::calm(5, 5, 1);
+    scenario.tuning.spare_log_bytes = 0;
+    let mut aged = Aged::of(scenario, 1);
+    aged.script.world.kill(4);
+    let lost = spoil_a_vote_on(&mut aged, &[0, 1, 2, 3], 200_000);
+    aged.script.start(&[4]);
+    aged.wait_for_the_scrubber();
+    aged.wait_for_the_scrubber();
+    assert_eq!(aged.script.world.metrics(4).unwrap().unready, None);
+    assert_eq!(aged.script.insist(0, aged.certificate(lost)), Err(Refusal::Interrupted));
+    aged.assert_all_reads();
+}
+
 /// The leader logs an open that nobody else hears of, and that entry then rots.
 #[test]
 fn a_damaged_entry_that_was_never_committed_is_given_up_only_on_the_word_of_others() {

@@ -195,12 +195,16 @@ pub(super) struct Stored<'a> {
 impl History for Stored<'_> {
     fn base(&self) -> Index {
         let (store, id) = (&self.disk.store, self.group.id());
-        match self.disk.lost_histories.contains_key(&id) {
+        let gone = match self.disk.lost_histories.contains_key(&id) {
             _ if store.is_whole(id) => store.first_index(id) - 1,
             true => store.snapshot(id).first_index() - 1,
             // A follower that took a checkpoint instead would drop what may be the last copy of its own.
-            false => 0,
-        }
+            false => return 0,
+        };
+        // Nor can a follower be sent an entry of which there is no good copy.
+        let checkpointed = store.stored_checkpoint_index(id).unwrap_or(0);
+        let lost = self.disk.lost_entries.range((id, 0)..=(id, checkpointed)).next_back();
+        gone.max(lost.map_or(0, |(_, index)| *index))
     }
 
     fn is_whole(&self) -> bool {
