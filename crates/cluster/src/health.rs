@@ -40,6 +40,10 @@ pub struct Health {
     pub damaged: Vec<NodeId>,
     /// Nodes with less free space than their reserve.
     pub disk_low: Vec<NodeId>,
+    /// Nodes that do not find themselves in the roster under the key that they hold.
+    pub not_in_roster: Vec<NodeId>,
+    /// Nodes that are about to stop.
+    pub stopping: Vec<NodeId>,
     /// Nodes whose tokens or credentials differ from those that most have.
     pub other_access: Vec<NodeId>,
     /// These harm nobody else, so they leave the fleet healthy.
@@ -160,6 +164,8 @@ impl Health {
             entries_to_copy: reports.iter().map(to_copy).filter(|(_, left)| *left > 0).collect(),
             damaged: reporting(|it| it.damaged > 0),
             disk_low: reporting(|it| it.disk_low),
+            not_in_roster: reporting(|it| it.not_in_roster),
+            stopping: reporting(|it| it.stopping),
             other_access: with_other_access(reports),
             near_limits: reports.iter().flat_map(|it| it.near_limits.clone()).collect(),
             shards,
@@ -171,6 +177,8 @@ impl Health {
             &health.catching_up,
             &health.damaged,
             &health.disk_low,
+            &health.not_in_roster,
+            &health.stopping,
             &health.other_access,
         ];
         health.healthy = ailing.iter().all(|nodes| nodes.is_empty())
@@ -219,6 +227,9 @@ impl Health {
         }
         if let Some(node) = first_of(&self.catching_up) {
             return Err(format!("the witness of node {node} is catching up"));
+        }
+        if let Some(node) = first_of(&self.not_in_roster) {
+            return Err(format!("node {node} does not find its key in the roster"));
         }
         first_of(&self.damaged).map_or(Ok(()), |node| Err(format!("node {node} awaits a repair")))
     }

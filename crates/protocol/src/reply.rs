@@ -377,6 +377,12 @@ pub struct NodeReport {
     /// The same on nodes that have the same tokens and credentials.
     #[serde(default)]
     pub access: u32,
+    /// Its own roster does not list it under the key that it holds, so its receipts are worthless.
+    #[serde(default)]
+    pub not_in_roster: bool,
+    /// It is handing over, before a planned stop.
+    #[serde(default)]
+    pub stopping: bool,
 }
 
 /// A committee, or a member of it, that has lately used four fifths or more of a limit.

@@ -173,7 +173,10 @@ structs! {
         shard, sure, leads, serving, term, applied, waiting_for, roster_version, moving,
         entries_to_copy
     }
-    NodeReport { node, version, disk_low, witness_sure, lacks, damaged, replicas, near_limits, access }
+    NodeReport {
+        node, version, disk_low, witness_sure, lacks, damaged, replicas, near_limits, access,
+        not_in_roster, stopping
+    }
     NearLimit { name, committee, whose, used, limit }
     FeedQuery { shard, selection, after, from_now, wait_ms, may_lag }
     Ending { number, committee, id, tally, opened_ms, proof }

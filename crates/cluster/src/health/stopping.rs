@@ -20,9 +20,10 @@ pub enum Obstacle {
 }
 
 impl Health {
-    /// A node that does not report is taken to be down, and its disk to be lost.
+    /// A node that does not report is taken to be down, and its disk to be lost. So is one that is stopping.
     pub fn obstacles_to_stopping(&self, nodes: &[NodeId], loses_disks: bool) -> Vec<Obstacle> {
-        let absent = [nodes, &self.down, &self.written_off, &self.catching_up].concat();
+        let going = &[nodes, &self.stopping].concat();
+        let absent = [&going[..], &self.down, &self.written_off, &self.catching_up].concat();
         let witnesses = self.roster.iter().filter(|node| !absent.contains(node)).count();
         let is_witness = nodes.iter().any(|node| self.roster.contains(node));
         let fleet = (is_witness && 2 * witnesses <= self.nodes).then_some(Obstacle::FewWitnesses);
@@ -30,7 +31,7 @@ impl Health {
             self.shards.iter().filter(|it| it.replicas.iter().any(|it| nodes.contains(it)));
         fleet
             .into_iter()
-            .chain(touched.filter_map(|it| self.obstacle(it, nodes, loses_disks)))
+            .chain(touched.filter_map(|it| self.obstacle(it, going, loses_disks)))
             .collect()
     }
 

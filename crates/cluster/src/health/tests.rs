@@ -59,6 +59,7 @@ fn a_node_short_of_its_share_makes_the_fleet_neither_healthy_nor_ready() {
     check("the witness of node 4 is catching up", |it| it.reports[4].witness_sure = false);
     check("node 2 is catching up on shard 0", |it| it.reports[2].replicas.clear());
     check("node 3 is catching up on shard 0", |it| it.reports[3].lacks = vec![0]);
+    check("node 3 does not find its key in the roster", |it| it.reports[3].not_in_roster = true);
     check("node 2 awaits a repair", |it| it.reports[2].damaged = 1);
 }
 
@@ -141,6 +142,9 @@ fn nodes_may_stop_while_every_majority_stays() {
     assert_eq!(sound.obstacles_to_stopping(&[0, 3], true), []);
     assert_eq!(sound.obstacles_to_stopping(&[0, 1], false), [Obstacle::FewVoters { shard: 0 }]);
     assert_eq!(sound.obstacles_to_stopping(&[0, 3, 4], false), [Obstacle::FewWitnesses]);
+    let stopping = health_after(|it| it.reports[2].stopping = true);
+    assert!(!stopping.healthy);
+    assert_eq!(stopping.obstacles_to_stopping(&[1], false), [Obstacle::FewVoters { shard: 0 }]);
     let restarted = health_after(|it| it.reports[2].replicas[0].sure = false);
     assert_eq!(restarted.obstacles_to_stopping(&[1], false), [Obstacle::FewVoters { shard: 0 }]);
     assert_eq!(restarted.obstacles_to_stopping(&[2, 3], false), []);

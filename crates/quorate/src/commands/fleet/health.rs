@@ -53,6 +53,8 @@ fn describe(health: &Health) -> String {
         ("catching up", &health.catching_up),
         ("awaiting repair", &health.damaged),
         ("low on disk", &health.disk_low),
+        ("key not in the roster", &health.not_in_roster),
+        ("stopping", &health.stopping),
         ("other tokens", &health.other_access),
     ];
     let ailing = ailing.into_iter().filter(|(_, nodes)| !nodes.is_empty());
