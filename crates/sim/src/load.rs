@@ -4,16 +4,19 @@ mod references;
 
 use crate::client::Client;
 use crate::executor::Executor;
+use crate::inbox::Inbox;
 use crate::keys::secret;
 use crate::orders::Orders;
+use crate::proofs::Proofs;
 use crate::{Losses, World, configs, pick};
 use quorate_crypto::{Hash, PublicKey};
+use quorate_protocol::proof::Chain;
 use quorate_protocol::reply::{Items, Outcome, ProposalView};
 use quorate_protocol::stream::Outcomes;
 use quorate_protocol::{
-    Answer, Choice, Cursor, Epoch, Failure, Generation, Id, Link, MAX_PAYLOAD_BYTES,
+    Answer, Choice, Config, Cursor, Epoch, Failure, Generation, Id, Link, MAX_PAYLOAD_BYTES,
     MAX_SUBMIT_WINDOW_MS, Member, Millis, Name, Nonce, Open, Payload, Proposal, Refusal, Reply,
-    Request, Subject, Terms, Topic, Vote,
+    Request, Route, Subject, Terms, Topic, Vote,
 };
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -31,6 +34,7 @@ const LONG_LIVES_MS: &[Millis] =
 pub(crate) struct Load {
     pub client: Client,
     pub orders: Orders,
+    pub proofs: Proofs,
     pub committees: BTreeMap<Name, Committee>,
     /// Decisions and proposals that were signed, whatever became of them.
     pub items: BTreeMap<Id, (Name, Subject)>,
@@ -40,14 +44,20 @@ pub(crate) struct Load {
     pub is_calm: bool,
     /// One for each shard, or none.
     pub executors: Vec<Executor>,
+    /// The same.
+    inboxes: Vec<Inbox>,
     /// Every epoch that was founded or proposed.
     epochs: BTreeMap<Hash, Arc<Epoch>>,
+    /// Those that were proposed before the last restore, and so may have come back by a proof.
+    old_epochs: BTreeSet<Hash>,
     /// Items, each with an epoch under which its votes have been cast.
     voted: BTreeSet<(Id, Hash)>,
     /// Items that one key has both approved and rejected.
     signed_both_ways: BTreeSet<Id>,
     /// Proposals that were seen to wait out their delay.
     awaited: BTreeSet<Id>,
+    /// A proposal that everyone approves at once, until it has ended.
+    hurried: Option<Id>,
     signed: Vec<Request>,
     /// Topics with a poll under way.
     watched: Vec<Topic>,
@@ -65,33 +75,59 @@ impl Load {
         let mut load = Self {
             client: Client::new(world),
             orders: Orders::new(world),
+            proofs: Proofs::default(),
             committees: BTreeMap::new(),
             items: BTreeMap::new(),
             outcomes: BTreeMap::new(),
             is_calm: false,
             executors: Vec::new(),
+            inboxes: Vec::new(),
             epochs: BTreeMap::new(),
+            old_epochs: BTreeSet::new(),
             voted: BTreeSet::new(),
             signed_both_ways: BTreeSet::new(),
             awaited: BTreeSet::new(),
+            hurried: None,
             signed: Vec::new(),
             watched: Vec::new(),
             references: References::new(world),
         };
         for number in 0..world.scenario.committees {
             let name = format!("c{number}").parse().expect("a valid name");
-            let epoch = Epoch::first(world.charter.network(), name, configs::fresh(world))
-                .expect("a valid epoch");
-            let founders = epoch.keys().map(secret);
-            let founding = Request::Found(Arc::new(Link::found(epoch.clone(), founders)));
-            load.epochs.insert(epoch.hash(), Arc::new(epoch));
-            load.client.send(world, 0, founding.clone());
-            load.committees.insert(name, Committee { founding, known: None });
+            let config = configs::fresh(world);
+            load.found(world, name, config);
         }
         if world.rng.random() && world.scenario.losses != Losses::OfEverything {
             load.hire_executors(world);
         }
+        let shards = world.scenario.shards;
+        if world.rng.random_bool(0.3) && world.scenario.losses != Losses::OfEverything {
+            let follow = |shard| Inbox::follow(world, &mut load.client, shard);
+            load.inboxes = (0..shards).map(follow).collect();
+        }
         load
+    }
+
+    pub fn found(&mut self, world: &mut World, name: Name, config: Config) {
+        let epoch = Epoch::first(world.charter.network(), name, config).expect("a valid epoch");
+        let founders = epoch.keys().map(secret);
+        let founding = Request::Found(Arc::new(Link::found(epoch.clone(), founders)));
+        self.epochs.insert(epoch.hash(), Arc::new(epoch));
+        self.client.send(world, 0, founding.clone());
+        self.committees.insert(name, Committee { founding, known: None });
+    }
+
+    /// Returns the chains that members have saved.
+    pub fn note_restore(&mut self) -> Vec<Arc<Chain>> {
+        self.old_epochs.extend(self.epochs.keys());
+        self.proofs.note_restore(self.items.keys())
+    }
+
+    pub fn forge(&mut self, world: &mut World, committee: Name) {
+        if let Some((live, _)) = &self.committees[&committee].known {
+            let is_new = !self.old_epochs.contains(&live.hash());
+            self.proofs.forge(world, &mut self.client, live, is_new);
+        }
     }
 
     /// Each starts from its shard's oldest outcome. Once the run is calm, it stops when it has caught up.
@@ -173,6 +209,7 @@ impl Load {
             0..7 => _ = self.open(world, committee),
             7..11 => _ = self.propose(world, committee),
             11 => self.resend(world, 0, 1),
+            13 if world.rng.random_bool(0.1) => self.forge(world, committee),
             12 if world.rng.random_bool(0.5) => {
                 (0..world.scenario.burst).for_each(|_| _ = self.open(world, committee))
             }
@@ -239,6 +276,7 @@ impl Load {
         if !self.is_calm && world.rng.random_bool(0.1) {
             self.client.send(world, 6000, request.clone());
         }
+        self.proofs.note_sent(&request);
         self.signed.push(request.clone());
         self.client.send(world, within_ms, request);
     }
@@ -285,12 +323,19 @@ impl Load {
         let now = if shares_clock { world.clocks(node).wall_ms } else { world.time_of_day() };
         let (epoch, terms) = self.draw_basis(world, committee, now, true)?;
         let opener = self.draw_author(world, &epoch, |member| member.may_open);
-        let most_bytes = if world.rng.random_bool(0.005) { MAX_PAYLOAD_BYTES } else { 600 };
+        let most_bytes = if world.rng.random_bool(world.scenario.large_payloads) {
+            MAX_PAYLOAD_BYTES
+        } else {
+            600
+        };
         let payload = Payload(vec![7; world.rng.random_range(0..=most_bytes)].into());
         let (reference, payload) = self.references.draw(world, payload, self.is_calm);
         let open = Open { committee, genesis: epoch.genesis(), opener, terms, payload, reference };
         let id = open.id();
         self.items.insert(id, (committee, Subject::Decision));
+        if let Some(inbox) = self.inboxes.get_mut(committee.shard(world.scenario.shards) as usize) {
+            inbox.note_signed(id, committee);
+        }
         self.send_signed(world, 0, Request::Open(Box::new(open.sign(secret(&opener)))));
         // Eager members guess the epoch, and may get there before the open.
         if !self.is_calm && world.rng.random_bool(0.1) {
@@ -318,7 +363,24 @@ impl Load {
         Some(id)
     }
 
+    pub fn hurry_rotation(&mut self, world: &mut World, committee: Name) -> Option<Id> {
+        let was_calm = std::mem::replace(&mut self.is_calm, true);
+        self.hurried = self.propose(world, committee);
+        self.is_calm = was_calm;
+        self.hurried
+    }
+
+    pub fn is_hurrying(&self) -> bool {
+        self.hurried.is_some()
+    }
+
     fn react(&mut self, world: &mut World, request: Request, answer: Answer) {
+        self.proofs.handle_answer(world, &mut self.client, &request, &answer);
+        if let Route::Shard(shard) = request.route(world.scenario.shards)
+            && let Some(inbox) = self.inboxes.get_mut(shard as usize)
+        {
+            inbox.handle_answer(world, &mut self.client, &request, &answer, self.is_calm);
+        }
         let refusal = match (&request, answer) {
             (Request::Order(signed), answer) => {
                 return self.orders.handle_answer(&mut self.client, &signed.order, &answer);
@@ -327,6 +389,12 @@ impl Load {
             (_, Err(Failure::Unknown(_))) => return,
             (_, Err(Failure::Refused(refusal))) => refusal,
         };
+        if let Request::Propose(proposal) = &request
+            && self.hurried.take_if(|id| *id == proposal.body.id()).is_some()
+        {
+            let committee = proposal.body.next.committee();
+            self.client.send(world, 0, Request::Committee { committee });
+        }
         if let Request::Events { topic, .. } = request {
             self.watched.retain(|it| *it != topic);
         }
@@ -343,6 +411,7 @@ impl Load {
             }
             _ => return,
         };
+        self.proofs.note_sent(&next);
         self.client.send(world, 100, next);
     }
 
@@ -365,6 +434,7 @@ impl Load {
                 let parent = self.epochs[&next.parent()].clone();
                 if let Some(lock) = view.lock
                     && !self.is_calm
+                    && self.hurried != Some(view.id)
                     && !self.voted.contains(&(view.id, parent.hash()))
                 {
                     self.oppose(world, &view, &parent, lock.delay_ms);
@@ -411,6 +481,7 @@ impl Load {
     fn note(&mut self, id: Id, outcome: Outcome) {
         if outcome != Outcome::Open {
             self.outcomes.entry(id).or_insert(outcome);
+            self.hurried.take_if(|hurried| *hurried == id);
         }
     }
 
@@ -456,7 +527,7 @@ impl Load {
         let subject = self.items[&id].1;
         let sign = |key: &PublicKey, choice| Vote::sign(subject, epoch, id, choice, secret(key));
         let members: BTreeSet<_> = epoch.keys().chain(next.keys()).copied().collect();
-        if self.is_calm {
+        if self.is_calm || self.hurried == Some(id) {
             let approvals = members.iter().map(|key| Request::Vote(sign(key, Choice::Approve)));
             return approvals.for_each(|vote| self.client.send(world, 0, vote));
         }

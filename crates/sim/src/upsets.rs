@@ -2,7 +2,7 @@
 
 use crate::World;
 use quorate_observer::{Referee, Upset};
-use quorate_protocol::{Request, Route, ShardId};
+use quorate_protocol::ShardId;
 
 #[derive(Default)]
 pub(crate) struct Upsets {
@@ -53,22 +53,43 @@ impl Upsets {
         self.ever.contains(&(shard, upset))
     }
 
+    /// Whether the shard's clocks are right again, and nobody knows yet if its time is.
+    pub fn awaits_right_time(&self, shard: ShardId) -> bool {
+        self.windows
+            .iter()
+            .any(|it| (it.shard, it.upset) == (shard, Upset::Clocks) && !it.has_cause)
+    }
+
     /// An upset is over once the shard has served a request that was sent after its cause had gone.
     pub fn note_served(
         &mut self,
         referee: &mut Referee,
         world: &World,
-        request: &Request,
+        shard: ShardId,
         sent_at: u64,
     ) {
-        let needs_a_leader =
-            matches!(request, Request::Open(_) | Request::Vote(_) | Request::Pending { .. });
-        let is_over = |window: &mut Window| {
-            needs_a_leader
-                && request.route(world.scenario.shards) == Route::Shard(window.shard)
-                && !window.has_cause
-                && sent_at > window.cause_seen_at
-        };
+        self.end(referee, world, sent_at, |it| it.shard == shard && it.upset != Upset::Clocks);
+    }
+
+    /// One of clocks lasts until such a request also shows that the shard's time is not ahead.
+    pub fn note_right_time(
+        &mut self,
+        referee: &mut Referee,
+        world: &World,
+        shard: ShardId,
+        sent_at: u64,
+    ) {
+        self.end(referee, world, sent_at, |it| it.shard == shard && it.upset == Upset::Clocks);
+    }
+
+    fn end(
+        &mut self,
+        referee: &mut Referee,
+        world: &World,
+        sent_at: u64,
+        fits: impl Fn(&Window) -> bool,
+    ) {
+        let is_over = |it: &mut Window| fits(it) && !it.has_cause && sent_at > it.cause_seen_at;
         for Window { shard, upset, .. } in self.windows.extract_if(.., is_over) {
             tracing::debug!(now = world.now(), shard, ?upset, "calm");
             referee.calm(world.time_of_day(), shard, upset);

@@ -1,31 +1,33 @@
 //! A quick, fixed share of the seeds. The `seeds` example runs any number.
 
-use quorate_sim::{simulate, simulate_all};
+use quorate_sim::{kinds_of_fault, simulate, simulate_all};
 
 /// What these seeds must meet, or the checker has had nothing to judge.
 const EXPECTED: &[(&str, &str)] = &[
     ("outcomes", "Approved Rejected Withdrawn Expired Executed Stale Interrupted Vetoed"),
     ("refusals", "AlreadyVoted BadSignature CursorExpired DecisionEnded Frozen Interrupted"),
     ("refusals", "LimitReached NoSuchItem NotAVoter NotAnOpener NotTheAuthor PastRetention"),
-    (
-        "refusals",
-        "ProposalEnded Stale TooFarAhead TooLate WrongEpoch AlreadyApproved ReferenceTaken",
-    ),
-    ("runs", "rotten_bits rewinds collected found_by_reference"),
-    ("ailments", "Death Pause Cut Wipe"),
+    ("refusals", "ProposalEnded Stale TooFarAhead TooLate WrongEpoch AlreadyApproved"),
+    ("refusals", "ReferenceTaken"),
+    ("runs", "rotten_bits rewinds collected found_by_reference invitations restores"),
+    ("runs", "untrue_write_offs"),
+    ("modes", "paced spaced_syncs"),
+    ("proofs", "taken"),
     ("unknowns", "Unsettled"),
     ("orders", "ChangeRoster SetRetention WriteOff Rebuild"),
-    ("upsets", "Restart Loss FleetLoss Clocks"),
+    ("orders_amid_faults", "WriteOff Rebuild"),
+    ("feed_gaps", "Loss Restart Retention"),
+    ("upsets", "Restart Loss FleetLoss Clocks SplitClocks"),
 ];
 
 #[test]
 fn three_hundred_seeds_pass_and_meet_everything() {
     let (total, failed) = simulate_all(0..300, 3);
     assert_eq!(failed, [0; 0], "these seeds failed");
-    for (kind, names) in EXPECTED {
-        for name in names.split(' ') {
-            assert!(total.get(kind, name) > 0, "{name} is not among the {kind}:\n{total}");
-        }
+    let listed =
+        EXPECTED.iter().flat_map(|(kind, names)| names.split(' ').map(|it| (*kind, it.into())));
+    for (kind, name) in listed.chain(kinds_of_fault()) {
+        assert!(total.get(kind, &name) > 0, "{name} is not among the {kind}:\n{total}");
     }
 }
 

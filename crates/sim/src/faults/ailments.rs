@@ -4,8 +4,9 @@ use super::{Fate, Faults};
 use crate::World;
 use crate::pick;
 use quorate_protocol::NodeId;
+use strum::VariantArray;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, VariantArray)]
 pub(crate) enum Ailment {
     /// Silent, unless the scenario refuses connections to the dead.
     Death,
@@ -17,9 +18,6 @@ pub(crate) enum Ailment {
 }
 
 impl Ailment {
-    pub const JUDGED: &[Self] =
-        &[Self::Death, Self::Pause, Self::Cut, Self::Wipe, Self::SlowDisk, Self::SlowLink];
-
     /// From its start until the node's shards have other leaders, but for the messages that this takes.
     pub fn failover_ms(self) -> u64 {
         if matches!(self, Self::SlowDisk | Self::SlowLink) { 2500 } else { 1200 }
@@ -31,6 +29,7 @@ impl Faults {
     pub fn have_passed(&self) -> bool {
         self.destroyed.is_empty()
             && self.flipped.is_empty()
+            && !self.bounds.has_rot
             && self.doomed.is_empty()
             && self.rewound.is_empty()
     }
@@ -39,11 +38,11 @@ impl Faults {
         tracing::debug!(now = world.now(), ?ailment, id, "ailment");
         self.summary.note("ailments", ailment);
         match ailment {
-            Ailment::Death if self.bounds.admit(world, id, false) => {
+            Ailment::Death => {
+                self.bounds.count(id, false);
                 world.kill(id);
                 self.start_at.insert(id, until);
             }
-            Ailment::Death => {}
             Ailment::Pause => world.machine(id).paused_until = until,
             Ailment::Cut => world.isolate(&[id]),
             Ailment::Wipe => self.lose(world, &[id], &Fate::WIPED),

@@ -1,70 +1,85 @@
 //! Which nodes have not yet recovered, and so what more may go wrong and what the checker must allow.
 
-use crate::{Losses, World};
+use super::Hosts;
+use crate::{Losses, Scenario, World};
 use quorate_observer::Upset;
 use quorate_protocol::{NodeId, ShardId};
 use std::collections::BTreeSet;
 
 /// How long a node goes by a clock that it no longer hears, and a little more.
 const CLOCK_MEMORY_MS: u64 = 1500;
+/// The longest that a stall or a pause holds up a reading of a clock, and a little more.
+const STALEST_READING_MS: u64 = 6000;
 
-#[derive(Default)]
 pub(super) struct Bounds {
+    pub hosts: Hosts,
     /// Nodes that have yet to catch up after their first start.
     newborn: BTreeSet<NodeId>,
     /// Nodes that are down, about to be, or not yet sure again.
     restarted: BTreeSet<NodeId>,
     /// Nodes whose disk has lost something that they have not yet got back.
     lost: BTreeSet<NodeId>,
+    /// Any record may have one rotten copy, which takes the place of one lost disk.
+    pub has_rot: bool,
+    founders: NodeId,
     machines_seen: NodeId,
     /// Until when a node may not have heard from another lately.
     split_until: u64,
-    /// Upsets that nothing outside a shard can see the end of.
-    lasting: Vec<Upset>,
+    /// The checker cannot follow a chain after that, and leaves it to [`Chains`](crate::chains::Chains).
+    pub has_lost_fleet: bool,
+    /// Until when most clocks were wrong, if they ever were.
+    pub clocks_wrong_until: Option<u64>,
 }
 
 impl Bounds {
-    /// Counts a node as restarted, and its disk as lost too if it `loses_disk`, unless that would
-    /// pass the minority that the scenario allows.
-    pub fn admit(&mut self, world: &World, id: NodeId, loses_disk: bool) -> bool {
-        let (group, weak) = match world.scenario.losses {
-            Losses::OfTheFleet => {
-                (world.scenario.nodes, &(&self.lost | &self.restarted) | &self.newborn)
-            }
-            // Any record may have one rotten copy, which takes the place of a lost disk.
-            _ if loses_disk && world.scenario.rots => {
-                (world.scenario.replicas - 2, self.lost.clone())
-            }
-            _ if loses_disk => (world.scenario.replicas, self.lost.clone()),
-            _ => (u32::MAX, BTreeSet::new()),
-        };
-        let fits = weak.iter().filter(|other| **other != id).count() < (group as usize - 1) / 2;
+    pub fn new(world: &World) -> Self {
+        Self {
+            hosts: Hosts::new(world),
+            newborn: BTreeSet::new(),
+            restarted: BTreeSet::new(),
+            lost: BTreeSet::new(),
+            has_rot: world.scenario.rots,
+            founders: world.scenario.nodes,
+            machines_seen: 0,
+            split_until: 0,
+            has_lost_fleet: false,
+            clocks_wrong_until: None,
+        }
+    }
+
+    /// Counts a node's disk as lost, unless that would pass the minority that the scenario allows.
+    pub fn admit_loss(&mut self, world: &World, id: NodeId) -> bool {
+        let fits = self.lost.iter().filter(|other| **other != id).count()
+            + usize::from(self.has_rot)
+            < minority(world);
         if fits {
-            self.count(id, loses_disk);
+            self.count(id, true);
         }
         fits
     }
 
+    pub fn admit_rot(&mut self, world: &World) -> bool {
+        self.has_rot |= self.lost.len() < minority(world);
+        self.has_rot
+    }
+
+    /// Any number of nodes may restart.
     pub fn count(&mut self, id: NodeId, loses_disk: bool) {
         self.restarted.insert(id);
         self.lost.extend(loses_disk.then_some(id));
     }
 
-    pub fn allow_from_now_on(&mut self, upset: Upset) {
-        if !self.allows(upset) {
-            self.lasting.push(upset);
-        }
-    }
-
-    pub fn allows(&self, upset: Upset) -> bool {
-        self.lasting.contains(&upset)
-    }
-
     /// Every disk is empty, as at the first start.
     pub fn refound(&mut self) {
-        self.lasting.retain(|upset| *upset != Upset::FleetLoss);
+        self.has_lost_fleet = false;
         self.newborn.append(&mut self.lost);
         self.restarted.clear();
+    }
+
+    pub fn has_recovered(&self, destroyed: &BTreeSet<NodeId>) -> bool {
+        // A machine that was added may never get into the roster.
+        let founders = self.newborn.range(..self.founders);
+        self.restarted.iter().chain(founders).all(|id| destroyed.contains(id))
     }
 
     pub fn is_whole(&self, id: NodeId) -> bool {
@@ -83,31 +98,44 @@ impl Bounds {
         for weak in [&mut self.newborn, &mut self.restarted, &mut self.lost] {
             weak.retain(|id| !is_well(*id));
         }
+        self.hosts.update(world, is_well);
     }
 
-    /// The upsets whose cause holds now. If shards `may_move`, any node may be a replica of any.
-    pub fn causes(&self, world: &World, may_move: bool) -> Vec<(ShardId, Upset)> {
+    /// The upsets whose cause holds now.
+    pub fn causes(&self, world: &World) -> Vec<(ShardId, Upset)> {
         let unsure = &self.restarted | &self.newborn;
         let mut causes = Vec::new();
         for shard in 0..world.scenario.shards {
-            let is_host = |id: &&NodeId| may_move || world.first_roster.planned(shard).contains(id);
+            let is_host = |id: &&NodeId| self.hosts.of(shard).contains(id);
             let among = |nodes: &BTreeSet<NodeId>| nodes.iter().filter(is_host).count() as u32;
-            let is_most = |nodes| 2 * among(nodes) > world.scenario.replicas;
+            let is_most = |count| 2 * count > world.scenario.replicas;
             let restart =
-                (among(&self.restarted) > 0 && is_most(&unsure)).then_some(Upset::Restart);
-            let loss = is_most(&self.lost).then_some(Upset::Loss);
+                (among(&self.restarted) > 0 && is_most(among(&unsure))).then_some(Upset::Restart);
+            let loss = is_most(among(&self.lost) + u32::from(self.has_rot)).then_some(Upset::Loss);
             // One clock can be half of a quorum only in a shard of three.
             let is_fast = |id| is_host(&&id) && world.machines[id as usize].clock_error_ms > 0;
             let is_split = world.scenario.replicas == 3
                 && world.ids().any(is_fast)
                 && world.now() < self.split_until;
+            // Old disks may bring back a time that was ahead.
+            let is_mistimed = self
+                .clocks_wrong_until
+                .is_some_and(|until| world.now() < until + STALEST_READING_MS || loss.is_some());
             let upsets = restart
                 .into_iter()
                 .chain(loss)
                 .chain(is_split.then_some(Upset::SplitClocks))
-                .chain(self.lasting.iter().copied());
+                .chain(is_mistimed.then_some(Upset::Clocks))
+                .chain(self.has_lost_fleet.then_some(Upset::FleetLoss));
             causes.extend(upsets.map(|upset| (shard, upset)));
         }
         causes
     }
+}
+
+/// How many disks may be lost at once.
+fn minority(world: &World) -> usize {
+    let Scenario { losses, nodes, replicas, .. } = world.scenario;
+    let group = if losses == Losses::OfTheFleet { nodes } else { replicas };
+    (group as usize - 1) / 2
 }

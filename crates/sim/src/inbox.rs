@@ -1,0 +1,117 @@
+//! Follows one shard's news as a node does for its inbox streams, which must skip no open decision.
+
+use crate::World;
+use crate::client::Client;
+use quorate_observer::Upset;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::stream::{Addressed, Notice, Notices, Subscription};
+use quorate_protocol::{
+    Answer, Cursor, Failure, Id, Name, Refusal, Reply, Request, ShardId, Subject,
+};
+use rand::Rng;
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The load's own reads never wait this long, which tells the answer to this one from theirs.
+const CHECK_WAIT_MS: u32 = 1;
+
+#[derive(Default)]
+pub(crate) struct Inbox {
+    shard: ShardId,
+    cursor: Option<Cursor>,
+    /// Decisions that were signed since its first cursor, and of which it has not been told.
+    untold: BTreeMap<Id, (Name, Stage)>,
+    told: BTreeSet<Id>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Signed,
+    Opened,
+    /// It had opened before the present poll was sent.
+    Due,
+    /// That poll has reached the present without it, so it must have ended.
+    Passed,
+}
+
+impl Inbox {
+    pub fn follow(world: &mut World, client: &mut Client, shard: ShardId) -> Self {
+        let mut inbox = Self { shard, ..Self::default() };
+        inbox.poll(world, client);
+        inbox
+    }
+
+    pub fn note_signed(&mut self, id: Id, committee: Name) {
+        if self.cursor.is_some() {
+            self.untold.insert(id, (committee, Stage::Signed));
+        }
+    }
+
+    /// Takes the answer to any request for its shard. It polls again unless the run `is_calm`.
+    ///
+    /// # Panics
+    /// If the news goes back, repeats a decision or skips one.
+    pub fn handle_answer(
+        &mut self,
+        world: &mut World,
+        client: &mut Client,
+        request: &Request,
+        answer: &Answer,
+        is_calm: bool,
+    ) {
+        match (request, answer) {
+            (Request::Open(open), Ok(_)) => {
+                if let Some((_, stage @ Stage::Signed)) = self.untold.get_mut(&open.body.id()) {
+                    *stage = Stage::Opened;
+                }
+            }
+            (Request::Item { wait_ms: CHECK_WAIT_MS, .. }, Ok(Reply::Decision(view))) => {
+                let is_passed = matches!(self.untold.remove(&view.id), Some((_, Stage::Passed)));
+                // A loss can open again what had ended, and then the cursor expires.
+                let may_reopen = client.upsets.has_befallen(self.shard, Upset::Loss);
+                let is_skipped = is_passed && view.tally.outcome == Outcome::Open && !may_reopen;
+                assert!(!is_skipped, "an inbox was never told of {}", view.id);
+            }
+            (Request::Notices(_), Ok(Reply::Notices(page))) => self.read(world, client, page),
+            (Request::Notices(_), Err(Failure::Refused(refusal))) => {
+                assert_eq!(*refusal, Refusal::CursorExpired);
+                *self = Self { shard: self.shard, ..Self::default() };
+            }
+            _ => {}
+        }
+        if matches!(request, Request::Notices(_)) && !is_calm {
+            self.poll(world, client);
+        }
+    }
+
+    fn read(&mut self, world: &mut World, client: &mut Client, page: &Notices) {
+        let before = self.cursor.replace(page.cursor);
+        assert!(before <= self.cursor, "the news goes from {before:?} to {:?}", page.cursor);
+        for Addressed { committee, notice, .. } in &page.news {
+            match notice {
+                Some(Notice::Decision(invitation)) => {
+                    assert!(self.told.insert(invitation.id), "{} is news twice", invitation.id);
+                    self.untold.remove(&invitation.id);
+                    client.summary.add("runs", "invitations", 1);
+                }
+                // The page had no room, so a stream would ask for all that it is owed.
+                None => self.untold.retain(|_, (of, _)| of != committee),
+                Some(_) => {}
+            }
+        }
+        let due = self.untold.iter_mut().filter(|(_, (_, it))| *it == Stage::Due && !page.has_more);
+        for (&id, &mut (committee, ref mut stage)) in due {
+            *stage = Stage::Passed;
+            let (subject, wait_ms) = (Subject::Decision, CHECK_WAIT_MS);
+            client.send(world, 0, Request::Item { committee, subject, id, wait_ms });
+        }
+    }
+
+    fn poll(&mut self, world: &mut World, client: &mut Client) {
+        let opened = self.untold.values_mut().filter(|(_, stage)| *stage == Stage::Opened);
+        opened.for_each(|(_, stage)| *stage = Stage::Due);
+        let (shard, after) = (self.shard, self.cursor);
+        let subscription = Subscription { shard, after, wait_ms: 2000, ..Subscription::default() };
+        let within_ms = if world.rng.random_bool(0.1) { 3000 } else { 100 };
+        client.send(world, within_ms, Request::Notices(Box::new(subscription)));
+    }
+}
