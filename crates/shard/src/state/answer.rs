@@ -61,7 +61,7 @@ impl ShardState {
                 self.answer_decision(request, open.body.committee, open.body.id(), now, screened)
             }
             Request::Referenced { committee, ref reference } => {
-                self.answer_by_reference(committee, reference, Refusal::NoSuchItem.into())
+                self.answer_by_reference(committee, reference, None, Refusal::NoSuchItem.into())
             }
             Request::Vote(Vote { committee, id, .. }) | Request::Item { committee, id, .. } => {
                 self.answer_proposal_item(request, committee, id, Refusal::NoSuchItem)
@@ -261,7 +261,12 @@ impl ShardState {
             && let Some(reference) = &open.body.reference
             && !(is_new && self.could_be_accepted(&id))
         {
-            return self.answer_by_reference(committee, reference, otherwise);
+            return self.answer_by_reference(
+                committee,
+                reference,
+                (!is_new).then_some(id),
+                otherwise,
+            );
         }
         if is_new {
             return Ok(self.done(request, Err(otherwise)));

@@ -21,8 +21,8 @@ use foldhash::HashMap;
 use quorate_crypto::Hash;
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::{
-    Answer, Epoch, Failure, MAX_REFERENCE_BYTES, Name, Open, Reference, Refusal, Request, Subject,
-    Unknown,
+    Answer, Epoch, Failure, Id, MAX_REFERENCE_BYTES, Name, Open, Reference, Refusal, Request,
+    Subject, Unknown,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -255,6 +255,7 @@ impl ShardState {
         &self,
         committee: Name,
         reference: &Reference,
+        own: Option<Id>,
         otherwise: Failure,
     ) -> Result<Answering, Refusal> {
         let slot = self.slot_of(committee)?;
@@ -266,7 +267,7 @@ impl ShardState {
         let has_lost_some =
             gaps.any(|it| it.cause == GapCause::Loss && it.until_ms >= kept_from_ms);
         let through = self.references.left_at;
-        let search = Referenced { key, resident, through, has_lost_some, otherwise };
+        let search = Referenced { key, own, resident, through, has_lost_some, otherwise };
         let reveals = self.reveals(Some(committee)).max(reveals.unwrap_or(0));
         self.lookup(committee, Search::Referenced(search), reveals)
     }
@@ -324,6 +325,8 @@ fn archived(
 /// The search of a [`Lookup`] by reference.
 pub(super) struct Referenced {
     key: Digest,
+    /// The id of an open that may have been archived itself.
+    own: Option<Id>,
     /// The latest decision that has it, if that is in memory. Its captured epoch may have left.
     resident: Option<(Option<Arc<Epoch>>, Box<Decision>)>,
     through: LogIndex,
@@ -355,12 +358,15 @@ impl Referenced {
                 None => Err(self.otherwise.clone()),
             };
         };
-        let (id, payload) = (open.body.id(), digest_of(&open.body.payload.0));
-        if let Some(Item::Decision(own)) = lookup.archived(&id, archive)? {
-            return answer_decision(request, &own, None, links);
+        let mut absence = self.otherwise.clone();
+        if let Some(id) = &self.own {
+            if let Some(Item::Decision(own)) = lookup.archived(id, archive)? {
+                return answer_decision(request, &own, None, links);
+            }
+            absence = lookup.absence(Subject::Decision, id, &self.otherwise, archive);
         }
+        // Its id is spent, though it is in time and no decision has it.
         let was_turned_away = self.otherwise == Unknown::Busy.into();
-        let absence = lookup.absence(Subject::Decision, &id, &self.otherwise, archive);
         // "Too late" is true of this request, but its sender may take it for "never opened".
         let is_over =
             matches!(absence, Failure::Refused(Refusal::TooLate { .. } | Refusal::Interrupted));
@@ -375,7 +381,7 @@ impl Referenced {
             });
         };
         let captured = captured.map_or_else(|| links.epoch(latest.epoch), Ok)?;
-        match latest.answer_rival(&payload, &captured) {
+        match latest.answer_rival(&digest_of(&open.body.payload.0), &captured) {
             answer if was_turned_away => answer,
             Ok(reply) if latest.keeps_reference() => Ok(reply),
             _ => Err(absence),
