@@ -39,7 +39,7 @@ pub struct Config {
     /// Ignored, with a warning. In release 0.1.0 each node had its own; now the network has one.
     #[serde(default, with = "humantime_serde")]
     pub retention: Option<Duration>,
-    /// Threads for sockets, TLS and signatures.
+    /// How many cores the node may keep busy. By default, its part of the machine.
     pub threads: Option<NonZeroUsize>,
     /// All that the node may use. By default, what the machine or its cgroup allows.
     pub memory_mib: Option<u32>,

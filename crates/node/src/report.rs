@@ -12,8 +12,6 @@ pub struct Report {
     pub reload_failed: bool,
     pub certificate: Option<Validity>,
     pub is_removed: bool,
-    pub clients_away: bool,
-    pub peers_away: bool,
     /// Zero unless it beats.
     pub period: Duration,
     pub load: quorate_core::Load,

@@ -7,7 +7,7 @@ use quorate_crypto::{BulkVerifier, SecretKey};
 use quorate_protocol::fleet::{Charter, Node};
 use quorate_protocol::reply::{Outcome, Tally};
 use quorate_protocol::*;
-use quorate_server::{Backend, Metric, Options, Responder, Server, Ticket};
+use quorate_server::{Backend, Fronts, Metric, Options, Responder, Server, Ticket};
 use rustix::time::{ClockId, clock_gettime};
 use std::{error::Error, sync::Arc, thread};
 use tokio::runtime::Builder;
@@ -68,11 +68,21 @@ fn main() -> Result<(), Box<dyn Error>> {
         fleet,
         nodes: vec![node],
     };
-    let (responder, verifier) = (Responder::default(), Arc::<BulkVerifier>::default());
+    let fronts = serving.block_on(async { Fronts::start(0, &Default::default()) })?;
+    let (pressure, waits) = Default::default();
+    let (responder, verifier) = (Responder::new(fronts), Arc::<BulkVerifier>::default());
     let backend = Arc::new(Echo(responder.clone()));
     let (network, security, limits) = (charter.network(), Default::default(), Default::default());
-    let options =
-        Options { node: 0, network, security, limits, verifier: verifier.clone(), responder };
+    let options = Options {
+        node: 0,
+        network,
+        security,
+        limits,
+        verifier: verifier.clone(),
+        responder,
+        pressure,
+        waits,
+    };
     let server = Server::new(listener, options, backend)?;
     thread::spawn(move || serving.block_on(server.run(std::future::pending())));
 

@@ -4,7 +4,7 @@
 //! the largest message of each gRPC stream, whose buffer the decoder keeps, and pieces of replies
 //! that are not yet sent. A connection that loses its share of the room for these is closed.
 
-use crate::Crew;
+use crate::apart::Apart;
 use crate::credential::Grant;
 use crate::room::{Job, Room, Share};
 use axum::body::{Body, HttpBody};
@@ -49,18 +49,23 @@ struct State {
 
 #[derive(Clone)]
 pub(crate) struct Executor {
-    crews: [Crew; 2],
+    apart: Apart,
     is_apart: Arc<AtomicBool>,
+}
+
+impl Executor {
+    pub fn run<F>(&self, task: F) -> impl Future<Output = ()> + use<F>
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let Self { apart, is_apart } = self.clone();
+        apart.run(task, move || is_apart.load(Relaxed))
+    }
 }
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Executor {
     fn execute(&self, task: F) {
-        let Self { crews, is_apart } = self.clone();
-        let schedule =
-            move |runnable| crews[usize::from(is_apart.load(Relaxed))].schedule(runnable);
-        let (runnable, task) = async_task::spawn(task, schedule);
-        runnable.schedule();
-        task.detach();
+        tokio::spawn(self.run(task));
     }
 }
 
@@ -79,9 +84,9 @@ impl Meter {
         Arc::new(Self { place, buffers: buffers.enter(None), window, is_wasteful, state })
     }
 
-    /// Runs the connection's tasks with `crew`, or with the one `apart` while its credential is wasteful.
-    pub fn executor(&self, crew: &Crew, apart: &Crew) -> Executor {
-        Executor { crews: [crew.clone(), apart.clone()], is_apart: self.is_wasteful.clone() }
+    /// Runs the connection's tasks on its front, or `apart` while its credential is wasteful.
+    pub fn executor(&self, apart: &Apart) -> Executor {
+        Executor { apart: apart.clone(), is_apart: self.is_wasteful.clone() }
     }
 
     /// Returns, with the reason, once the connection must close.

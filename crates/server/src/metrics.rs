@@ -37,7 +37,7 @@ pub(crate) fn page(intake: &Intake, gauges: &Gauges) -> String {
         let label = label.map(|(label, text)| format!("{{{label}=\"{}\"}}", escape(&text)));
         page += &format!("{name}{} {value}\n", label.unwrap_or_default());
     }
-    intake.crew.waits().write(&mut page);
+    intake.waits.write(&mut page);
     page
 }
 

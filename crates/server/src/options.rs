@@ -1,6 +1,6 @@
 //! What a server is started with.
 
-use crate::{Responder, Security, ServerLimits};
+use crate::{Pressure, Responder, Security, ServerLimits, Waits};
 use quorate_crypto::{BulkVerifier, Hash};
 use quorate_protocol::NodeId;
 use std::sync::Arc;
@@ -17,6 +17,10 @@ pub struct Options {
     pub limits: ServerLimits,
     /// Checks the signatures of requests.
     pub verifier: Arc<BulkVerifier>,
-    /// The one through which the backend answers.
+    /// The one through which the backend answers. The server runs on its fronts.
     pub responder: Responder,
+    /// The backend keeps this up to date.
+    pub pressure: Pressure,
+    /// What `/metrics` shows of waits. The backend adds its own.
+    pub waits: Waits,
 }

@@ -42,15 +42,7 @@ struct End {
 fn settings(id: NodeId) -> Settings {
     let key = SecretKey::from_seed([id as u8; 32]);
     let known = watch::Sender::new(KnownPeers::none(NETWORK, id));
-    Settings {
-        id,
-        key,
-        network: NETWORK,
-        contacts: Vec::new(),
-        dial: BTreeMap::new(),
-        known,
-        crew: Crew::on_this_runtime(),
-    }
+    Settings { id, key, network: NETWORK, contacts: Vec::new(), dial: BTreeMap::new(), known }
 }
 
 impl End {

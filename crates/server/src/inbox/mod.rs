@@ -14,7 +14,6 @@ mod tests;
 
 pub(crate) use letter::Form;
 
-use crate::Crew;
 use crate::account::Account;
 use crate::credential::Grant;
 use crate::intake::Intake;
@@ -40,7 +39,6 @@ pub(crate) struct Inboxes {
 
 struct Shared {
     intake: Arc<Intake>,
-    crew: Crew,
     /// The node's own, so that no subscription waits behind a credential's signatures.
     account: Arc<Account>,
     /// The tenants that have streams share this evenly.
@@ -49,14 +47,9 @@ struct Shared {
 }
 
 impl Inboxes {
-    pub fn new(
-        intake: Arc<Intake>,
-        crew: Crew,
-        places: Arc<Room>,
-        unsent_bytes: usize,
-    ) -> Arc<Self> {
+    pub fn new(intake: Arc<Intake>, places: Arc<Room>, unsent_bytes: usize) -> Arc<Self> {
         let account = Account::new("inboxes".parse().expect("a valid name"), Arc::default());
-        let shared = Arc::new(Shared { intake, crew, account, unsent_bytes, running: 0.into() });
+        let shared = Arc::new(Shared { intake, account, unsent_bytes, running: 0.into() });
         Arc::new(Self { shared, places, tenants: Mutex::default() })
     }
 

@@ -9,7 +9,6 @@ use super::mailboxes::{Mailboxes, StreamId};
 use super::subscriber::{Step, Subscriber};
 use crate::account::{Account, Pool};
 use crate::credential::{Credential, Grant};
-use crate::crew::let_others_run;
 use crate::limits::footprint;
 use crate::throttle::Work;
 use bytes::Bytes;
@@ -138,7 +137,7 @@ impl Tenant {
         }
         if !std::mem::replace(is_running, true) {
             self.shared.running.fetch_add(1, Relaxed);
-            self.shared.crew.spawn(self.clone().run());
+            tokio::spawn(self.clone().run());
         }
         mailboxes.set_most_bytes(self.most_bytes());
         drop(state);
@@ -227,7 +226,7 @@ impl Tenant {
             if steps.len() == 0 {
                 return;
             }
-            let_others_run().await;
+            tokio::task::yield_now().await;
         }
     }
 
@@ -243,7 +242,7 @@ impl Tenant {
             for (nth, waker) in (1..).zip(wakers) {
                 waker.wake();
                 if nth % WAKES_AT_ONCE == 0 {
-                    let_others_run().await;
+                    tokio::task::yield_now().await;
                 }
             }
             self.pay(due).await;

@@ -148,7 +148,7 @@ impl TestNode {
         start_watchdog();
         let listener = TcpListener::bind((ip, 0)).await?;
         let address = (Ipv4Addr::LOCALHOST, listener.local_addr()?.port()).into();
-        let responder = Responder::default();
+        let responder = Responder::new(Fronts::start(0, &Default::default())?);
         let mock = Arc::new(Mock {
             responder: responder.clone(),
             script: Mutex::new(Box::new(|_| Some(counted(0)))),
@@ -156,11 +156,10 @@ impl TestNode {
             seen: watch::Sender::default(),
             scopes: Mutex::default(),
         });
+        let (verifier, pressure, waits) = Default::default();
         let options =
-            Options { node: 0, network, security, limits, verifier: Arc::default(), responder };
+            Options { node: 0, network, security, limits, verifier, responder, pressure, waits };
         let server = Server::new(listener, options, mock.clone())?;
-        // With one thread, requests reach the mock in the order in which they were sent.
-        server.crew().set_threads(std::num::NonZeroUsize::MIN);
         let credentials = server.credentials();
         let (stop, told) = oneshot::channel();
         let stopped = tokio::spawn(server.run(async { drop(told.await) }));
