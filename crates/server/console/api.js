@@ -2,6 +2,10 @@
 
 /** A node answers within about 2 s, plus any `wait_ms`. One that takes this long is not answering. */
 const PATIENCE_MS = 6000;
+/** The node's own words ask for a retry, which the console does by itself. */
+const BUSY = "this node is overloaded, or too few of the others answer it";
+const PROPOSAL_PAGE = 200;
+const PROPOSAL_PAGES = 25;
 
 /** A read that gave no reply. */
 export class Failure extends Error {
@@ -46,12 +50,38 @@ export async function get(path, parameters, signal) {
   }
   if (response.ok) return /** @type {T} */ (body);
   const { message, code } = /** @type {{message: string, code: string}} */ (body);
-  throw new Failure(message, code);
+  throw new Failure(code === "busy" ? BUSY : message, code);
 }
 
-/** @type {(link: Link) => Epoch} */
-export const epochOf = (link) =>
-  "genesis" in link ? link.genesis.epoch : link.rotation.proposal.body.next;
+/**
+ * Open proposals: of one committee, or of all that the credential may read.
+ * @param {Among & {pages?: number}} among
+ * @param {AbortSignal} signal
+ */
+export async function openProposals({ committee, key, alarming, pages = PROPOSAL_PAGES }, signal) {
+  const path = committee ? `committees/${encodeURIComponent(committee)}/proposals` : "proposals";
+  /** @type {ProposalView[]} */
+  const proposals = [];
+  /** @type {Set<number>} */
+  const unreachable = new Set();
+  /** @type {string | null} */
+  let after = null;
+  do {
+    /** @type {Proposals} */
+    const page = await get(path, { key, alarming, after, limit: PROPOSAL_PAGE }, signal);
+    proposals.push(...page.proposals);
+    page.unreachable?.forEach((shard) => unreachable.add(shard));
+    after = page.next;
+  } while (after !== null && (pages -= 1) > 0);
+  return { proposals, unreachable, isCut: after !== null };
+}
+
+/** @param {Link} link */
+export function epochOf(link) {
+  if ("genesis" in link) return link.genesis.epoch;
+  if ("rotation" in link) return link.rotation.proposal.body.next;
+  throw new Error("an epoch was made in a way that is unknown to this console");
+}
 
 /** @type {(items: Items) => Item[]} */
 export const itemsOf = ({ proposals, decisions }) => [...proposals, ...decisions];
@@ -155,5 +185,24 @@ export class Committee {
     /** @type {Events} */
     const page = await this.get("/events", { ...after, wait_ms: waitMs });
     this.#cursor = page.cursor;
+    return page;
+  }
+}
+
+/** The committees that one page meets, so that each reads what never changes once. */
+export class Committees {
+  /** @type {Map<string, Committee>} */
+  #met = new Map();
+
+  /** @param {AbortSignal} signal */
+  constructor(signal) {
+    this.signal = signal;
+  }
+
+  /** @param {string} name */
+  named(name) {
+    const committee = this.#met.get(name) ?? new Committee(name, this.signal);
+    this.#met.set(name, committee);
+    return committee;
   }
 }

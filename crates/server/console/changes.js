@@ -3,6 +3,7 @@
 import { badge, div, muted } from "./dom.js";
 import { duration } from "./format.js";
 import { seatOf, seats, weightOf, wholeKey } from "./members.js";
+import { unknownBadge, unknownRules } from "./unknown.js";
 
 /** @type {(tone: Tone, what: string, ...keys: Content[]) => HTMLElement} */
 const change = (tone, what, ...keys) => div("change", badge(tone, what), keys);
@@ -57,12 +58,26 @@ function safeguardChanges(before, after) {
   );
 }
 
+/** @type {(before: Config, after: Config) => Content} */
+function unknownChanges(before, after) {
+  const [from, to] = [new Map(unknownRules(before)), new Map(unknownRules(after))];
+  return [...new Set([...from.keys(), ...to.keys()])]
+    .filter((path) => from.get(path) !== to.get(path))
+    .map((path) =>
+      div(
+        "change",
+        unknownBadge(`${path} ${from.get(path) ?? "none"} → ${to.get(path) ?? "none"}`),
+      ),
+    );
+}
+
 /**
  * Members are matched by key, and failing that by name, which is a replaced key.
  * @param {Config} before
  * @param {Config} after
+ * @param {Content} others Changes that are not in the rules.
  */
-export function changes(before, after) {
+export function changes(before, after, others = null) {
   const leaving = new Map(
     seats(before)
       .filter(({ key }) => !seatOf(after, key))
@@ -82,6 +97,8 @@ export function changes(before, after) {
     lifeChange(before.max_life_ms, after.max_life_ms),
     before.frozen !== after.frozen && change("warn", after.frozen ? "frozen" : "unfrozen"),
     safeguardChanges(before.safeguards, after.safeguards),
+    unknownChanges(before, after),
+    others,
   );
   if (!found.hasChildNodes()) found.append(change("plain", "same members and rules"));
   return found;

@@ -1,7 +1,7 @@
 // The list of committees. The node searches and pages, so the size of the network does not matter.
 
 import { addressWith, committeeAddress, searchAddress } from "./addresses.js";
-import { get } from "./api.js";
+import { Committees, get } from "./api.js";
 import {
   attempt,
   badge,
@@ -10,8 +10,10 @@ import {
   div,
   el,
   empty,
+  keyed,
   link,
   muted,
+  notKnown,
   notice,
   pager,
   step,
@@ -21,13 +23,11 @@ import {
 import { number, numbered } from "./format.js";
 import { inbox } from "./inbox.js";
 import { publicKey } from "./keys.js";
+import { proposalList } from "./lists.js";
 import { seatOf, votingWeight } from "./members.js";
 
 const PAGE = 25;
 const NAMES_SHOWN = 5;
-const REFRESH_MS = 5000;
-/** A search by key asks every shard. */
-const KEY_REFRESH_MS = 30_000;
 /** The characters of a name, in the order in which names sort. */
 const ALPHABET = "-.0123456789@_abcdefghijklmnopqrstuvwxyz";
 const LONGEST_NAME = 63;
@@ -90,7 +90,7 @@ function row({ committee, number: epoch, config }, key) {
  * @param {AbortSignal} signal
  */
 async function results({ key, prefix }, trail, signal) {
-  /** @type {Committees} */
+  /** @type {CommitteeList} */
   const page = await get(
     "committees",
     { key, after: trail.at(-1) ?? nameBefore(prefix), limit: PAGE },
@@ -108,10 +108,9 @@ async function results({ key, prefix }, trail, signal) {
   const pageAfter = (names) => addressWith("after", names.join(",") || null);
   return [
     !isWhole &&
-      notice(
-        "warn",
-        rows.length > 0 ? "This list may be incomplete" : "Not known",
-        `: this node cannot read ${numbered("shard", page.unreachable)} now.`,
+      notKnown(
+        `this node cannot read ${numbered("shard", page.unreachable)} now`,
+        rows.length > 0 ? "Some committees" : undefined,
       ),
     rows.length > 0 &&
       table(["Committee", "Epoch", "To sign", "To rotate", key ? "Seat" : "Members"], rows),
@@ -150,18 +149,28 @@ export function committeesPage({ query, signal, reread }) {
     { signal },
   );
 
+  const committees = new Committees(signal);
   /** @param {Search} search */
   async function cards({ key, prefix }) {
-    const [listed, awaiting] = await Promise.all([
-      attempt(() => results({ key, prefix }, trail, signal)),
-      key && attempt(() => inbox(key, signal)),
+    const listing = attempt(() => results({ key, prefix }, trail, signal));
+    if (!key) return div("card", await listing);
+    const [listed, proposals, decisions] = await Promise.all([
+      listing,
+      proposalList(committees, query, {
+        heading: "Proposals that concern it",
+        among: { key },
+        none: "None.",
+      }),
+      attempt(() => inbox(committees, key, query)),
     ]);
-    if (!key) return div("card", listed);
-    return [card("Seats", code(key), listed), card("It can still vote on", null, awaiting)];
+    return [
+      card("Seats", code(key), listed),
+      proposals,
+      keyed("decisions", card("Decisions that it can vote on", null, decisions)),
+    ];
   }
   return {
     name: "Committees",
-    refreshMs: () => (search?.key ? KEY_REFRESH_MS : REFRESH_MS),
     read: async () => [
       title("Committees", field.cloneNode()),
       search ? await cards(search) : notice("warn", NOT_SEARCHED),

@@ -14,13 +14,13 @@ import {
   meter,
   muted,
   notice,
-  short,
   table,
 } from "./dom.js";
 import { count, number, time } from "./format.js";
-import { interruption, outcomeBadge, titleWithin, voteCell, whoChose } from "./items.js";
+import { interruption, itemLink, outcomeBadge, titleWithin, voteCell, whoChose } from "./items.js";
 import { membersSince, nameCell, roll, who, wholeKey } from "./members.js";
 import { isReordered, textOf, visible } from "./payload.js";
+import { unknownFields, unknownInOpen } from "./unknown.js";
 
 /** @typedef {import("./api.js").Committee} Committee */
 
@@ -34,7 +34,8 @@ const PREVIEW_CHARS = 120;
 async function signersOf(committee, { tally, opener }, live) {
   const members = membersSince(await committee.epoch(tally.epoch), live);
   // Names are distinct within an epoch, and this one is of the captured epoch.
-  const author = /** @type {Signer} */ (members.find(({ name }) => name === opener));
+  /** @type {Signer} */
+  const author = members.find(({ name }) => name === opener) ?? { name: opener, key: "" };
   return { author, voters: members.filter(({ weight }) => weight > 0) };
 }
 
@@ -47,13 +48,22 @@ async function signersOf(committee, { tally, opener }, live) {
 function warnings({ tally, votes }, { author, voters }, live) {
   if (tally.outcome !== "open" || tally.epoch >= live.epoch) return [];
   const retired = voters.filter((voter) => voter.retired);
+  const voteless = voters.filter((voter) => voter.lostVote);
   return [
     author.retired && "opened by a retired key",
     whoChose(retired, votes, "approve").length > 0 && "approved by a retired key",
+    author.lostOpening && "opened by a key that may no longer open",
+    whoChose(voteless, votes, "approve").length > 0 && "approved by a key that has lost its vote",
+    whoChose(voteless, votes, null).length > 0 && "a key that has lost its vote still counts here",
     whoChose(retired, votes, null).length > 0 && "a retired key can still vote",
     live.frozen && "the committee has been frozen since",
   ].filter((warning) => typeof warning === "string");
 }
+
+/** @type {(view: DecisionView) => Content} */
+const referenceOf = ({ reference }) =>
+  reference !== undefined &&
+  div("reference", muted("Reference "), el("samp", {}, visible(reference)));
 
 /** @param {string} hex */
 function preview(hex) {
@@ -72,25 +82,30 @@ function preview(hex) {
  * @param {Committee} committee
  * @param {DecisionView} view
  * @param {LiveEpoch} live
+ * @param {{isAway?: boolean}} options
  */
-export async function decisionRow(committee, view, live) {
+export async function decisionRow(committee, view, live, { isAway = false } = {}) {
   const { id, tally, votes, opened_ms, deadline_ms } = view;
   const address = committeeAddress(committee.name, "decisions", id);
   const [signers, payload] = await Promise.all([
     signersOf(committee, view, live),
-    attempt(async () => preview((await committee.request(id)).payload)),
+    attempt(async () => {
+      const open = await committee.request(id);
+      return [preview(open.payload), unknownFields(unknownInOpen(open))];
+    }),
   ]);
   const isOpen = tally.outcome === "open";
   const row = div(
     "item stack",
     div(
       "row",
-      link(address, "Decision ", short(id)),
+      itemLink(committee.name, "Decision", id, isAway),
       outcomeBadge(tally.outcome, "open"),
       badge("plain", `${tally.epoch < live.epoch ? "captured " : ""}epoch ${number(tally.epoch)}`),
       meter("Approvals", tally.approvals, tally.threshold),
     ),
     payload,
+    referenceOf(view),
     muted(
       ["Opened by ", who(signers.author), `, ${time(opened_ms)}`],
       isOpen && `; expires ${time(deadline_ms)}`,
@@ -106,10 +121,11 @@ export async function decisionRow(committee, view, live) {
 }
 
 /**
- * @param {string} hex
+ * @param {Open} open
  * @param {boolean} asHex
  */
-function wholePayload(hex, asHex) {
+function wholePayload(open, asHex) {
+  const hex = open.payload;
   const text = textOf(hex);
   const shown = asHex ? null : text;
   return div(
@@ -123,22 +139,23 @@ function wholePayload(hex, asHex) {
       muted(`${count(hex.length / 2, "byte")}, as ${shown === null ? "hex" : "text"}`),
       text !== null && link(addressWith("as", asHex ? null : "hex"), asHex ? "As text" : "As hex"),
     ),
+    unknownFields(unknownInOpen(open)),
   );
 }
 
 /**
  * @param {Committee} committee
- * @param {string} id
+ * @param {string} label What the address calls it.
+ * @param {() => Promise<DecisionView>} find
  * @param {Visit} visit
  * @returns {Page}
  */
-export function decisionPage(committee, id, { query }) {
+export function decisionPage(committee, label, find, { query }) {
   const { name } = committee;
   async function read() {
-    /** @type {DecisionView} */
-    const view = await committee.get(`/decisions/${id}`);
+    const view = await find();
     const live = await committee.live();
-    const { tally, votes } = view;
+    const { id, tally, votes } = view;
     const signers = await signersOf(committee, view, live);
     const isOpen = tally.outcome === "open";
     const cautions = warnings(view, signers, live);
@@ -149,14 +166,14 @@ export function decisionPage(committee, id, { query }) {
       wholeKey(voter.key),
     ]);
     const payload = await attempt(async () =>
-      wholePayload((await committee.request(id)).payload, query.get("as") === "hex"),
+      wholePayload(await committee.request(id), query.get("as") === "hex"),
     );
     const epoch = link(committeeAddress(name, "epochs", tally.epoch), `Epoch ${tally.epoch}`);
     return [
       titleWithin(name, "decision", outcomeBadge(tally.outcome, "open")),
       interruption(tally.outcome),
       cautions.length > 0 && notice("warn", `Take care: ${cautions.join("; ")}.`),
-      card("Payload", null, payload),
+      card("Payload", referenceOf(view), payload),
       card(
         "Request",
         link(`/v1/committees/${name}/decisions/${id}/certificate`, "Certificate"),
@@ -164,7 +181,8 @@ export function decisionPage(committee, id, { query }) {
           ["Id", code(id)],
           ["Opened by", [nameCell(signers.author), " ", wholeKey(signers.author.key)]],
           ["Opened", time(view.opened_ms)],
-          [isOpen ? "Expires" : "Deadline", time(view.deadline_ms)],
+          ["Expires", isOpen && time(view.deadline_ms)],
+          ["Expired", tally.outcome === "expired" && time(view.deadline_ms)],
           ["Judged by", [epoch, tally.epoch < live.epoch && `; epoch ${live.epoch} is live`]],
           ["To vote", isOpen && code(`quorate decision approve ${name} ${id}`)],
         ]),
@@ -176,5 +194,5 @@ export function decisionPage(committee, id, { query }) {
       ),
     ];
   }
-  return { name: `${name}: decision ${id.slice(0, 12)}`, committee, read };
+  return { name: `${name}: ${label}`, committee, read };
 }

@@ -73,9 +73,17 @@ export const code = (...content) => el("code", {}, content);
  */
 export const short = (text) => el("code", { title: text }, text.slice(0, 12));
 
-/** @type {(label: string, value: number, needed: number) => HTMLElement} */
+/**
+ * One element with its label, so that a narrow screen cannot wrap them apart.
+ * @type {(label: string, value: number, needed: number) => HTMLElement}
+ */
 export const meter = (label, value, needed) =>
-  div("meter", el("progress", { max: needed, value, ariaLabel: label }), `${value}/${needed}`);
+  div(
+    "meter",
+    muted(label),
+    el("progress", { max: needed, value, ariaLabel: label }),
+    `${value}/${needed}`,
+  );
 
 /**
  * A link to another part of a list. With nowhere to go it stays, so that it keeps the focus.
@@ -121,9 +129,20 @@ export function table(headings, rows) {
 export const reason = (error) => (error instanceof Error ? error.message : String(error));
 
 /**
+ * Stands for a part of a page that could not be read.
+ * @param {string} why
+ * @param {string} [what]
+ */
+export function notKnown(why, what) {
+  const element = notice("warn", `${what ? `${what} are not` : "Not"} known: ${why}.`);
+  element.classList.add("unread");
+  return element;
+}
+
+/**
  * What `load` gives, or why that is not known. The rest of the page can still be shown.
  * @param {() => Promise<Content>} load
  * @returns {Promise<Content>}
  */
 export const attempt = (load) =>
-  load().catch((/** @type {unknown} */ error) => notice("warn", `Not known: ${reason(error)}`));
+  load().catch((/** @type {unknown} */ error) => notKnown(reason(error)));

@@ -24,12 +24,14 @@ import {
   membersSince,
   nameCell,
   parties,
+  partyWith,
   roll,
   seats,
   votingWeight,
   who,
   wholeKey,
 } from "./members.js";
+import { unknownFields, unknownRules } from "./unknown.js";
 
 /** @typedef {import("./api.js").Committee} Committee */
 
@@ -54,6 +56,7 @@ export async function ruleTiles(committee, config) {
   const { limits } = await committee.once("network", () => get("network", {}, committee.signal));
   const life = duration(Math.min(config.max_life_ms, limits.max_life_ms));
   const total = votingWeight(config);
+  const unknown = unknownRules(config);
   return [
     tile(
       "To sign",
@@ -68,6 +71,7 @@ export async function ruleTiles(committee, config) {
       `Survives ${count(spareKeys(config), "lost key")}`,
     ),
     safeguardTiles(config.safeguards, total),
+    unknown.length > 0 && div("tile", muted("Other rules"), unknownFields(unknown)),
   ];
 }
 
@@ -110,7 +114,7 @@ function makingOf(made, parent) {
   const { proposal, approvals, wait, activated_ms } = made.rotation;
   const before = epochOf(parent).config;
   const everyone = parties(before, config);
-  const author = /** @type {Party} */ (everyone.find(({ key }) => key === proposal.body.proposer));
+  const author = partyWith(everyone, proposal.body.proposer);
   const keys = new Set(approvals.map(({ key }) => key));
   // Version 0.1.0 recorded only the latest time at which the proposal could be accepted.
   const when = activated_ms
@@ -128,6 +132,16 @@ function makingOf(made, parent) {
     story: [changes(before, config), muted(kind, who(author), when), waited],
     signers: everyone.filter(({ key }) => keys.has(key)),
   };
+}
+
+/**
+ * @param {Committee} committee
+ * @param {number} number
+ */
+export async function madeEpoch(committee, number) {
+  const [made, parent] = (await committee.links(Math.max(1, number - 1), number)).toReversed();
+  const link = /** @type {Link} */ (made);
+  return { epoch: epochOf(link), ...makingOf(link, parent) };
 }
 
 /**
@@ -210,9 +224,7 @@ export function epochPage(committee, wanted) {
     const what = `epoch ${number(wanted)}`;
     if (wanted > live.epoch)
       return [titleWithin(name, what), notice("warn", `The chain ends at epoch ${live.epoch}.`)];
-    const [made, parent] = (await committee.links(Math.max(1, wanted - 1), wanted)).toReversed();
-    const epoch = epochOf(/** @type {Link} */ (made));
-    const { story, signers } = makingOf(/** @type {Link} */ (made), parent);
+    const { epoch, story, signers } = await madeEpoch(committee, wanted);
     const rows = signers.map((signer) => [nameCell(signer), wholeKey(signer.key)]);
     const isLive = wanted === live.epoch;
     return [

@@ -18,7 +18,7 @@ export const count = (value, noun) => `${number(value)} ${noun}${value === 1 ? "
 
 /** @type {(noun: string, values: number[]) => string} */
 export const numbered = (noun, values) =>
-  `${noun}${values.length === 1 ? "" : "s"} ${values.join(", ")}`;
+  `${noun}${values.length === 1 ? "" : "s"} ${values.toSorted((a, b) => a - b).join(", ")}`;
 
 /** @param {number} ms */
 export function duration(ms) {

@@ -1,38 +1,30 @@
 // What a committee has decided and proposed, and which part of that may be missing.
 
 import { addressWith } from "./addresses.js";
-import { decisionRow } from "./decision.js";
 import { div, el, empty, notice, pager, step } from "./dom.js";
 import { time } from "./format.js";
 import { titleWithin } from "./items.js";
+import { itemRows } from "./lists.js";
 import { latestItems } from "./past.js";
-import { proposalRow } from "./proposal.js";
 
 /** @typedef {import("./api.js").Committee} Committee */
 
 const PAGE = 20;
 const REFRESH_MS = 15_000;
 
-/** @type {Record<Gap["cause"], string>} */
+/** @type {Record<string, string>} */
 const CAUSES = {
   retention: "they are past the network's retention",
   loss: "their shard lost data",
   restart: "most of their shard restarted, which loses items only if its disks were rolled back",
 };
 
-/** @type {(committee: Committee, items: Item[], live: LiveEpoch) => Promise<HTMLElement[]>} */
-export const itemRows = (committee, items, live) =>
-  Promise.all(
-    items.map((item) =>
-      "proposal" in item ? proposalRow(committee, item) : decisionRow(committee, item, live),
-    ),
-  );
-
 /** @param {Gap} gap */
 function gapNotice({ from_ms, until_ms, cause }) {
   const span = `${from_ms > 0 ? `from ${time(from_ms)} ` : ""}until ${time(until_ms)}`;
-  const tone = cause === "loss" ? "warn" : "plain";
-  return notice(tone, `Items opened ${span} may be missing: ${CAUSES[cause]}.`);
+  const tone = cause === "retention" || cause === "restart" ? "plain" : "warn";
+  const why = CAUSES[cause] ?? `the cause, ${JSON.stringify(cause)}, is unknown to this console`;
+  return notice(tone, `Items opened ${span} may be missing: ${why}.`);
 }
 
 /** @type {(gaps: Gap[]) => HTMLElement} */

@@ -1,40 +1,22 @@
-// What one key can still vote on. A key that has lost its seat keeps its vote on older decisions.
+// The decisions that one key can vote on. A key that has lost its seat keeps its vote on older ones.
 
-import { committeeAddress } from "./addresses.js";
-import { executesAt, get, itemsOf } from "./api.js";
-import { empty, link, muted, notice, short, table } from "./dom.js";
-import { number, numbered, time } from "./format.js";
+import { get } from "./api.js";
+import { decisionRow } from "./decision.js";
+import { empty, notKnown, notice } from "./dom.js";
+import { numbered } from "./format.js";
+import { firstRows } from "./lists.js";
 
 /** A browser holds six connections to a host, and the time of a queued read runs out as it waits. */
-const AT_ONCE = 4;
+const AT_ONCE = 3;
 const FROM_EACH_SHARD = 100;
-const SHOWN = 100;
-
-/** @param {Item} item */
-function facts(item) {
-  if (!("proposal" in item)) {
-    const { committee, tally, deadline_ms } = item;
-    const approvals = `${tally.approvals} of ${tally.threshold}`;
-    return { id: item.id, kind: "decision", committee, epoch: tally.epoch, approvals, deadline_ms };
-  }
-  const { next, terms } = item.proposal.body;
-  return {
-    id: item.id,
-    kind: "proposal",
-    committee: next.committee,
-    epoch: next.number - 1,
-    approvals: executesAt(item)
-      ? "approved: executes unless vetoed"
-      : `${item.tally.old_weight} of ${item.tally.old_needed}`,
-    deadline_ms: executesAt(item) ?? terms.deadline_ms,
-  };
-}
 
 /**
+ * @param {import("./api.js").Committees} committees
  * @param {string} key
- * @param {AbortSignal} signal
+ * @param {URLSearchParams} query
  */
-export async function inbox(key, signal) {
+export async function inbox(committees, key, query) {
+  const { signal } = committees;
   /** @type {Network} */
   const network = await get("network", {}, signal);
   const unasked = network.shards.keys();
@@ -53,25 +35,21 @@ export async function inbox(key, signal) {
     }
   }
   await Promise.all(Array.from({ length: AT_ONCE }, ask));
-  const items = pages.flatMap(itemsOf).map(facts);
-  items.sort((a, b) => a.deadline_ms - b.deadline_ms || a.id.localeCompare(b.id));
-  const rows = items
-    .slice(0, SHOWN)
-    .map(({ id, kind, committee, epoch, approvals, deadline_ms }) => [
-      link(committeeAddress(committee, `${kind}s`, id), `${kind} `, short(id)),
-      [committee, muted(`, epoch ${number(epoch)}`)],
-      approvals,
-      time(deadline_ms),
-    ]);
-  const isCut = items.length > SHOWN || pages.some(({ next }) => next !== null);
-  const shards = numbered(
-    "shard",
-    silent.sort((a, b) => a - b),
-  );
+  const decisions = pages.flatMap((page) => page.decisions);
+  decisions.sort((a, b) => a.deadline_ms - b.deadline_ms || a.id.localeCompare(b.id));
+  /** @type {Map<string, Promise<LiveEpoch>>} */
+  const epochs = new Map();
+  const rows = await firstRows(query, "decisions", decisions, async (view) => {
+    const committee = committees.named(view.committee);
+    const live = epochs.get(view.committee) ?? committee.live();
+    epochs.set(view.committee, live);
+    return decisionRow(committee, view, await live, { isAway: true });
+  });
+  const isCut = pages.some(({ next }) => next !== null);
   return [
-    silent.length > 0 && notice("warn", `Not known for ${shards}, which gave no answer.`),
+    silent.length > 0 && notKnown(`this node cannot read ${numbered("shard", silent)} now`),
     isCut && notice("info", "There is more than this. `quorate inbox` lists it all."),
-    rows.length > 0 && table(["Item", "Committee", "Approvals", "Ends"], rows),
-    rows.length === 0 && silent.length === 0 && empty("Nothing awaits this key."),
+    rows,
+    decisions.length === 0 && silent.length === 0 && !isCut && empty("None."),
   ];
 }

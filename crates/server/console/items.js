@@ -1,7 +1,8 @@
 // What decisions and proposals have in common on a page.
 
 import { committeeAddress } from "./addresses.js";
-import { badge, link, notice, title } from "./dom.js";
+import { badge, link, notice, short, title } from "./dom.js";
+import { unknownBadge } from "./unknown.js";
 
 /** @type {Record<Outcome, Tone>} */
 const TONES = {
@@ -18,7 +19,22 @@ const TONES = {
 
 /** @type {(outcome: Outcome, whileOpen: string) => HTMLElement} */
 export const outcomeBadge = (outcome, whileOpen) =>
-  badge(TONES[outcome], outcome === "open" ? whileOpen : outcome);
+  Object.hasOwn(TONES, outcome)
+    ? badge(TONES[outcome], outcome === "open" ? whileOpen : outcome)
+    : unknownBadge(`outcome ${JSON.stringify(outcome)}`);
+
+/**
+ * @param {string} committee
+ * @param {"Decision" | "Proposal"} kind
+ * @param {string} id
+ * @param {boolean} isAway The page is not the committee's own, so the link names it.
+ */
+export const itemLink = (committee, kind, id, isAway) =>
+  link(
+    committeeAddress(committee, `${kind.toLowerCase()}s`, id),
+    isAway ? `${committee}: ${kind.toLowerCase()} ` : `${kind} `,
+    short(id),
+  );
 
 /** @type {(outcome: Outcome) => Content} */
 export const interruption = (outcome) =>
@@ -30,10 +46,10 @@ export const interruption = (outcome) =>
   );
 
 /** @type {(vote: Cast) => boolean} */
-const isVerdict = ({ choice }) => choice === "approve" || choice === "reject";
+const isVerdict = ({ choice }) => choice !== "veto" && choice !== "withdraw";
 
 /**
- * Those of `signers` whose key made that choice, or with null, neither approved nor rejected.
+ * Those of `signers` whose key made that choice, or with null, gave no verdict.
  * @template {Signer} T
  * @param {T[]} signers
  * @param {Cast[]} votes
@@ -54,7 +70,9 @@ export function whoChose(signers, votes, choice) {
 export function voteCell({ key }, votes, otherwise) {
   const vote = votes.find((it) => it.key === key && isVerdict(it));
   if (!vote) return otherwise;
-  return vote.choice === "approve" ? badge("good", "✓ approved") : badge("bad", "✕ rejected");
+  if (vote.choice === "approve") return badge("good", "✓ approved");
+  if (vote.choice === "reject") return badge("bad", "✕ rejected");
+  return unknownBadge(JSON.stringify(vote.choice));
 }
 
 /**

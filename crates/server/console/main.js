@@ -1,7 +1,8 @@
 // Shows the page that the address names, keeps it up to date, and says so when it cannot.
 
 import { presentAddress } from "./addresses.js";
-import { Committee, failedWith } from "./api.js";
+import { Banner, alarmsPage } from "./alarms.js";
+import { Committees, failedWith } from "./api.js";
 import { committeePage } from "./committee.js";
 import { committeesPage } from "./committees.js";
 import { decisionPage } from "./decision.js";
@@ -10,6 +11,7 @@ import { epochPage } from "./epochs.js";
 import { fleetPage } from "./fleet.js";
 import { time } from "./format.js";
 import { historyPage } from "./history.js";
+import { byId, byReference } from "./lookup.js";
 import { patch } from "./patch.js";
 import { arrive, depart } from "./place.js";
 import { proposalPage } from "./proposal.js";
@@ -23,7 +25,8 @@ const VERDICTS = ["invalid", "no_such_committee", "no_such_item", "interrupted",
 
 /** @type {(selector: string) => HTMLElement} */
 const part = (selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
-const [main, readAt, alarm] = [part("main"), part("#read-at"), part("#alarm")];
+const [main, readAt, outdated] = [part("main"), part("#read-at"), part("#outdated")];
+const banner = new Banner(part("#alarms"));
 
 /** @type {(ms: number) => Promise<void>} */
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -34,17 +37,25 @@ const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
  * @returns {Page | null}
  */
 function pageAt(path, visit) {
+  const parts = path.split("/").filter(Boolean).map(decodeURIComponent);
   // Names and ids are lower case, and a link that was typed or pasted may not be.
-  const parts = path.split("/").map((text) => decodeURIComponent(text).trim().toLowerCase());
-  const [section, name, kind, id] = parts.filter(Boolean);
+  const [section, name, kind, id] = parts.map((text) => text.trim().toLowerCase());
   if (section === "fleet") return fleetPage(visit);
+  if (section === "alarms") return alarmsPage(visit);
   if (section && section !== "committees") return null;
   if (!name) return committeesPage(visit);
-  const committee = new Committee(name, visit.signal);
-  if (!kind) return committeePage(committee, visit);
+  const committees = new Committees(visit.signal);
+  const committee = committees.named(name);
+  if (!kind) return committeePage(committees, name, visit);
   if (kind === "history") return historyPage(committee, visit);
+  const reference = parts[3];
+  if (kind === "references" && reference)
+    return decisionPage(committee, "reference", () => byReference(committee, reference), visit);
   if (!id || !/^[0-9a-f]+$/.test(id)) return null;
-  if (kind === "decisions") return decisionPage(committee, id, visit);
+  if (kind === "decisions") {
+    const label = `decision ${id.slice(0, 12)}`;
+    return decisionPage(committee, label, () => byId(committee, kind, id), visit);
+  }
   if (kind === "proposals") return proposalPage(committee, id);
   return kind === "epochs" && Number(id) > 0 ? epochPage(committee, Number(id)) : null;
 }
@@ -62,6 +73,8 @@ class Showing {
   #turn = 0;
   /** @type {number | null} */
   #readMs = null;
+  /** @type {number | null} */
+  #wholeMs = null;
   /** @type {(() => void) | null} */
   #onFirstShown;
   /** @type {string} */
@@ -81,7 +94,7 @@ class Showing {
     }
     this.#onFirstShown = () => {
       for (const input of main.querySelectorAll("input")) input.value = input.defaultValue;
-      arrive(main, isAnotherPage);
+      arrive(isAnotherPage);
     };
     if (isAnotherPage) main.replaceChildren();
   }
@@ -107,9 +120,16 @@ class Showing {
       this.#onFirstShown?.();
       this.#onFirstShown = null;
       const due = pause(this.page.refreshMs?.() ?? REFRESH_MS);
-      const event = this.page.committee?.nextEvent(REFRESH_MS - REST_MS).catch(() => due) ?? due;
+      const event = this.#nextEvent()?.catch(() => due) ?? due;
       await Promise.all([pause(REST_MS), Promise.race([due, event])]);
     } while (turn === this.#turn && !document.hidden);
+  }
+
+  #nextEvent() {
+    const { committee } = this.page;
+    return committee?.nextEvent(REFRESH_MS - REST_MS).then(({ alarms }) => {
+      if (alarms.length > 0) void banner.follow(committee.name);
+    });
   }
 
   /**
@@ -119,8 +139,10 @@ class Showing {
   #showRead(content, readMs) {
     this.#readMs = readMs;
     patch(main, div("", content));
-    readAt.textContent = `Read ${time(readMs)}`;
-    alarm.textContent = "";
+    if (!main.querySelector(".unread")) this.#wholeMs = readMs;
+    const label = this.#wholeMs === readMs ? "Read" : "Last read in full";
+    readAt.textContent = this.#wholeMs ? `${label} ${time(this.#wholeMs)}` : "Not read in full";
+    outdated.textContent = "";
   }
 
   /**
@@ -132,9 +154,9 @@ class Showing {
       this.#showRead([title(this.page.name), notice("warn", reason(error))], triedMs);
     } else if (this.#readMs === null || this.page.perishes) {
       patch(main, div("", title(this.page.name), notice("bad", `Not known: ${reason(error)}`)));
-      readAt.textContent = alarm.textContent = "";
+      readAt.textContent = outdated.textContent = "";
     } else {
-      alarm.textContent = `Out of date: ${reason(error)}. This is how it stood at ${time(this.#readMs)}.`;
+      outdated.textContent = `Out of date: ${reason(error)}. This is how it stood at ${time(this.#readMs)}.`;
     }
   }
 }
@@ -146,16 +168,21 @@ function show() {
   depart();
   showing?.leave();
   showing = new Showing(showing);
-  const section = showing.page.name === "Fleet" ? "#/fleet" : "#/";
+  const section = /^\/(fleet|alarms)\b/i.exec(showing.path)?.[1]?.toLowerCase() ?? "";
   for (const entry of document.querySelectorAll("nav a")) {
-    entry.ariaCurrent = entry.getAttribute("href") === section ? "page" : null;
+    entry.ariaCurrent = entry.getAttribute("href") === `#/${section}` ? "page" : null;
   }
   document.title = `${showing.page.name} · Quorate`;
-  void showing.follow();
+  follow();
+}
+
+function follow() {
+  void banner.follow(showing?.page.committee?.name);
+  void showing?.follow();
 }
 
 addEventListener("hashchange", show);
 document.addEventListener("visibilitychange", () => {
-  if (!document.hidden) void showing?.follow();
+  if (!document.hidden) follow();
 });
 show();

@@ -58,11 +58,32 @@ export function membersSince({ number, config }, live) {
   if (number >= live.epoch) return seats(config);
   return seats(config).map((member) => {
     const now = seatOf(live, member.key);
-    if (now) return now.name === member.name ? member : { ...member, note: `now ${now.name}` };
+    if (now) {
+      const lostVote = member.weight > 0 && now.weight === 0;
+      const lostOpening = member.may_open && !now.may_open;
+      const lost = [lostVote && "vote", lostOpening && "open"].filter(Boolean).join(" or ");
+      const notes = [
+        now.name !== member.name && `now ${now.name}`,
+        lost && `may no longer ${lost}`,
+      ];
+      const note = notes.filter(Boolean).join("; ") || undefined;
+      return { ...member, note, lostVote, lostOpening };
+    }
     const note = hasName(live, member.name) ? "key replaced since" : "removed since";
     return { ...member, note, retired: true };
   });
 }
+
+/** @type {(signer: Signer) => boolean} */
+const isDemoted = ({ retired, lostVote, lostOpening }) =>
+  [retired, lostVote, lostOpening].includes(true);
+
+/**
+ * A later release may let a key act that has no seat which this console knows.
+ * @type {(everyone: Party[], key: string) => Party}
+ */
+export const partyWith = (everyone, key) =>
+  everyone.find((party) => party.key === key) ?? { name: "unknown", key };
 
 /**
  * Every key on either side of a rotation, with its seat on each.
@@ -87,17 +108,18 @@ export function parties(before, after) {
  * @param {string} label
  * @param {Tone} tone
  * @param {Signer[]} signers
- * @param {string} all
+ * @param {string | null} all Null if they are on this one.
  */
 export function roll(label, tone, signers, all) {
   const more = signers.length - NAMES_SHOWN;
+  const rest = `and ${number(more)} more`;
   return (
     signers.length > 0 &&
     div(
       "badges",
       muted(label),
-      signers.slice(0, NAMES_SHOWN).map((it) => badge(it.retired ? "warn" : tone, who(it))),
-      more > 0 && link(all, `and ${number(more)} more`),
+      signers.slice(0, NAMES_SHOWN).map((it) => badge(isDemoted(it) ? "warn" : tone, who(it))),
+      more > 0 && (all === null ? muted(rest) : link(all, rest)),
     )
   );
 }
@@ -106,9 +128,9 @@ export function roll(label, tone, signers, all) {
  * A name for a table that also gives the whole key.
  * @type {(signer: Signer) => Content}
  */
-export const nameCell = ({ name, note, retired }) => [
-  name,
-  note !== undefined && [" ", badge(retired ? "warn" : "plain", note)],
+export const nameCell = (signer) => [
+  signer.name,
+  signer.note !== undefined && [" ", badge(isDemoted(signer) ? "warn" : "plain", signer.note)],
 ];
 
 /** @param {(Member & Signer)[]} members */

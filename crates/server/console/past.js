@@ -8,6 +8,7 @@ import { failedWith, itemsOf, outcomeOf } from "./api.js";
 const PROBE = 200;
 /** The most events that one reply holds. */
 const EVENT_PAGE = 1000;
+const SUBJECTS = ["decision", "proposal"];
 const HASH_DIGITS = 64;
 /** Past every id's place, since the time in an id has 48 bits. */
 const END = 1n << 320n;
@@ -159,8 +160,9 @@ export class Endings {
       /** @type {Events} */
       const page = await this.committee.get("/events", { ...cursor });
       for (const { change, cursor: at } of page.events) {
-        const isEnding = typeof change === "object" && change.item.outcome !== "open";
-        if (isEnding && at.sequence <= last) endings.push(change.item);
+        const item = typeof change === "object" ? change?.item : undefined;
+        const isEnding = item && SUBJECTS.includes(item.subject) && item.outcome !== "open";
+        if (isEnding && at.sequence <= last) endings.push(item);
       }
       cursor = page.cursor;
     }

@@ -4,6 +4,7 @@ import { committeeAddress } from "./addresses.js";
 import { executesAt } from "./api.js";
 import { changes } from "./changes.js";
 import {
+  attempt,
   badge,
   card,
   code,
@@ -14,29 +15,82 @@ import {
   meter,
   muted,
   notice,
-  short,
   table,
 } from "./dom.js";
-import { ruleTiles } from "./epochs.js";
+import { madeEpoch, ruleTiles } from "./epochs.js";
 import { duration, number, time } from "./format.js";
-import { interruption, outcomeBadge, titleWithin, voteCell, whoChose } from "./items.js";
-import { memberTable, nameCell, parties, roll, seats, weightOf, who, wholeKey } from "./members.js";
+import { interruption, itemLink, outcomeBadge, titleWithin, voteCell, whoChose } from "./items.js";
+import { byId } from "./lookup.js";
+import {
+  memberTable,
+  nameCell,
+  parties,
+  partyWith,
+  roll,
+  seatOf,
+  seats,
+  weightOf,
+  who,
+  wholeKey,
+} from "./members.js";
+import { newestFirst } from "./past.js";
+import { unknownFields, unknownInProposal } from "./unknown.js";
 
 /** @typedef {import("./api.js").Committee} Committee */
+
+/** @type {(view: ProposalView) => string} */
+export const committeeOf = (view) => view.proposal.body.next.committee;
+
+/** @type {(view: ProposalView) => number} */
+const isAlarming = ({ lock }) => Number(lock !== null && (lock.recovery || lock.veto_weight > 0));
+
+/**
+ * The soonest to execute, then the other alarms, then the newest.
+ * @type {(a: ProposalView, b: ProposalView) => number}
+ */
+export const mostUrgentFirst = (a, b) =>
+  (executesAt(a) ?? Number.MAX_VALUE) - (executesAt(b) ?? Number.MAX_VALUE) ||
+  isAlarming(b) - isAlarming(a) ||
+  newestFirst(a, b);
+
+/**
+ * Whether it gives `key` a seat, takes it away or changes it.
+ * @param {Committee} committee
+ * @param {ProposalView} view
+ * @param {string} key
+ */
+export async function touches(committee, view, key) {
+  const { next } = view.proposal.body;
+  const parent = await committee.epoch(next.number - 1);
+  return JSON.stringify(seatOf(parent.config, key)) !== JSON.stringify(seatOf(next.config, key));
+}
 
 /**
  * @param {Committee} committee
  * @param {ProposalView} view
  */
-async function sidesOf(committee, { proposal: { body }, lock }) {
+async function sidesOf(committee, view) {
+  const {
+    proposal: { body },
+    lock,
+    votes,
+  } = view;
   const parent = await committee.epoch(body.next.number - 1);
   const everyone = parties(parent.config, body.next.config);
   /** @type {(party: Party) => boolean} */
   const hasSay = ({ old, next }) =>
     !old || Number(next?.weight) > 0 || (lock?.recovery ? old.isGuardian === true : old.weight > 0);
+  const vetoers = whoChose(everyone, votes, "veto");
+  const takesVetoes = view.outcome === "open" && lock !== null;
   return {
     parent,
-    author: /** @type {Party} */ (everyone.find(({ key }) => key === body.proposer)),
+    author: partyWith(everyone, body.proposer),
+    changed: changes(parent.config, body.next.config, unknownFields(unknownInProposal(view))),
+    vetoers,
+    // An approval or a rejection does not use up a veto.
+    canVeto: everyone.filter(
+      (it) => takesVetoes && Number(it.old?.weight) > 0 && !vetoers.includes(it),
+    ),
     voters: everyone.filter(hasSay),
     // In a recovery, a member who is dropped can only veto.
     everyone: everyone.filter((party) => hasSay(party) || Number(party.old?.weight) > 0),
@@ -46,37 +100,66 @@ async function sidesOf(committee, { proposal: { body }, lock }) {
 /** @param {ProposalView} view */
 const badges = (view) => [
   outcomeBadge(view.outcome, executesAt(view) ? "approved, and waiting" : "pending"),
-  view.lock?.recovery && [" ", badge("warn", "recovery by guardians")],
+  view.lock?.recovery && [" ", badge("bad", "RECOVERY by guardians")],
 ];
 
-/** @param {ProposalView} view */
+/** @type {(committee: string, epoch: number) => HTMLElement} */
+const epochLink = (committee, epoch) =>
+  link(committeeAddress(committee, "epochs", epoch), `epoch ${number(epoch)}`);
+
+/**
+ * How it will end, or did. Its deadline says nothing once it has ended in another way.
+ * @param {ProposalView} view
+ * @returns {[string, Content] | null}
+ */
 function ending(view) {
+  const { next, terms } = view.proposal.body;
   const at = executesAt(view);
-  if (at) return { what: "Executes from", when: time(at) };
-  const what = view.outcome === "open" ? "Expires" : "Deadline";
-  return { what, when: time(view.proposal.body.terms.deadline_ms) };
+  if (at) return ["Executes from", time(at)];
+  if (view.outcome === "open") return ["Expires", time(terms.deadline_ms)];
+  if (view.outcome === "expired") return ["Expired", time(terms.deadline_ms)];
+  if (view.outcome === "executed") return ["Made", epochLink(next.committee, next.number)];
+  return view.outcome === "stale" ? ["Beaten by", epochLink(next.committee, next.number)] : null;
 }
 
 /** @param {ProposalView} view */
 const progress = ({ tally, lock }) =>
   div(
-    "row",
-    muted(lock?.recovery ? "Guardians" : "Old epoch"),
-    meter("Approvals in the old epoch", tally.old_weight, tally.old_needed),
-    muted("New epoch"),
-    meter("Approvals in the new epoch", tally.new_weight, tally.new_needed),
-    lock && [muted("Vetoes"), meter("Vetoes", lock.veto_weight, lock.veto_needed)],
+    "meters",
+    meter(lock?.recovery ? "Guardians" : "Old epoch", tally.old_weight, tally.old_needed),
+    meter("New epoch", tally.new_weight, tally.new_needed),
+    lock && meter("Vetoes", lock.veto_weight, lock.veto_needed),
   );
+
+/**
+ * What an open proposal does to one key, and what it asks of it.
+ * @param {string} key
+ * @param {ProposalView} view
+ * @param {Awaited<ReturnType<typeof sidesOf>>} sides
+ */
+function stakes(key, view, { parent, voters, canVeto }) {
+  const [old, next] = [seatOf(parent.config, key), seatOf(view.proposal.body.next.config, key)];
+  const isAsked = whoChose(voters, view.votes, null).some((it) => it.key === key);
+  return div(
+    "badges",
+    old && !next && badge("bad", "removes this key"),
+    next?.weight === 0 && Number(old?.weight) > 0 && badge("bad", "takes this key's vote"),
+    isAsked && !old && badge("warn", "lacks this key's consent"),
+    isAsked && old && !executesAt(view) && badge("info", "this key has yet to vote"),
+    canVeto.some((it) => it.key === key) && badge("info", "this key can veto"),
+  );
+}
 
 /**
  * @param {Committee} committee
  * @param {ProposalView} view
+ * @param {{key?: string, isAway?: boolean}} options `key` is the one that the page is about.
  */
-export async function proposalRow(committee, view) {
+export async function proposalRow(committee, view, { key, isAway = false } = {}) {
   const { id, outcome, votes } = view;
-  const { next } = view.proposal.body;
-  const { parent, author, voters, everyone } = await sidesOf(committee, view);
-  const { what, when } = ending(view);
+  const sides = await sidesOf(committee, view);
+  const { parent, author, changed, voters, vetoers, canVeto } = sides;
+  const end = ending(view);
   const address = committeeAddress(committee.name, "proposals", id);
   const isOpen = outcome === "open";
   const { false: newcomers = [], true: members = [] } = Object.groupBy(
@@ -85,60 +168,55 @@ export async function proposalRow(committee, view) {
   );
   const row = div(
     "item stack",
-    div("row", link(address, "Proposal ", short(id)), badges(view)),
+    div("row", itemLink(committee.name, "Proposal", id, isAway), badges(view)),
+    key !== undefined && stakes(key, view, sides),
     muted(
       ["By ", who(author), `, against epoch ${number(parent.number)}`],
-      `; ${what.toLowerCase()} ${when}`,
+      end && [`; ${end[0].toLowerCase()} `, end[1]],
     ),
-    changes(parent.config, next.config),
+    changed,
     isOpen && progress(view),
     roll("Approved", "good", whoChose(voters, votes, "approve"), address),
     roll("Rejected", "bad", whoChose(voters, votes, "reject"), address),
-    roll("Vetoed", "bad", whoChose(everyone, votes, "veto"), address),
+    roll("Vetoed", "bad", vetoers, address),
     isOpen && !executesAt(view) && roll("Yet to approve", "plain", members, address),
     isOpen && roll("Yet to consent", "warn", newcomers, address),
+    roll("Can veto", "info", canVeto, address),
   );
   return keyed(id, row);
 }
 
 /**
  * @param {Committee} committee
- * @param {string} id
+ * @param {string} wanted An id, or its start.
  * @returns {Page}
  */
-export function proposalPage(committee, id) {
+export function proposalPage(committee, wanted) {
   const { name } = committee;
   async function read() {
     /** @type {ProposalView} */
-    const view = await committee.get(`/proposals/${id}`);
-    const { outcome, votes, lock } = view;
+    const view = await byId(committee, "proposals", wanted);
+    const { id, outcome, votes, lock } = view;
     const { next } = view.proposal.body;
-    const { parent, author, voters, everyone } = await sidesOf(committee, view);
-    const { what, when } = ending(view);
+    const sides = await sidesOf(committee, view);
+    const { parent, author, changed, voters, everyone, vetoers, canVeto } = sides;
     const isOpen = outcome === "open";
     const takesApprovals = isOpen && !executesAt(view);
-    const [asked, vetoers] = [new Set(voters), new Set(whoChose(everyone, votes, "veto"))];
-    const rows = everyone.map((voter) => [
-      nameCell(voter),
-      `${weightOf(voter.old)} → ${weightOf(voter.next)}`,
-      [
-        voteCell(
-          voter,
-          votes,
-          !vetoers.has(voter) &&
-            muted(
-              takesApprovals && asked.has(voter)
-                ? `yet to ${voter.old ? "approve" : "consent"}`
-                : "no vote",
-            ),
-        ),
-        vetoers.has(voter) && [" ", badge("bad", "✕ vetoed")],
-      ],
-      wholeKey(voter.key),
-    ]);
-    /** @type {(epoch: Epoch) => Content} */
-    const epochLink = (epoch) =>
-      link(committeeAddress(name, "epochs", epoch.number), `Epoch ${number(epoch.number)}`);
+    const rows = everyone.map((voter) => {
+      const isAsked = takesApprovals && voters.includes(voter);
+      const parts = [
+        voteCell(voter, votes, isAsked && muted(`yet to ${voter.old ? "approve" : "consent"}`)),
+        vetoers.includes(voter) && badge("bad", "✕ vetoed"),
+        canVeto.includes(voter) && badge("info", "can veto"),
+      ].filter(Boolean);
+      return [
+        nameCell(voter),
+        `${weightOf(voter.old)} → ${weightOf(voter.next)}`,
+        parts.length > 0 ? div("badges", parts) : muted("no vote"),
+        wholeKey(voter.key),
+      ];
+    });
+    const winner = async () => div("item stack", (await madeEpoch(committee, next.number)).story);
     return [
       titleWithin(name, "proposal", badges(view)),
       lock && outcome === "interrupted"
@@ -147,21 +225,23 @@ export function proposalPage(committee, id) {
             "Most of its shard restarted, which may have lost vetoes. Propose it again.",
           )
         : interruption(outcome),
-      card("Changes", null, div("item", changes(parent.config, next.config))),
+      card("Changes", null, div("item stack", changed, roll("Can veto", "info", canVeto, null))),
+      outcome === "stale" &&
+        card("What executed in its place", epochLink(name, next.number), await attempt(winner)),
       card(
         "Request",
         null,
         fields([
           ["Id", code(id)],
           ["Proposed by", [nameCell(author), " ", wholeKey(author.key)]],
-          ["Against", epochLink(parent)],
-          ["Made", outcome === "executed" && epochLink(next)],
+          ["Against", epochLink(name, parent.number)],
           [
             "Waits",
-            lock !== null &&
+            isOpen &&
+              lock !== null &&
               `${duration(lock.delay_ms)} once approved, unless members of weight ${lock.veto_needed} veto it`,
           ],
-          [what, when],
+          ending(view) ?? ["", false],
           ["To veto", isOpen && lock !== null && code(`quorate rotation veto ${name} ${id}`)],
           ["To vote", takesApprovals && code(`quorate rotation approve ${name} ${id}`)],
         ]),
@@ -175,5 +255,5 @@ export function proposalPage(committee, id) {
       ),
     ];
   }
-  return { name: `${name}: proposal ${id.slice(0, 12)}`, committee, read };
+  return { name: `${name}: proposal ${wanted.slice(0, 12)}`, committee, read };
 }

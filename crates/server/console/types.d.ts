@@ -62,7 +62,7 @@ interface LiveEpoch extends Config {
   genesis: string;
 }
 
-interface Committees {
+interface CommitteeList {
   epochs: Epoch[];
   next: string | null;
   unreachable: number[];
@@ -90,6 +90,7 @@ interface Cast {
 
 interface Open {
   payload: string;
+  terms: object;
 }
 
 interface DecisionView {
@@ -97,6 +98,7 @@ interface DecisionView {
   id: string;
   tally: { epoch: number; outcome: Outcome; approvals: number; threshold: number };
   opener: string;
+  reference?: string;
   opened_ms: number;
   deadline_ms: number;
   votes: Cast[];
@@ -126,22 +128,29 @@ interface Items {
   gaps: Gap[];
 }
 
+interface Proposals {
+  proposals: ProposalView[];
+  next: string | null;
+  unreachable?: number[];
+}
+
 type Item = DecisionView | ProposalView;
 
 interface Gap {
   from_ms: number;
   until_ms: number;
-  cause: "retention" | "loss" | "restart";
+  cause: string;
 }
 
 interface Ending {
-  subject: "decision" | "proposal";
+  subject: string;
   id: string;
   outcome: Outcome;
 }
 
 interface Events {
-  events: { cursor: Cursor; change: "epoch_activated" | { item: Ending } }[];
+  events: { cursor: Cursor; change: string | { item?: Ending } | null }[];
+  alarms: unknown[];
   cursor: Cursor;
 }
 
@@ -192,7 +201,14 @@ interface FleetView {
 
 // The console's own types.
 
-type Query = Record<string, string | number | null | undefined>;
+/** Which open proposals to list. */
+interface Among {
+  committee?: string;
+  key?: string;
+  alarming?: boolean;
+}
+
+type Query = Record<string, boolean | string | number | null | undefined>;
 
 type Tone = "good" | "warn" | "bad" | "info" | "plain";
 
@@ -207,6 +223,9 @@ interface Signer {
   note?: string;
   /** It has no seat in the live epoch. */
   retired?: boolean;
+  /** It still has a seat in the live epoch, but without this right. */
+  lostVote?: boolean;
+  lostOpening?: boolean;
 }
 
 /** A key of a rotation, with its seats in the old epoch and the next. */

@@ -1,106 +1,30 @@
-// Drives the console in Chromium. With SCREENSHOTS set to a directory, it saves what it sees there.
+// Finding things, reading them, and keeping one's place.
 
 import assert from "node:assert/strict";
-import { after, test } from "node:test";
-import { chromium } from "playwright-core";
-import { as, cluster, read, run, start, stop, whileHung } from "./cluster.js";
-
-after(stop);
-const origin = await start();
-const browser = await chromium.launch({ executablePath: "/usr/bin/chromium" });
-const DESK = { width: 1280, height: 800 };
-const PHONE = { width: 390, height: 800 };
-// The certificate is from the cluster's own authority, which the browser does not know.
-const stranger = { baseURL: origin, ignoreHTTPSErrors: true, viewport: DESK, timezoneId: "UTC" };
-const httpCredentials = { username: "anyone", password: await read("net/client.token") };
-const page = await browser.newPage({ ...stranger, httpCredentials });
-const main = page.locator("main");
-/** @type {string[]} */
-const complaints = [];
-page.on("pageerror", (error) => complaints.push(error.message));
-page.on(
-  "console",
-  (message) => /Policy|Trusted/.test(message.text()) && complaints.push(message.text()),
-);
-after(async () => {
-  await browser.close();
-  assert.deepEqual(complaints, []);
-});
-
-const settled = () => page.waitForSelector("main:not([aria-busy]):has(h1)", { timeout: 60_000 });
-
-/** @param {string} route */
-async function visit(route) {
-  await page.goto("about:blank");
-  await page.goto(`/#/${route}`);
-  await settled();
-}
-
-/** @param {import("playwright-core").Locator} link */
-async function follow(link) {
-  const changed = page.evaluate(
-    () =>
-      new Promise((resolve) => {
-        addEventListener("hashchange", () => {
-          resolve(null);
-        });
-      }),
-  );
-  await link.click();
-  await changed;
-  await settled();
-}
-
-/** @param {string} name */
-async function screenshot(name) {
-  const directory = process.env.SCREENSHOTS;
-  if (directory) await page.screenshot({ path: `${directory}/${name}.png`, fullPage: true });
-}
-
-/** @param {string} title */
-const card = (title) => page.locator(".card", { has: page.getByRole("heading", { name: title }) });
-
-/** @param {string} name */
-const linkTo = (name) => page.getByRole("link", { name, exact: true });
-
-/** @param {string} text */
-const item = (text) => page.locator(".item", { hasText: text });
-
-/** @type {(locator: import("playwright-core").Locator) => Promise<string>} */
-const textOf = async (locator) => (await locator.innerText()).replace(/\s+/g, " ");
-
-/** @param {string} file */
-const keyIn = async (file) =>
-  /(ed25519|p256):[0-9a-f]+/.exec(await run("quorate", "key", "show", file, "--json"))?.[0] ?? "";
-
-/** @param {string} text */
-async function search(text) {
-  await page.getByRole("searchbox").fill(text);
-  await settled();
-  return listed();
-}
-
-const listed = () => page.locator(".card").first().locator("tbody a").allInnerTexts();
-
-/**
- * Shows a page with the node's replies altered, for states that a cluster cannot be held in.
- * @template T
- * @param {string} route
- * @param {RegExp} path
- * @param {(reply: T) => void} alter
- */
-async function visitAltered(route, path, alter) {
-  await page.route(path, async (request) => {
-    /** @type {unknown} */
-    const json = await (await request.fetch()).json();
-    alter(/** @type {T} */ (json));
-    await request.fulfill({ json });
-  });
-  await visit(route);
-  const text = await textOf(main);
-  await page.unrouteAll({ behavior: "wait" });
-  return text;
-}
+import { test } from "node:test";
+import { as, cluster, read, run, whileHung } from "./cluster.js";
+import {
+  DESK,
+  PHONE,
+  banner,
+  browser,
+  card,
+  follow,
+  item,
+  keyIn,
+  linkTo,
+  listed,
+  main,
+  origin,
+  page,
+  screenshot,
+  search,
+  settled,
+  stranger,
+  textOf,
+  visit,
+  visitAltered,
+} from "./page.js";
 
 void test("without the token, nothing is served", async () => {
   const context = await browser.newContext(stranger);
@@ -161,9 +85,7 @@ void test("a key leads to its seats, and a retired one to what it can still vote
   await search(await keyIn("carol.pub"));
   assert.match(await textOf(card("Seats")), /No live epoch holds this key/);
   await screenshot("key");
-  await follow(
-    card("It can still vote on").getByRole("row", { name: "epoch 3" }).getByRole("link"),
-  );
+  await follow(item("captured epoch 3").getByRole("link"));
   assert.match(await textOf(main), /Move 120 BTC/);
 });
 
@@ -216,9 +138,9 @@ void test("a time lock, its vetoes and the guardians are in plain view", async (
   const recovery = await textOf(item("− judy"));
   assert.match(
     recovery,
-    /recovery by guardians.*Guardians 1\/2.*Yet to approve ivan \w+ frank \w+ insurer \w+$/,
+    /RECOVERY by guardians.*Guardians 1\/2.*Yet to approve ivan \w+ frank \w+ insurer \w+ Can veto/,
   );
-  await follow(linkTo("An approved rotation"));
+  await follow(banner.getByRole("link", { name: "warden: an approved rotation" }));
   await screenshot("waiting");
   const waiting = await textOf(main);
   assert.match(waiting, /approved, and waiting.*− ivan.*time lock 2 d → none.*Executes from \d+/);
@@ -229,7 +151,10 @@ void test("a time lock, its vetoes and the guardians are in plain view", async (
   await visit(`?q=${await keyIn("notary.pub")}`);
   assert.match(await textOf(card("Seats")), /warden time lock.*notary, guardian/);
   await search(await keyIn("judy.pub"));
-  assert.match(await textOf(card("It can still vote on")), /executes unless vetoed/);
+  assert.match(
+    await textOf(card("Proposals that concern it")),
+    /approved, and waiting.*executes from/,
+  );
 });
 
 void test("a decision keeps its captured epoch, and retired keys are marked", async () => {
@@ -348,14 +273,110 @@ void test("Back and Reload return to the same page and place", async () => {
   await page.setViewportSize(DESK);
 });
 
+void test("another page of a list starts at its top, and a longer list at its first new row", async () => {
+  await page.setViewportSize({ ...DESK, height: 300 });
+  for (const [route, step] of Object.entries({
+    "": "Next",
+    "committees/vault-13/history": "Older",
+  })) {
+    await visit(route);
+    await follow(linkTo(step));
+    const top = Number((await main.locator(".card").boundingBox())?.y);
+    assert.ok(top >= 0 && top < 100, `${route}: ${top}`);
+  }
+  await Promise.all(
+    Array.from({ length: 10 }, (_, at) => as("alice", "decision", "open", "vault-14", `${at}`)),
+  );
+  for (const [name, list] of Object.entries({
+    "vault-13": "Ended",
+    "vault-14": "Open decisions",
+  })) {
+    await visit(`committees/${name}`);
+    await follow(card(list).getByRole("link", { name: "Show more" }));
+    assert.equal(await card(list).locator(".item").nth(8).locator(":focus").count(), 1, list);
+  }
+  await page.setViewportSize(DESK);
+});
+
+void test("an address takes the start of an id, as the console and the command line print it", async () => {
+  await visit("committees/treasury");
+  for (const text of ["Pay Mallory", "Pay Acme", "+ frank", "stale"]) {
+    await visit("committees/treasury");
+    const address = String(await item(text).getByRole("link").first().getAttribute("href"));
+    await visit(address.slice(2, -68));
+    assert.ok((await textOf(main)).includes(`Id ${address.slice(-80)}`), text);
+  }
+  await visit("committees/treasury/decisions/0123456789ab");
+  assert.match(await textOf(main), /no id starts with 0123456789ab/);
+});
+
+void test("a reference shows with its payload, stays text, and can be looked up", async () => {
+  const reference = "W/7?a=1+2#%41 <img src=x>\u202e";
+  const shown = "Reference W/7?a=1+2#%41 <img src=x>\\u{202e}";
+  const id = await as("alice", "decision", "open", "vault-15", "Pay Zoe", "--reference", reference);
+  for (const route of ["committees/vault-15/history", "committees/vault-15"]) {
+    await visit(route);
+    assert.ok((await textOf(item("Pay Zoe"))).includes(`Pay Zoe ${shown}`), route);
+  }
+  await visit(`?q=${await keyIn("alice.pub")}&decisions=100`);
+  assert.ok((await textOf(item("Pay Zoe"))).includes(shown));
+  /** @param {string} text */
+  async function find(text) {
+    await visit("committees/vault-15");
+    await page.getByRole("searchbox").fill(text);
+    await page.keyboard.press("Enter");
+    await page.waitForURL(/references/);
+    await page.getByRole("searchbox").waitFor({ state: "detached" });
+    await settled();
+    return textOf(main);
+  }
+  const found = await find(` ${reference} `);
+  await screenshot("reference");
+  assert.ok(found.includes(shown) && found.includes(`Id ${id}`), found);
+  assert.equal(await page.locator("main img").count(), 0);
+  assert.match(await find(reference.toLowerCase()), /no decision that is still kept has this/);
+  assert.match(await find(".."), /a browser cannot ask for this reference/);
+});
+
+void test("an ended item shows no deadline to come, and a stale proposal shows what beat it", async () => {
+  await visit("committees/treasury");
+  assert.doesNotMatch(await textOf(card("Ended")), /deadline|expires/i);
+  assert.match(await textOf(item("stale")), /beaten by epoch 4/);
+  await follow(item("stale").getByRole("link", { name: "Proposal" }));
+  await screenshot("stale");
+  assert.doesNotMatch(await textOf(main), /Deadline|Expires/);
+  assert.match(await textOf(card("What executed in its place")), /\+ erin.*− carol.*by alice/);
+  await page.goBack();
+  await follow(item("Pay Acme").getByRole("link", { name: "Decision" }));
+  assert.doesNotMatch(await textOf(main), /Deadline|Expires/);
+});
+
+void test("at a phone's width each meter stays beside its label", async () => {
+  await page.setViewportSize(PHONE);
+  await visit("committees/warden");
+  for (const label of ["Old epoch", "New epoch", "Vetoes"]) {
+    const row = item("approved, and waiting");
+    const name = await row.getByText(label, { exact: true }).boundingBox();
+    const bar = await row.getByRole("progressbar", { name: label }).boundingBox();
+    assert.ok(
+      name && bar && bar.x > name.x && bar.y > name.y && bar.y < name.y + name.height,
+      label,
+    );
+  }
+  await page.setViewportSize(DESK);
+});
+
 void test("at a phone's width nothing is cut off, and the members come first", async () => {
   await page.setViewportSize(PHONE);
   await visit("committees/treasury");
-  assert.ok(Number((await card("Members").boundingBox())?.y) < PHONE.height / 2);
+  const [members, top] = [await card("Members").boundingBox(), await main.boundingBox()];
+  assert.ok(Number(members?.y) - Number(top?.y) < PHONE.height / 2);
   const proposal = await item("+ frank").getByRole("link").first().getAttribute("href");
   const routes = [
     "",
     "fleet",
+    "alarms",
+    `?q=${await keyIn("ivan.pub")}`,
     "committees/treasury",
     "committees/board",
     "committees/warden",
@@ -408,12 +429,25 @@ void test("when its own node hangs, the console says so, and then recovers", asy
 });
 
 void test("with most nodes down, nothing is reported absent", async () => {
+  await visit("");
   await cluster("stop", "2", "3", "4");
-  for (const route of ["", "?q=treas", `?q=${await keyIn("alice.pub")}`, "committees/treasury"]) {
+  await main.getByText("Not known").waitFor();
+  const header = await textOf(page.locator("header"));
+  for (let reads = 0; reads < 2; reads++) await page.waitForResponse(/v1\/committees/);
+  assert.equal(await textOf(page.locator("header")), header);
+  assert.match(await textOf(banner), /an approved rotation.*Last seen.*Alarms are not known/);
+  for (const route of [
+    "",
+    "alarms",
+    "?q=treas",
+    `?q=${await keyIn("alice.pub")}`,
+    "committees/treasury",
+  ]) {
     await visit(route);
     const text = await textOf(main);
     assert.match(text, /Not known/, route);
-    assert.doesNotMatch(text, /no committee|No live epoch|Nothing awaits|None/i, route);
+    assert.doesNotMatch(text, /no committee|No live epoch|No alarms|None|busy, retry/i, route);
+    assert.match(await textOf(banner), /^Alarms are not known/, route);
   }
   await visit("fleet");
   await screenshot("fleet-down");

@@ -24,6 +24,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("icon.svg", "image/svg+xml"),
     asset!("style.css", "text/css; charset=utf-8"),
     asset!("addresses.js", SCRIPT),
+    asset!("alarms.js", SCRIPT),
     asset!("api.js", SCRIPT),
     asset!("changes.js", SCRIPT),
     asset!("committee.js", SCRIPT),
@@ -37,6 +38,8 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("inbox.js", SCRIPT),
     asset!("items.js", SCRIPT),
     asset!("keys.js", SCRIPT),
+    asset!("lists.js", SCRIPT),
+    asset!("lookup.js", SCRIPT),
     asset!("main.js", SCRIPT),
     asset!("members.js", SCRIPT),
     asset!("past.js", SCRIPT),
@@ -44,6 +47,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("payload.js", SCRIPT),
     asset!("place.js", SCRIPT),
     asset!("proposal.js", SCRIPT),
+    asset!("unknown.js", SCRIPT),
 ];
 
 pub(super) fn router<S: Clone + Send + Sync + 'static>() -> Router<S> {

@@ -1,0 +1,129 @@
+// Proposals that wait, are recoveries, or have a veto. They stand above every page.
+
+import { committeeAddress } from "./addresses.js";
+import { Committees, executesAt, openProposals } from "./api.js";
+import { badge, div, keyed, link, muted, notKnown, reason, title } from "./dom.js";
+import { number, numbered, time } from "./format.js";
+import { proposalList } from "./lists.js";
+import { patch } from "./patch.js";
+import { committeeOf, mostUrgentFirst } from "./proposal.js";
+
+const REFRESH_MS = 4000;
+const SHOWN = 3;
+
+/** @param {ProposalView} view */
+function summary(view) {
+  const { lock } = view;
+  const at = executesAt(view);
+  const kind = lock?.recovery ? "recovery by guardians" : "rotation";
+  const address = committeeAddress(committeeOf(view), "proposals", view.id);
+  return [
+    link(address, `${committeeOf(view)}: ${at ? "an approved" : "a proposed"} ${kind}`),
+    at !== null && ` executes from ${time(at)}, unless it is vetoed`,
+    ".",
+    lock && ` Vetoes: ${lock.veto_weight} of ${lock.veto_needed}.`,
+  ];
+}
+
+/** It reads by itself, so a page that is slow or fails cannot hold an alarm back. */
+export class Banner {
+  /** @type {Map<string, {view: ProposalView, seenMs: number}>} */
+  #known = new Map();
+  /** @type {string | undefined} */
+  #committee;
+  #reading = new AbortController();
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #timer;
+
+  /** @param {HTMLElement} element */
+  constructor(element) {
+    this.element = element;
+  }
+
+  /**
+   * Reads now, and then for as long as the tab is in view.
+   * @param {string | undefined} committee The one on show, whose alarms no flood of others may hide.
+   */
+  async follow(committee) {
+    clearTimeout(this.#timer);
+    this.#reading.abort();
+    const { signal } = (this.#reading = new AbortController());
+    this.#committee = committee;
+    this.element.ariaBusy = "true";
+    await this.#refresh(signal);
+  }
+
+  /** @param {AbortSignal} signal */
+  async #refresh(signal) {
+    const startedMs = Date.now();
+    const { proposals, isCut, doubt } = await this.#read(signal);
+    if (signal.aborted) return;
+    // An alarm is over only when a read that could have found it does not.
+    if (doubt === null) this.#known.clear();
+    for (const view of proposals) this.#known.set(view.id, { view, seenMs: startedMs });
+    patch(this.element, div("", this.#lines(startedMs, isCut), doubt && notKnown(doubt, "Alarms")));
+    this.element.ariaBusy = null;
+    if (!document.hidden) this.#timer = setTimeout(() => void this.#refresh(signal), REFRESH_MS);
+  }
+
+  /**
+   * @param {AbortSignal} signal
+   * @returns {Promise<{proposals: ProposalView[], isCut: boolean, doubt: string | null}>}
+   */
+  async #read(signal) {
+    /** @type {ProposalView[]} */
+    const proposals = [];
+    try {
+      const all = await openProposals({ alarming: true, pages: 1 }, signal);
+      proposals.push(...all.proposals);
+      const { isCut, unreachable } = all;
+      if (isCut && this.#committee) {
+        const own = await openProposals(
+          { committee: this.#committee, alarming: true, pages: 1 },
+          signal,
+        );
+        proposals.push(...own.proposals);
+        own.unreachable.forEach((shard) => unreachable.add(shard));
+      }
+      const doubt = `this node cannot read ${numbered("shard", [...unreachable])} now`;
+      return { proposals, isCut, doubt: unreachable.size > 0 ? doubt : null };
+    } catch (error) {
+      return { proposals, isCut: false, doubt: reason(error) };
+    }
+  }
+
+  /**
+   * @param {number} readMs
+   * @param {boolean} isCut
+   */
+  #lines(readMs, isCut) {
+    /** @type {(view: ProposalView) => number} */
+    const nearness = (view) => Number(committeeOf(view) === this.#committee);
+    const alarms = [...this.#known.values()].sort(
+      (a, b) => nearness(b.view) - nearness(a.view) || mostUrgentFirst(a.view, b.view),
+    );
+    const lines = alarms.slice(0, SHOWN).map(({ view, seenMs }) => {
+      const age = seenMs < readMs && muted(` Last seen ${time(seenMs)}.`);
+      return keyed(view.id, div("alarm bad", badge("bad", "Alarm"), div("", summary(view), age)));
+    });
+    const all = `All ${number(alarms.length)}${isCut ? " and more" : ""} alarms`;
+    return [lines, (isCut || alarms.length > SHOWN) && div("alarm bad", link("#/alarms", all))];
+  }
+}
+
+/**
+ * @param {Visit} visit
+ * @returns {Page}
+ */
+export function alarmsPage({ query, signal }) {
+  const committees = new Committees(signal);
+  const read = async () => [
+    title("Alarms"),
+    await proposalList(committees, query, {
+      heading: "Waiting, recovering or being vetoed",
+      among: { alarming: true },
+      none: "No alarms in the committees that you may read.",
+    }),
+  ];
+  return { name: "Alarms", read };
+}

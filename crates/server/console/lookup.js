@@ -1,0 +1,109 @@
+// Finds an item by what people have at hand: the start of its id, or its reference.
+
+import { committeeAddress } from "./addresses.js";
+import { Failure, failedWith, openProposals } from "./api.js";
+import { el } from "./dom.js";
+import { number } from "./format.js";
+import { latestItems } from "./past.js";
+
+/** @typedef {import("./api.js").Committee} Committee */
+
+const WHOLE_DIGITS = 80;
+/** As many as the console and the command line print. */
+const SHOWN_DIGITS = 12;
+const PAGE = 1000;
+const MOST_PAGES = 200;
+
+/**
+ * The API takes only whole ids, so this reads lists: what is open, what is new, then the rest.
+ * A miss is returned and not thrown, so that it is remembered.
+ * @param {Committee} committee
+ * @param {"decisions" | "proposals"} kind
+ * @param {string} start
+ * @returns {Promise<string | Failure>}
+ */
+async function search(committee, kind, start) {
+  /** @param {Item[]} items */
+  const among = (items) => {
+    const [found, another] = items.filter(
+      (it) => it.id.startsWith(start) && "proposal" in it === (kind === "proposals"),
+    );
+    return another ? new Failure("several ids start so; give more digits", "invalid") : found?.id;
+  };
+  let doubt = "";
+  /** @param {string} list */
+  async function scan(list) {
+    /** @type {string | null} */
+    let after = null;
+    for (let pages = 0; pages < MOST_PAGES; pages++) {
+      /** @type {Items} */
+      const page = await committee.get(list, { after, limit: PAGE });
+      if (page.gaps.length > 0) doubt ||= " among those that are still kept";
+      const found = among(page[kind]);
+      if (found ?? page.next === null) return found;
+      after = page.next;
+    }
+    doubt = ` among the ${number(MOST_PAGES * PAGE)} that were searched; give the whole id`;
+    return undefined;
+  }
+  return (
+    (kind === "decisions"
+      ? await scan("/pending")
+      : among((await openProposals({ committee: committee.name }, committee.signal)).proposals)) ??
+    among((await latestItems(committee, null, PAGE)).items) ??
+    (await scan("/history")) ??
+    new Failure(`no id starts with ${start}${doubt}`, "no_such_item")
+  );
+}
+
+/**
+ * @template {Item} T
+ * @param {Committee} committee
+ * @param {"decisions" | "proposals"} kind
+ * @param {string} id Whole, or its start.
+ * @returns {Promise<T>}
+ */
+export async function byId(committee, kind, id) {
+  if (id.length < SHOWN_DIGITS)
+    throw new Failure(`give at least ${SHOWN_DIGITS} digits of the id`, "invalid");
+  const whole =
+    id.length < WHOLE_DIGITS
+      ? await committee.once(`${kind} ${id}`, () => search(committee, kind, id))
+      : id;
+  if (whole instanceof Failure) throw whole;
+  return committee.get(`/${kind}/${whole}`);
+}
+
+/**
+ * The latest decision that has this reference.
+ * @param {Committee} committee
+ * @param {string} reference
+ * @returns {Promise<DecisionView>}
+ */
+export async function byReference(committee, reference) {
+  // A browser takes these for steps in the path, however they are escaped.
+  if (reference === "." || reference === "..")
+    throw new Failure("a browser cannot ask for this reference; use the command line", "invalid");
+  try {
+    return await committee.get(`/references/${encodeURIComponent(reference)}`);
+  } catch (error) {
+    if (!failedWith(error, "no_such_item")) throw error;
+    throw new Failure("no decision that is still kept has this reference", "no_such_item");
+  }
+}
+
+/** @param {string} committee */
+export function referenceField(committee) {
+  const field = el("input", {
+    type: "search",
+    placeholder: "Find a decision by its reference",
+    ariaLabel: "Find a decision by its reference",
+    spellcheck: false,
+    onkeydown({ key }) {
+      const reference = field.value.replace(/^ +| +$/g, "").toWellFormed();
+      if (key === "Enter" && reference)
+        location.hash = committeeAddress(committee, "references", reference);
+    },
+  });
+  return field;
+}

@@ -1,0 +1,112 @@
+// Drives the console in Chromium. With SCREENSHOTS set to a directory, it saves what it sees there.
+
+import assert from "node:assert/strict";
+import { after } from "node:test";
+import { chromium } from "playwright-core";
+import { read, run, start, stop } from "./cluster.js";
+
+after(stop);
+export const origin = await start();
+export const browser = await chromium.launch({ executablePath: "/usr/bin/chromium" });
+export const DESK = { width: 1280, height: 800 };
+export const PHONE = { width: 390, height: 800 };
+// The certificate is from the cluster's own authority, which the browser does not know.
+export const stranger = {
+  baseURL: origin,
+  ignoreHTTPSErrors: true,
+  viewport: DESK,
+  timezoneId: "UTC",
+};
+const httpCredentials = { username: "anyone", password: await read("net/client.token") };
+export const page = await browser.newPage({ ...stranger, httpCredentials });
+export const main = page.locator("main");
+/** @type {string[]} */
+const complaints = [];
+page.on("pageerror", (error) => complaints.push(error.message));
+page.on(
+  "console",
+  (message) => /Policy|Trusted/.test(message.text()) && complaints.push(message.text()),
+);
+after(async () => {
+  await browser.close();
+  assert.deepEqual(complaints, []);
+});
+
+export const banner = page.getByRole("region", { name: "Alarms", includeHidden: true });
+
+export const settled = () =>
+  page.waitForSelector("body:not(:has([aria-busy])) main h1", { timeout: 60_000 });
+
+/** @param {string} route */
+export async function visit(route) {
+  await page.goto("about:blank");
+  await page.goto(`/#/${route}`);
+  await settled();
+}
+
+/** @param {import("playwright-core").Locator} link */
+export async function follow(link) {
+  const changed = page.evaluate(
+    () =>
+      new Promise((resolve) => {
+        addEventListener("hashchange", () => {
+          resolve(null);
+        });
+      }),
+  );
+  await link.click();
+  await changed;
+  await settled();
+}
+
+/** @param {string} name */
+export async function screenshot(name) {
+  const directory = process.env.SCREENSHOTS;
+  if (directory) await page.screenshot({ path: `${directory}/${name}.png`, fullPage: true });
+}
+
+/** @param {string} title */
+export const card = (title) =>
+  page.locator(".card", { has: page.getByRole("heading", { name: title }) });
+
+/** @param {string} name */
+export const linkTo = (name) => main.getByRole("link", { name, exact: true });
+
+/** @param {string} text */
+export const item = (text) => main.locator(".item", { hasText: text });
+
+/** @type {(locator: import("playwright-core").Locator) => Promise<string>} */
+export const textOf = async (locator) => (await locator.innerText()).replace(/\s+/g, " ");
+
+/** @param {string} file */
+export const keyIn = async (file) =>
+  /(ed25519|p256):[0-9a-f]+/.exec(await run("quorate", "key", "show", file, "--json"))?.[0] ?? "";
+
+/** @param {string} text */
+export async function search(text) {
+  await page.getByRole("searchbox").fill(text);
+  await settled();
+  return listed();
+}
+
+export const listed = () => page.locator(".card").first().locator("tbody a").allInnerTexts();
+
+/**
+ * Shows a page with the node's replies altered, for states that a cluster cannot be held in.
+ * @template T
+ * @param {string} route
+ * @param {RegExp} path
+ * @param {(reply: T) => void} alter
+ */
+export async function visitAltered(route, path, alter) {
+  await page.route(path, async (request) => {
+    /** @type {unknown} */
+    const json = await (await request.fetch()).json();
+    alter(/** @type {T} */ (json));
+    await request.fulfill({ json });
+  });
+  await visit(route);
+  const text = await textOf(main);
+  await page.unrouteAll({ behavior: "wait" });
+  return text;
+}
