@@ -114,7 +114,7 @@ impl Waiters {
         let is_news = || match answer {
             Ok(Reply::Decision(decision)) => decision.tally.outcome != Outcome::Open,
             Ok(Reply::Proposal(proposal)) => proposal.outcome != Outcome::Open,
-            Ok(Reply::Events(events)) => !events.events.is_empty(),
+            Ok(Reply::Events(page)) => !page.events.is_empty() || !page.alarms.is_empty(),
             Ok(Reply::Outcomes(page)) => {
                 !page.endings.is_empty() || page.gap.is_some() || !page.is_caught_up()
             }
