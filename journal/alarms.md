@@ -19,6 +19,9 @@ Clients of 0.2.0 had to keep working, so we first read what they do with somethi
 
 A stream needed nothing new. Its notices may repeat, and a proposal's notice already shows its lock, so each alarm sends that again.
 
+The second list had a price that we missed at first. The leader held a long poll until `events` had something, so an alarm that came alone woke the poll, was judged no news, and was
+passed over for good. Every test had an opening in the same page. A test of something else, with one lone veto, found it.
+
 An alarm takes a number in the shard's events, and that count is part of the state that replicas compare. So entries of the old format raise none when they are replayed.
 
 A watch whose cursor has expired works out alarms from the proposal's lock, and remembers which it has told. Several vetoes then come as one.
@@ -30,6 +33,14 @@ the shard's proposals and no decision. For browsers, the node merges the lists o
 those need the right to read the fleet, and a tenant should see its own committees only.
 
 The metrics carry the committee's name. One count for the network would keep an alert firing through a routine delay of two days, and hide a second takeover behind it.
+
+## Getting it to a person
+
+The guide first piped the watch into `curl`. The watch saves its position once it has printed, so an alarm that was still in the pipe died with it. A shell loop over a copy of the
+state file would be safe, but nobody would type it right. So the watch runs the program itself, and saves afterwards.
+
+The console's banner reads by itself, so a page that fails cannot hold it back. It drops an alarm only after a read that reached every shard; until then it says when it last saw it.
+It takes one page of 200. Anyone who may found committees can fill that page, so it then also asks for the alarms of the committee on show.
 
 ## Revoking
 

@@ -5,14 +5,24 @@ use crate::exit::{self, Stop, usage};
 use crate::files::{self, Version};
 use crate::session::Session;
 use crate::{edits, terminal};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use quorate_client::{Missing, Position, Progress};
 use quorate_crypto::Hash;
 use quorate_protocol::reply::{Change, Event, Outcome};
 use quorate_protocol::{Failure, Name, Subject, checked};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use std::ffi::OsString;
 use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::Duration;
+use tokio::io::AsyncWriteExt;
+use tokio::process::Command;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// A program that hangs would silence every later alarm.
+const PROGRAM_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -25,6 +35,9 @@ pub struct Args {
     /// Stop once this many events have been printed; the last batch is printed whole
     #[arg(long, value_name = "N")]
     count: Option<usize>,
+    /// Reads each alarm as JSON. It is run again until it exits 0, and only then is the position saved
+    #[arg(last = true, value_name = "PROGRAM", requires = "state")]
+    program: Vec<OsString>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,7 +70,7 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
     let (mut watch, mut saved) = (client.watch(position), String::new());
     let (mut printed, mut has_started, mut is_gapless) = (0, false, true);
     loop {
-        // Saved after printing, so a crash in between repeats events rather than losing them.
+        // Saved after printing and delivering, so a crash in between repeats events rather than losing them.
         if let Some(path) = &args.state {
             let (about, position) = (about.clone(), watch.position().clone());
             let state = checked::seal(&State { version: Version, network, about, position });
@@ -80,6 +93,9 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
         match watch.advance().await {
             Ok(progress) => {
                 print(session, &progress)?;
+                for event in progress.events.iter().filter(|event| event.alarm.is_some()) {
+                    deliver(&args.program, event).await?;
+                }
                 printed += progress.events.len();
                 is_gapless = progress.missing.is_empty();
             }
@@ -88,6 +104,30 @@ pub async fn run(session: &Session, args: Args) -> Result<()> {
             }
             Err(why) => return Err(why.into()),
         }
+    }
+}
+
+/// Returns once the program, if there is one, has taken the alarm.
+async fn deliver(program: &[OsString], alarm: &Event) -> Result<()> {
+    let Some((name, arguments)) = program.split_first() else { return Ok(()) };
+    let (line, mut pause) = (serde_json::to_string(alarm)? + "\n", FIRST_PAUSE);
+    loop {
+        let mut command = Command::new(name);
+        // Standard output is for the events alone.
+        command.args(arguments).stdin(Stdio::piped()).stdout(std::io::stderr()).kill_on_drop(true);
+        let mut child =
+            command.spawn().with_context(|| format!("cannot run {}", name.display()))?;
+        // The line fits in a pipe, and a program that does not read it is judged by its exit code.
+        let _ = child.stdin.take().expect("it is piped").write_all(line.as_bytes()).await;
+        let why = match tokio::time::timeout(PROGRAM_PATIENCE, child.wait()).await {
+            Ok(Ok(status)) if status.success() => return Ok(()),
+            Ok(status) => status?.to_string(),
+            Err(_) => "it did not end in time".into(),
+        };
+        drop(child);
+        terminal::note(format!("{} did not take an alarm ({why}); trying again", name.display()));
+        tokio::time::sleep(pause).await;
+        pause = LONGEST_PAUSE.min(pause * 2);
     }
 }
 

@@ -60,7 +60,11 @@ impl Network {
         let url = self.cluster.node(node).unwrap().http;
         let mut socket = TcpStream::connect(&url["http://".len()..]).unwrap();
         socket.set_read_timeout(Some(crate::harness::PATIENCE)).unwrap();
-        write!(socket, "{call} HTTP/1.0\r\nAuthorization: Bearer tenant-{TOKEN}\r\n\r\n").unwrap();
+        write!(
+            socket,
+            "{call} HTTP/1.0\r\nHost: localhost\r\nAuthorization: Bearer tenant-{TOKEN}\r\n\r\n"
+        )
+        .unwrap();
         socket
     }
 
@@ -83,6 +87,37 @@ impl Network {
             pages.push(self.as_tenant(node, &format!("GET {path}limit=1&after={next}")));
         }
         pages
+    }
+}
+
+fn proposals_in(pages: &[String]) -> Vec<String> {
+    let pages = pages.iter().map(|page| serde_json::from_str::<Value>(page).unwrap());
+    let views = pages
+        .flat_map(|page| page["proposals"].as_array().unwrap_or_else(|| panic!("{page}")).clone());
+    views.map(|view| view["id"].as_str().unwrap().into()).collect()
+}
+
+#[test]
+fn every_page_of_the_networks_proposals_names_the_shards_that_are_down() {
+    let network = Network::up(3, 1);
+    let all = Vec::from_iter((0..8).map(|number| network.settle_in(&format!("c{number}"))));
+    let shards = network.with_client(async |client| client.network().await.unwrap().shards);
+    let down = Vec::from_iter((0..4).filter(|&shard| shards[shard as usize].replicas == [2]));
+    let is_up = |it: &&Vec<String>| !down.contains(&it[0].parse::<Name>().unwrap().shard(4));
+    let readable = Vec::from_iter(all.iter().filter(is_up).map(|it| it[4].clone()));
+    assert!((2..all.len()).contains(&readable.len()), "some on each side");
+    let everything = Vec::from_iter(all.iter().map(|it| it[4].clone()));
+    assert_eq!(proposals_in(&network.pages(0, "/v1/proposals?")), everything);
+
+    network.kill([2]);
+    let mut pages = network.pages(0, "/v1/proposals?");
+    pages.extend(network.pages(0, "/v1/proposals?alarming=true&"));
+    assert_eq!(proposals_in(&pages), readable);
+    for page in pages {
+        assert_eq!(
+            serde_json::from_str::<Value>(&page).unwrap()["unreachable"],
+            Value::from(&*down)
+        );
     }
 }
 
@@ -121,6 +156,12 @@ fn a_credential_for_some_prefixes_learns_nothing_of_other_committees() {
             );
             seen.extend(pages);
         }
+        for query in [String::new(), format!("key={key}&")] {
+            let pages = network.pages(node, &format!("/v1/proposals?{query}"));
+            assert_eq!(proposals_in(&pages), own.each_ref().map(|it| it[4].clone()));
+            assert_eq!(pages.len(), 3, "no page for a hidden one");
+            seen.extend(pages);
+        }
         for shard in 0..4 {
             seen.extend(network.pages(node, &format!("/v1/inbox/{key}/{shard}?")));
             let present = network.as_tenant(node, &format!("GET /v1/inbox/{key}/{shard}/events"));
@@ -156,7 +197,7 @@ fn a_credential_for_some_prefixes_learns_nothing_of_other_committees() {
             format!("/decisions/{id}/certificate"),
             format!("/proposals/{id}"),
         ];
-        for rest in ["", "/chain", "/pending", "/history", "/events"]
+        for rest in ["", "/chain", "/pending", "/history", "/events", "/proposals"]
             .into_iter()
             .chain(items.iter().map(|it| &**it))
         {

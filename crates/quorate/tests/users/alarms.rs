@@ -168,6 +168,42 @@ fn alarms_show_with_their_committee_in_the_networks_list_and_in_the_metrics() {
 }
 
 #[test]
+fn a_watch_that_is_already_waiting_is_told_of_an_alarm_that_comes_alone() {
+    let desk = vault(ONE_NODE);
+    let mut watches = ["vault", "-p alice"].map(|about| {
+        let command = format!("quorate watch {about} --state '{about}.watch' --json");
+        desk.ok(&format!("{command} --count 0"));
+        Running::start(&desk, &command)
+    });
+    let mut next_causes = || watches.each_mut().map(|it| it.next()["alarm"]["cause"].clone());
+    let id = propose_takeover(&desk, "vault");
+    assert_eq!(next_causes(), [Value::Null, Value::Null]);
+    approve(&desk, "vault", &id);
+    assert_eq!(next_causes(), ["waiting"; 2]);
+    desk.json(&format!("quorate rotation veto vault {id} -p bob"));
+    assert_eq!(next_causes(), ["veto"; 2]);
+}
+
+#[test]
+fn an_alarm_reaches_the_program_though_the_watch_is_killed_and_the_program_fails() {
+    let desk = vault(ONE_NODE);
+    watch(&desk, 0);
+    let id = propose_recovery(&desk, "vault");
+    let run = |script: &str| {
+        let watch = "timeout 60 quorate watch -p alice --state watch.json --count 2";
+        desk.run(&format!("{watch} -- sh -c '{script}'"))
+    };
+    assert_ne!(run("kill -9 $PPID").0, 0);
+    let (code, output) = run("mkdir tried && exit 1; cat >> taken");
+    assert!(code == 0 && output.contains("trying again"), "{output}");
+    let taken: Value = serde_json::from_str(&desk.read("taken")).unwrap();
+    assert_eq!([&taken["alarm"]["cause"], &taken["change"]["item"]["id"]], ["recovery", &id]);
+
+    desk.json(&format!("quorate rotation veto vault {id} -p bob"));
+    assert_eq!(watch(&desk, 1), ["veto"], "what was taken does not come again");
+}
+
+#[test]
 fn a_veto_by_file_shows_that_the_delay_is_running() {
     let desk = vault(ONE_NODE);
     let id = propose_takeover(&desk, "vault");
