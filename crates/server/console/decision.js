@@ -20,7 +20,7 @@ import { count, number, time } from "./format.js";
 import { interruption, itemLink, outcomeBadge, titleWithin, voteCell, whoChose } from "./items.js";
 import { membersSince, nameCell, roll, who, wholeKey } from "./members.js";
 import { isReordered, textOf, visible } from "./payload.js";
-import { unknownFields, unknownInOpen } from "./unknown.js";
+import { unknownFields, unknownInOpen, unknownVotes } from "./unknown.js";
 
 /** @typedef {import("./api.js").Committee} Committee */
 
@@ -116,6 +116,7 @@ export async function decisionRow(committee, view, live, { isAway = false } = {}
     ),
     isOpen && roll("Approved", "good", whoChose(signers.voters, votes, "approve"), address),
     roll("Rejected", "bad", whoChose(signers.voters, votes, "reject"), address),
+    unknownVotes(votes),
   );
   return keyed(id, row);
 }

@@ -13,7 +13,7 @@ import { time } from "./format.js";
 import { historyPage } from "./history.js";
 import { byId, byReference } from "./lookup.js";
 import { patch } from "./patch.js";
-import { arrive, depart } from "./place.js";
+import { arrive } from "./place.js";
 import { proposalPage } from "./proposal.js";
 
 /** A vote makes no event, so a page is read again this often even without one. */
@@ -165,7 +165,6 @@ class Showing {
 let showing = null;
 
 function show() {
-  depart();
   showing?.leave();
   showing = new Showing(showing);
   const section = /^\/(fleet|alarms)\b/i.exec(showing.path)?.[1]?.toLowerCase() ?? "";

@@ -108,18 +108,17 @@ export function parties(before, after) {
  * @param {string} label
  * @param {Tone} tone
  * @param {Signer[]} signers
- * @param {string | null} all Null if they are on this one.
+ * @param {string} all
  */
 export function roll(label, tone, signers, all) {
   const more = signers.length - NAMES_SHOWN;
-  const rest = `and ${number(more)} more`;
   return (
     signers.length > 0 &&
     div(
       "badges",
       muted(label),
       signers.slice(0, NAMES_SHOWN).map((it) => badge(isDemoted(it) ? "warn" : tone, who(it))),
-      more > 0 && (all === null ? muted(rest) : link(all, rest)),
+      more > 0 && link(all, `and ${number(more)} more`),
     )
   );
 }

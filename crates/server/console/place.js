@@ -48,10 +48,8 @@ function remember() {
 
 for (const event of ["click", "scrollend", "beforeunload"]) addEventListener(event, remember);
 
-/** Call this when the address changes. */
-export function depart() {
-  arrived = false;
-}
+// This comes before "hashchange", so a scroll that ends in between is not taken for the new place.
+addEventListener("popstate", () => (arrived = false));
 
 /**
  * Call this once the page is shown.

@@ -34,7 +34,7 @@ import {
   wholeKey,
 } from "./members.js";
 import { newestFirst } from "./past.js";
-import { unknownFields, unknownInProposal } from "./unknown.js";
+import { unknownFields, unknownInProposal, unknownVotes } from "./unknown.js";
 
 /** @typedef {import("./api.js").Committee} Committee */
 
@@ -99,7 +99,7 @@ async function sidesOf(committee, view) {
 
 /** @param {ProposalView} view */
 const badges = (view) => [
-  outcomeBadge(view.outcome, executesAt(view) ? "approved, and waiting" : "pending"),
+  executesAt(view) ? badge("bad", "approved, and waiting") : outcomeBadge(view.outcome, "pending"),
   view.lock?.recovery && [" ", badge("bad", "RECOVERY by guardians")],
 ];
 
@@ -140,14 +140,13 @@ const progress = ({ tally, lock }) =>
 function stakes(key, view, { parent, voters, canVeto }) {
   const [old, next] = [seatOf(parent.config, key), seatOf(view.proposal.body.next.config, key)];
   const isAsked = whoChose(voters, view.votes, null).some((it) => it.key === key);
-  return div(
-    "badges",
+  return [
     old && !next && badge("bad", "removes this key"),
     next?.weight === 0 && Number(old?.weight) > 0 && badge("bad", "takes this key's vote"),
     isAsked && !old && badge("warn", "lacks this key's consent"),
     isAsked && old && !executesAt(view) && badge("info", "this key has yet to vote"),
     canVeto.some((it) => it.key === key) && badge("info", "this key can veto"),
-  );
+  ];
 }
 
 /**
@@ -168,8 +167,12 @@ export async function proposalRow(committee, view, { key, isAway = false } = {})
   );
   const row = div(
     "item stack",
-    div("row", itemLink(committee.name, "Proposal", id, isAway), badges(view)),
-    key !== undefined && stakes(key, view, sides),
+    div(
+      "row",
+      itemLink(committee.name, "Proposal", id, isAway),
+      badges(view),
+      key !== undefined && stakes(key, view, sides),
+    ),
     muted(
       ["By ", who(author), `, against epoch ${number(parent.number)}`],
       end && [`; ${end[0].toLowerCase()} `, end[1]],
@@ -178,6 +181,7 @@ export async function proposalRow(committee, view, { key, isAway = false } = {})
     isOpen && progress(view),
     roll("Approved", "good", whoChose(voters, votes, "approve"), address),
     roll("Rejected", "bad", whoChose(voters, votes, "reject"), address),
+    unknownVotes(votes),
     roll("Vetoed", "bad", vetoers, address),
     isOpen && !executesAt(view) && roll("Yet to approve", "plain", members, address),
     isOpen && roll("Yet to consent", "warn", newcomers, address),
@@ -225,7 +229,7 @@ export function proposalPage(committee, wanted) {
             "Most of its shard restarted, which may have lost vetoes. Propose it again.",
           )
         : interruption(outcome),
-      card("Changes", null, div("item stack", changed, roll("Can veto", "info", canVeto, null))),
+      card("Changes", null, div("item", changed)),
       outcome === "stale" &&
         card("What executed in its place", epochLink(name, next.number), await attempt(winner)),
       card(

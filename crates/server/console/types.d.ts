@@ -84,6 +84,7 @@ type Link =
     };
 
 interface Cast {
+  voter: string;
   key: string;
   choice: Choice;
 }

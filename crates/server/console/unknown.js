@@ -61,3 +61,11 @@ export const unknownFields = (found) =>
     "badges",
     found.map(([path, json]) => unknownBadge(`${path} = ${json}`)),
   );
+
+/** @type {(votes: Cast[]) => Content} */
+export const unknownVotes = (votes) =>
+  unknownFields(
+    votes
+      .filter(({ choice }) => !["approve", "reject", "withdraw", "veto"].includes(choice))
+      .map(({ voter, choice }) => [`${voter}: vote`, JSON.stringify(choice)]),
+  );

@@ -422,7 +422,7 @@ void test("when its own node hangs, the console says so, and then recovers", asy
   await page.getByRole("alert").waitFor({ state: "hidden" });
   await visit("fleet");
   await whileHung(async () => {
-    await page.getByText("Not known: this node does not answer").waitFor();
+    await main.getByText("Not known: this node does not answer").waitFor();
     assert.doesNotMatch(await textOf(main), /5 of 5/);
   });
   await page.getByText("5 of 5").waitFor();

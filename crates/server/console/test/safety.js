@@ -166,7 +166,12 @@ void test("outcomes, votes, events and fields that the console does not know fai
   const text = await visitAltered("committees/treasury", /v1\/committees(?!.*wait_ms)/, later);
   await screenshot("unknown");
   assert.doesNotMatch(text, /Not known|undefined/);
-  for (const shown of ['outcome "escrowed"', 'fee = "<b>9</b>"', "curfew = true"])
+  for (const shown of [
+    'outcome "escrowed"',
+    'fee = "<b>9</b>"',
+    "curfew = true",
+    'bob: vote = "abstain"',
+  ])
     assert.ok(text.includes(`${shown} (unknown to this console)`), shown);
   assert.match(text, /"sealed", is unknown/);
   const address = await item("dana: new key").getByRole("link").first().getAttribute("href");

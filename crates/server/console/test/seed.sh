@@ -36,7 +36,7 @@ replaced=$(propose alice --remove carol --add erin=erin.pub)
 approve "alice bob2 dana" rotation "$replaced"
 as erin rotation consent treasury "$replaced"
 
-approve erin decision "$(open 'Renew the insurance policy')"
+approve erin decision "$(open 'Renew the insurance policy' --reference INV-2027-0042)"
 open $'<img src=x onerror=alert(1)>\u202egnp.exe\e[2J'
 open --hex 00ff10
 approve "alice erin" rotation "$(propose dana --add frank=frank.pub --threshold 4 --max-life 167h)"
