@@ -171,7 +171,7 @@ fn alarms_show_with_their_committee_in_the_networks_list_and_in_the_metrics() {
 fn a_watch_that_is_already_waiting_is_told_of_an_alarm_that_comes_alone() {
     let desk = vault(ONE_NODE);
     let mut watches = ["vault", "-p alice"].map(|about| {
-        let command = format!("quorate watch {about} --state '{about}.watch' --json");
+        let command = format!("quorate watch {about} --state 'watch {about}' --json");
         desk.ok(&format!("{command} --count 0"));
         Running::start(&desk, &command)
     });
