@@ -286,11 +286,6 @@ impl Client {
     pub async fn network(&self) -> Result<NetworkView, Failure> {
         ask!(self, Request::Network, Reply::Network(view) => *view)
     }
-
-    /// The report of every node that can be reached.
-    pub async fn fleet(&self) -> Result<FleetView, Failure> {
-        ask!(self, Request::Fleet, Reply::Fleet(view) => *view)
-    }
 }
 
 fn runtime_gone() -> Failure {

@@ -5,15 +5,17 @@ use crate::{Client, Position};
 use futures_util::{StreamExt, stream};
 use quorate_crypto::PublicKey;
 use quorate_protocol::proof::{Chain, ProofError};
-use quorate_protocol::reply::{Committees, DecisionView, Items, ProposalView};
+use quorate_protocol::reply::{Committees, DecisionView, FleetView, Items, ProposalView};
 use quorate_protocol::{
     Epoch, Failure, Id, MAX_PAGE, Name, Proposals, Reply, Request, Response, ShardId, Topic,
 };
 use rand::seq::IteratorRandom;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// Shards that are listed at once.
 const FAN_OUT: usize = 128;
+/// Longer than a survey of the fleet takes.
+const SECOND_OPINION: Duration = Duration::from_secs(4);
 
 /// The chain could not be read, or does not verify.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -122,6 +124,29 @@ impl Client {
         let better =
             second_opinion.await.filter(|it| it.unreachable.len() < page.unreachable.len());
         Ok(better.unwrap_or(page))
+    }
+
+    /// The report of every node that can be reached.
+    ///
+    /// A node on a slow link gives up on others that are well. So unless this client is to ask
+    /// [one node](Self::via), those that did not report are looked for through a second.
+    pub async fn fleet(&self) -> Result<FleetView, Failure> {
+        let Response { answer, served_by } = self.call(Request::Fleet).await;
+        let mut view = of_kind!(answer?, Reply::Fleet(view) => *view)?;
+        let missed = view.down.iter().find(|node| !view.network.written_off.contains(node));
+        let (Some(&missed), None) = (missed, self.via) else { return Ok(view) };
+        let heard = view.reports.iter().map(|it| it.node).filter(|node| *node != served_by);
+        let other = heard.choose(&mut rand::rng()).unwrap_or(missed);
+        let client = self.via(other).with_deadline(SECOND_OPINION.min(self.deadline));
+        if let Ok(Reply::Fleet(second)) = client.call(Request::Fleet).await.answer {
+            let FleetView { reports, order_epoch, .. } = *second;
+            view.reports.extend(reports.into_iter().filter(|it| view.down.contains(&it.node)));
+            view.reports.sort_by_key(|it| it.node);
+            view.down.retain(|node| view.reports.binary_search_by_key(node, |it| it.node).is_err());
+            let epochs = view.order_epoch.into_iter().chain(order_epoch);
+            view.order_epoch = epochs.max_by_key(|epoch| epoch.number());
+        }
+        Ok(view)
     }
 
     /// Every open decision and pending proposal of a topic, with the cursor to watch it from.

@@ -334,3 +334,28 @@ async fn an_inbox_that_no_shard_answers_is_unknown_and_not_empty() {
     tokio::time::pause();
     assert_eq!(call.await.unwrap(), Err(Unknown::NoLeader { shard: 0 }.into()));
 }
+
+#[tokio::test]
+async fn a_node_is_down_only_if_a_second_node_does_not_hear_it_either() {
+    let cluster = Cluster::of(4).await;
+    // Node 3 is dead, and whichever of the others is asked first is on a slow link.
+    let is_first = std::sync::Arc::new(std::sync::atomic::AtomicBool::new(true));
+    for id in 0..4 {
+        let (network, is_first) = (cluster.map.clone(), is_first.clone());
+        cluster.script(id, move |_| {
+            if id == 3 {
+                return Some(Response { answer: Err(Unknown::TimedOut.into()), served_by: id });
+            }
+            let is_slow = is_first.swap(false, std::sync::atomic::Ordering::Relaxed);
+            let (up, down): (Vec<_>, _) = (0..4).partition(|it| *it == id || !is_slow && *it != 3);
+            let reports =
+                up.into_iter().map(|node| reply::NodeReport { node, ..Default::default() });
+            let (network, reports) = (network.clone(), reports.collect());
+            let view = reply::FleetView { network, reports, down, order_epoch: None };
+            Some(Response { answer: Ok(Reply::Fleet(view.into())), served_by: id })
+        });
+    }
+    let fleet = cluster.client().await.fleet().await.unwrap();
+    assert_eq!(Vec::from_iter(fleet.reports.iter().map(|it| it.node)), [0, 1, 2]);
+    assert_eq!(fleet.down, [3]);
+}
