@@ -80,7 +80,8 @@ def test_an_inbox_passes_over_what_it_cannot_show_in_full(proxy, client, committ
     assert [decision.payload for decision in batch] == [b"plain"]
 
 
-def test_a_feed_names_the_outcomes_that_it_cannot_verify(proxy, committee, alice):
+@pytest.mark.parametrize(("outcome", "gap"), [("withdrawn", None), ("approved", "loss")])
+def test_a_feed_names_the_outcomes_that_it_cannot_verify(proxy, committee, alice, outcome, gap):
     decisions = [committee.open(payload, alice) for payload in (b"a", b"b", b"c")]
     for decision in decisions:
         decision.withdraw(alice)
@@ -88,13 +89,14 @@ def test_a_feed_names_the_outcomes_that_it_cannot_verify(proxy, committee, alice
     def newer(path, page):
         if len(page.get("endings", ())) == 3:
             page["endings"][0]["tally"]["outcome"] = "escalated"
+            page["endings"][1]["tally"]["outcome"] = outcome
             page["endings"][1]["proof"]["open"]["body"]["pay_also"] = "mallory"
         return page
 
     proxy.alter = newer
     with proxy.client.feed(committee=committee.name) as feed, pytest.warns(UnrecognizedWarning):
         page = next(feed)
-    assert (page.gap, page.unrecognized) == ("unrecognized", (decisions[0].id, decisions[1].id))
+    assert (page.gap, page.unrecognized) == (gap, (decisions[0].id, decisions[1].id))
     assert [each.payload for each in page.certificates] == [b"c"]
 
 

@@ -55,6 +55,7 @@ fn classify(failure: &Failure) -> (&'static str, Class) {
             Frozen { .. } => ("frozen", CONFLICT),
             TooLate { .. } => ("too_late", CONFLICT),
             OrderRefused { .. } => ("order_refused", CONFLICT),
+            Unrecognized { .. } => ("unrecognized", CONFLICT),
             Interrupted => ("interrupted", FORGOTTEN),
             CursorExpired => ("cursor_expired", GONE),
             PastRetention => ("past_retention", FORGOTTEN),

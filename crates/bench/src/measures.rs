@@ -108,7 +108,7 @@ impl Ends {
             Some(Outcome::Expired) => &mut self.expired,
             Some(Outcome::Withdrawn) => &mut self.withdrawn,
             Some(Outcome::Interrupted) => &mut self.interrupted,
-            Some(Outcome::Open) | None => &mut self.refused,
+            Some(Outcome::Open | Outcome::Unrecognized) | None => &mut self.refused,
         } += 1;
     }
 

@@ -2,6 +2,7 @@
 
 use crate::clock::now_ms;
 use crate::dispatch::{self, Dialer, Job, Sink};
+use crate::lists::Omissions;
 use crate::roster::Knowledge;
 use crate::{ClusterFile, ConfigError, Options};
 use quorate_protocol::fleet::{RosterHistory, SignedOrder};
@@ -36,6 +37,7 @@ pub struct Client {
     jobs: mpsc::UnboundedSender<Vec<Job>>,
     pub(crate) knowledge: Arc<Knowledge>,
     roster_version: Arc<AtomicU64>,
+    pub(crate) left_out: Omissions,
     pub(crate) dialer: Dialer,
     pub(crate) deadline: Duration,
     pub(crate) via: Option<NodeId>,
@@ -81,7 +83,7 @@ impl Client {
     ) -> Result<Self, ConfigError> {
         let (knowledge, roster_version) = (Knowledge::new(file.trust()), Arc::default());
         let history = history.filter(|history| knowledge.learn(history.clone()).is_ok());
-        let dialer = Dialer::new(file)?;
+        let (dialer, left_out) = (Dialer::new(file)?, Omissions::default());
         Ok(Self {
             jobs: dispatch::spawn(
                 dialer.clone(),
@@ -89,7 +91,9 @@ impl Client {
                 history.as_ref(),
                 options,
                 Arc::clone(&roster_version),
+                left_out.clone(),
             ),
+            left_out,
             dialer,
             knowledge: Arc::new(knowledge),
             roster_version,

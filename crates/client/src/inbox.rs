@@ -1,8 +1,7 @@
 //! Following what some keys can vote on, over one stream to any node.
 
 use crate::Client;
-use prost::Message;
-use quorate_api::{Wire, pb};
+use quorate_api::{Wire, pb, read_notice};
 use quorate_crypto::PublicKey;
 use quorate_protocol::stream::Notice;
 use quorate_protocol::{Failure, NodeId, Refusal, ShardId, Unknown};
@@ -114,7 +113,7 @@ impl InboxStream {
             self.connections += 1;
         }
         let batch = self.open.as_mut().expect("it was just opened").message().await?;
-        let decode = |notice| Ok(Notice::from_wire(pb::Notice::decode(notice)?)?);
+        let decode = |notice| Ok(read_notice(notice)?);
         batch.ok_or("the node ended the stream")?.notices.into_iter().map(decode).collect()
     }
 

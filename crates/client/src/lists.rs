@@ -3,6 +3,7 @@
 use crate::client::{ask, of_kind};
 use crate::{Client, Position};
 use futures_util::{StreamExt, stream};
+use quorate_api::LeftOut;
 use quorate_crypto::PublicKey;
 use quorate_protocol::proof::{Chain, ProofError};
 use quorate_protocol::reply::{Committees, DecisionView, FleetView, Items, ProposalView};
@@ -10,7 +11,9 @@ use quorate_protocol::{
     Epoch, Failure, Id, MAX_PAGE, Name, Proposals, Reply, Request, Response, ShardId, Topic,
 };
 use rand::seq::IteratorRandom;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 /// Shards that are listed at once.
 const FAN_OUT: usize = 128;
@@ -40,7 +43,26 @@ pub struct Inbox {
     pub position: Position,
 }
 
+/// What lists have left out, until someone asks.
+#[derive(Clone, Default)]
+pub(crate) struct Omissions(Arc<Mutex<BTreeSet<LeftOut>>>);
+
+impl Omissions {
+    pub fn note(&self, element: LeftOut) {
+        let mut all = self.0.lock().expect("no holder of this lock panics");
+        if all.len() < MAX_PAGE as usize {
+            all.insert(element);
+        }
+    }
+}
+
 impl Client {
+    /// What the lists of this client and its clones have left out since the last call, because only a
+    /// newer release can read it. Ask before you take a list for complete. At most 1,000 are kept.
+    pub fn take_left_out(&self) -> BTreeSet<LeftOut> {
+        std::mem::take(&mut self.left_out.0.lock().expect("no holder of this lock panics"))
+    }
+
     /// Every link up to the live epoch, verified against [`Client::trust_for`].
     ///
     /// It starts at the genesis, or just after `trusted`, which must then have a successor.

@@ -154,9 +154,12 @@ pub fn certificate(certificate: &Certificate) -> Answer {
     Answer::Decision { epoch: digest(&captured.hash()), tally, votes: votes.collect() }
 }
 
+const TOO_NEW: &str = "the checker cannot judge a cluster of a newer release";
+
 pub fn event(event: &Event) -> record::Event {
     let change = match event.change {
         Change::EpochActivated => record::Change::Activated,
+        Change::Unrecognized => panic!("{TOO_NEW}"),
         Change::Item { subject, id, outcome: told } => {
             record::Change::Item(item(subject, &id), outcome(told))
         }
@@ -169,6 +172,7 @@ pub fn refusal(refusal: &Refusal, limits: &Limits) -> Answer {
     use record::Refusal as To;
     let unexpected = || Answer::Other(refusal.to_string());
     Answer::Refused(match *refusal {
+        Refusal::Unrecognized { .. } => panic!("{TOO_NEW}"),
         Refusal::BadSignature => To::BadSignature,
         Refusal::NoSuchCommittee => To::NoSuchCommittee,
         Refusal::NoSuchItem => To::NoSuchItem,
@@ -253,5 +257,6 @@ pub fn outcome(outcome: Outcome) -> record::Outcome {
         Outcome::Stale => To::Stale,
         Outcome::Interrupted => To::Interrupted,
         Outcome::Vetoed => To::Vetoed,
+        Outcome::Unrecognized => panic!("{TOO_NEW}"),
     }
 }

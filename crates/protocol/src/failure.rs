@@ -83,6 +83,10 @@ pub enum Refusal {
     Forbidden { reason: String },
     #[error("the reference is taken by decision {id}, which has another payload")]
     ReferenceTaken { id: Box<Id> },
+    /// Made by a client, for a refusal or the reply to a read that only a newer release knows.
+    #[error("{reason}")]
+    #[schemars(skip)]
+    Unrecognized { reason: String },
 }
 
 impl Refusal {
@@ -118,6 +122,7 @@ impl Refusal {
                 | Self::LimitReached { .. }
                 | Self::OrderRefused { .. }
                 | Self::Unauthenticated { .. }
+                | Self::Unrecognized { .. }
                 | Self::Forbidden { .. } => true,
                 // An order names no generation, and may name an epoch that is yet to come.
                 Self::TooLate { .. } | Self::WrongEpoch { .. } => is_order,

@@ -73,6 +73,9 @@ pub enum Outcome {
     Interrupted = 7,
     /// Proposals only.
     Vetoed = 8,
+    /// Made by a client: it has ended in a way that only a newer release knows.
+    #[schemars(skip)]
+    Unrecognized = 9,
 }
 
 impl fmt::Display for Outcome {
@@ -279,6 +282,9 @@ pub enum Change {
     EpochActivated,
     /// A decision or proposal opened (its outcome is `Open`) or ended.
     Item { subject: Subject, id: Id, outcome: Outcome },
+    /// Made by a client, for an event or an alarm that only a newer release knows.
+    #[schemars(skip)]
+    Unrecognized,
 }
 
 /// One page of a watch.

@@ -341,6 +341,7 @@ pub fn caveat(outcome: Outcome) -> &'static str {
         Outcome::Interrupted => {
             "; it has ended, but most of its shard restarted while it was open, so the service cannot vouch for how"
         }
+        Outcome::Unrecognized => "; it has ended in a way that needs a newer release of quorate",
         _ => "",
     }
 }

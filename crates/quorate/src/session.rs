@@ -1,11 +1,11 @@
 //! What every signer's command starts from: the options, the cluster, the keys and the pins.
 //! Each is opened when first needed, so an offline command touches no socket and asks no passphrase.
 
-use crate::exit::{Stop, unverified, usage};
+use crate::exit::{PARTLY_DONE, Stop, unverified, usage};
 use crate::pins::Pins;
 use crate::profiles::{Profile, Profiles};
 use crate::{edits, terminal};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use quorate_client::{Client, ClusterFile};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_keys::{Problem, Signer};
@@ -105,6 +105,15 @@ impl Session {
             self.roster_kept.store(client.known_history().map_or(0, |it| it.version()), Relaxed);
             Ok(client)
         })
+    }
+
+    /// Fails if any list was short of something that only a newer release can read.
+    pub fn tell_left_out(&self) -> Result<()> {
+        let left_out = self.client.get().map(Client::take_left_out).unwrap_or_default();
+        left_out.iter().for_each(|element| terminal::note(format!("LEFT OUT: {element}")));
+        let summary = "this is incomplete; upgrade quorate".into();
+        ensure!(left_out.is_empty(), Stop::Partly { code: PARTLY_DONE, summary });
+        Ok(())
     }
 
     /// Keeps the roster's history if it has grown, so that later commands find the nodes and know

@@ -138,11 +138,14 @@ class FeedPage:
     """Verified. Check each one's `outcome`."""
     bookmark: str
     """Save it under `shard` once the certificates are dealt with."""
-    gap: GapCause | Literal["unrecognized"] | None
-    """After a `restart`, nothing that was seen is lost. With any other, outcomes are missing."""
+    gap: GapCause | None
+    """After `retention` or `loss`, outcomes are missing. A `restart` took none that was seen."""
     caught_up: bool
     unrecognized: tuple[str, ...] = ()
-    """The ids of decisions whose certificates only a newer release can verify."""
+    """The ids of decisions whose certificates only a newer release can verify.
+
+    If one of them is approved, the `gap` is `loss`.
+    """
 
 
 class Feed:
@@ -200,19 +203,22 @@ class Feed:
             self._in_hand = shard, fetched
         shard, page = self._in_hand
         certificates, unrecognized = [], []
+        gap: GapCause | None = None
         for ending in page.endings:
             try:
-                if bytes(ending.proof) != b"null":
+                if bytes(ending.proof) == b"null":
+                    gap = gap or "retention"
+                else:
                     certificates.append(self._certificate(ending))
             except Unrecognized as why:
                 warn_of(f"the certificate of {ending.id}", why)
                 unrecognized.append(ending.id)
+                gap = "loss" if ending.tally.outcome == "approved" else gap
         self._verify(certificates)
         self._in_hand = None
-        given = FeedPage(shard, certificates, page.bookmark, page.gap, _is_caught_up(page))
-        if len(certificates) < len(page.endings) and page.gap != "loss":
-            given = replace(given, gap="unrecognized" if unrecognized else "retention")
-        return replace(given, unrecognized=tuple(unrecognized))
+        gap = gap if gap and page.gap != "loss" else page.gap
+        is_caught_up = _is_caught_up(page)
+        return FeedPage(shard, certificates, page.bookmark, gap, is_caught_up, tuple(unrecognized))
 
     def _verify(self, certificates: list[Certificate]) -> None:
         """Nearly all the time goes to libsodium, which lets other threads run."""

@@ -57,7 +57,7 @@ macro_rules! structs {
 }
 
 /// An enum as a message with one `oneof kind`. Cases before the `;` wrap a value; each after it
-/// has a nested message of its own name. The one after `not` passes only between nodes.
+/// has a nested message of its own name. The one after `not` is never sent over the API.
 macro_rules! oneofs {
     ($($type:ident in $module:ident {
         $($wrapper:ident),*; $($case:ident { $($field:ident),* })* $(, not $inside:ident)?
@@ -71,7 +71,7 @@ macro_rules! oneofs {
                     $(Self::$case { $($field),* } => {
                         Kind::$case(pb::$module::$case { $($field: $field.to_wire()),* })
                     })*
-                    $(Self::$inside(_) => return pb::$type { kind: None },)?
+                    $(Self::$inside { .. } => return pb::$type { kind: None },)?
                 };
                 pb::$type { kind: Some(kind) }
             }
@@ -91,13 +91,16 @@ macro_rules! oneofs {
     )*};
 }
 
+/// A value of a newer release is read as the one after `else`, if there is one. One in `{}` after that
+/// is never sent.
 macro_rules! enumerations {
-    ($($type:ident { $($case:ident),* })*) => {$(
+    ($($type:ident { $($case:ident),* } $(, else $newer:ident { $($unsent:ident)? })?)*) => {$(
         impl Wire<i32> for $type {
             #[inline]
             fn to_wire(&self) -> i32 {
                 match self {
-                    $(Self::$case => pb::$type::$case.into()),*
+                    $(Self::$case => pb::$type::$case.into(),)*
+                    $($(Self::$unsent => pb::$type::Unspecified.into(),)?)?
                 }
             }
             #[inline]
@@ -105,7 +108,7 @@ macro_rules! enumerations {
                 match pb::$type::try_from(wire) {
                     $(Ok(pb::$type::$case) => Ok(Self::$case),)*
                     Ok(pb::$type::Unspecified) => Err(Malformed::new("it is missing")),
-                    Err(why) => Err(Malformed::new(why)),
+                    Err(why) => None$(.or(Some(Self::$newer)))?.ok_or_else(|| Malformed::new(why)),
                 }
             }
         }
@@ -118,9 +121,10 @@ type SignedProposal = Signed<Proposal>;
 enumerations! {
     Subject { Decision, Proposal }
     Choice { Approve, Reject, Withdraw, Veto }
-    Outcome { Open, Approved, Rejected, Withdrawn, Expired, Executed, Stale, Interrupted, Vetoed }
+    Outcome { Open, Approved, Rejected, Withdrawn, Expired, Executed, Stale, Interrupted, Vetoed },
+        else Unrecognized { Unrecognized }
     AlarmCause { Recovery, Waiting, Veto }
-    GapCause { Retention, Loss, Restart }
+    GapCause { Retention, Loss, Restart }, else Loss {}
 }
 
 structs! {
@@ -248,11 +252,13 @@ oneofs! {
     }
     Notice in notice {
         Epoch, Decision, Proposal;
-        CaughtUp {}
+        CaughtUp {},
+        not Unrecognized
     }
     Change in change {;
         EpochActivated {}
-        Item { subject, id, outcome }
+        Item { subject, id, outcome },
+        not Unrecognized
     }
     Refusal in refusal {;
         Invalid { reason }
@@ -281,7 +287,8 @@ oneofs! {
         Unauthenticated { reason }
         AlreadyApproved {}
         Forbidden { reason }
-        ReferenceTaken { id }
+        ReferenceTaken { id },
+        not Unrecognized
     }
     Unknown in unknown {;
         Busy {}
@@ -305,14 +312,19 @@ impl Wire<pb::Epoch> for Epoch {
             number: self.number(),
             parent: self.parent().to_wire(),
             config: self.config().to_wire(),
+            hash: Some(self.hash().to_wire()),
         }
     }
 
     fn from_wire(wire: pb::Epoch) -> Result<Self, Malformed> {
-        let pb::Epoch { network, committee, genesis, number, parent, config } = wire;
+        let pb::Epoch { network, committee, genesis, number, parent, config, hash } = wire;
         let (network, genesis, parent) = (field!(network), field!(genesis), field!(parent));
-        Self::new(network, field!(committee), genesis, number, parent, field!(config))
-            .map_err(Malformed::new)
+        let epoch = Self::new(network, field!(committee), genesis, number, parent, field!(config))
+            .map_err(Malformed::new)?;
+        let is_whole = hash.is_none_or(|stated| stated[..] == epoch.hash().0);
+        is_whole
+            .then_some(epoch)
+            .ok_or_else(|| Malformed::new("what is read of it has another hash"))
     }
 }
 nested!(Epoch, Epoch);

@@ -8,7 +8,7 @@ use super::Missing;
 use super::memory::Memory;
 use crate::Client;
 use crate::client::ask;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use quorate_crypto::{Hash, PublicKey};
 use quorate_protocol::reply::{
     Change, Committees, DecisionView, Event, Events, Gap, GapCause, Items, Outcome, ProposalView,
@@ -160,7 +160,19 @@ impl Reader {
 
         let recovery = Recovery { old, new, floor_ms };
         let each = live.iter().map(|live| {
-            self.recover_one(&recovery, live, open.remove(&live.committee()).unwrap_or_default())
+            let open = open.remove(&live.committee()).unwrap_or_default();
+            self.recover_one(&recovery, live, open).map(move |part| match part {
+                // Something has happened there, and the other committees must not wait for an upgrade.
+                Err(Failure::Refused(Refusal::Unrecognized { .. })) => {
+                    let (committee, epoch, epoch_hash) =
+                        (live.committee(), live.number(), live.hash());
+                    let change = Change::Unrecognized;
+                    let event =
+                        Event { cursor: new, committee, epoch, epoch_hash, change, alarm: None };
+                    Ok((vec![event], Vec::new()))
+                }
+                part => part,
+            })
         });
         let parts: Vec<_> =
             stream::iter(Vec::from_iter(each)).buffered(FAN_OUT).try_collect().await?;

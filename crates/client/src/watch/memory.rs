@@ -118,6 +118,9 @@ impl Memory {
 
     /// `event` happened no later than `now_ms`.
     fn is_news(&mut self, event: &Event, now_ms: Millis, recovered: bool) -> bool {
+        if event.change == Change::Unrecognized {
+            return true;
+        }
         let Change::Item { subject, id, outcome } = event.change else {
             let told = self.epochs.entry(event.committee).or_default();
             return event.epoch > std::mem::replace(told, event.epoch.max(*told));

@@ -169,6 +169,9 @@ fn describe(event: &Event) -> String {
     let Event { committee, epoch, change, .. } = event;
     match change {
         Change::EpochActivated => format!("{committee}: epoch {epoch} is live"),
+        Change::Unrecognized => format!(
+            "{committee}: SOMETHING HAS HAPPENED that needs a newer release of quorate (epoch {epoch})"
+        ),
         Change::Item { subject, id, outcome } => {
             let (kind, caveat) = (kind(*subject), describe::caveat(*outcome));
             let what = match event.alarm {

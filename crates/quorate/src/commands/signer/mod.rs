@@ -215,7 +215,14 @@ impl Daemon<'_> {
                         _ = self.live.borrow_mut().insert(epoch.committee(), epoch.number())
                     }
                     Notice::CaughtUp {} => monitor.is_caught_up.store(true, Relaxed),
-                    Notice::Decision(_) | Notice::Proposal(_) => {}
+                    Notice::Unrecognized { committee: Some(committee) } => {
+                        // It may have been an epoch, so the committee is read before each vote.
+                        self.live.borrow_mut().remove(&committee);
+                        terminal::note(format!(
+                            "{committee}: a notice needs a newer release of quorate"
+                        ));
+                    }
+                    Notice::Decision(_) | Notice::Proposal(_) | Notice::Unrecognized { .. } => {}
                 }
             }
         }
