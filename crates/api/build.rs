@@ -23,8 +23,18 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed=proto");
     let files = protox::compile(["quorate/v1/quorate.proto"], ["proto"])?;
     fs::write(Path::new(&env::var("OUT_DIR")?).join("descriptors.bin"), files.encode_to_vec())?;
+    let server_dir = Path::new(&env::var("OUT_DIR")?).join("server");
+    fs::create_dir_all(&server_dir)?;
+    tonic_prost_build::configure()
+        .build_client(false)
+        .out_dir(server_dir)
+        .extern_path(".quorate.v1", "crate::pb")
+        .extern_path(".quorate.v1.RequestBatch", "crate::batch::Requests")
+        .extern_path(".quorate.v1.ResponseBatch", "crate::batch::Responses")
+        .compile_fds(files.clone())?;
     let builder = tonic_prost_build::configure()
         .build_transport(false)
+        .build_server(false)
         .bytes(".")
         .extern_path(".quorate.v1.TaggedRequest", "crate::pb::TaggedRequest")
         .extern_path(".quorate.v1.NoticeBatch", "crate::pb::NoticeBatch");

@@ -455,6 +455,50 @@ proptest! {
     }
 }
 
+#[test]
+fn a_batch_is_read_as_prost_reads_it_after_every_change_of_one_byte() {
+    let samples = Samples::new(7);
+    let tagged = |(tag, request): (u32, &Request)| {
+        let request = encode_request(request, &mut BytesMut::new()).unwrap();
+        pb::TaggedRequest { tag, request }
+    };
+    let [vote, open, ..] = &samples.requests()[..] else { unreachable!() };
+    assert!(matches!(vote, Request::Vote(_)));
+    let requests = [(0, vote), (300, open), (u32::MAX, vote)].map(tagged).into();
+    let sound = pb::RequestBatch { requests }.encode_to_vec();
+    for (place, byte) in
+        (0..sound.len()).flat_map(|at| [0, 1, 8, 0x12, 0x80, 0xff].map(|it| (at, it)))
+    {
+        let mut bytes = sound.clone();
+        bytes[place] = byte;
+        let by_prost = pb::RequestBatch::decode(&bytes[..]).ok().map(|batch| {
+            Vec::from_iter(
+                batch.requests.into_iter().map(|it| (it.tag, decode_request(it.request))),
+            )
+        });
+        assert_eq!(batch::Requests::decode(&bytes[..]).ok().map(|it| it.decoded), by_prost);
+    }
+}
+
+#[test]
+fn responses_are_written_as_prost_reads_them() {
+    for seed in 0..50 {
+        let samples = Samples::new(seed);
+        let widest = Tally { epoch: u64::MAX, approvals: u32::MAX, ..samples.tally() };
+        let replies = samples.replies().into_iter().chain([Reply::Voted(widest)]);
+        let answers = replies.map(Ok).chain(samples.failures().into_iter().map(Err));
+        let (mut written, mut responses) = (batch::Responses::new(seed as u8, 0), Vec::new());
+        for answer in answers {
+            let (tag, served_by) = (samples.one_of(&[0, 5, u32::MAX]), samples.any());
+            let response = Response { answer, served_by };
+            written.push(tag, &response);
+            responses.push(pb::Response { tag, ..response.to_wire() });
+        }
+        let expected = pb::ResponseBatch { responses, crowding_percent: seed as u32 };
+        assert_eq!(pb::ResponseBatch::decode(&written.encode_to_vec()[..]).unwrap(), expected);
+    }
+}
+
 fn decode_by_prost(bytes: &[u8]) -> Option<Request> {
     Request::from_wire(pb::Request::decode(bytes).ok()?).ok()
 }
