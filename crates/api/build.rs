@@ -34,7 +34,6 @@ fn main() -> Result<(), Box<dyn Error>> {
         .compile_fds(files.clone())?;
     let builder = tonic_prost_build::configure()
         .build_transport(false)
-        .build_server(false)
         .bytes(".")
         .extern_path(".quorate.v1.TaggedRequest", "crate::pb::TaggedRequest")
         .extern_path(".quorate.v1.NoticeBatch", "crate::pb::NoticeBatch");

@@ -8,8 +8,6 @@
 use bytes::Bytes;
 
 tonic::include_proto!("quorate.v1");
-// The server is generated apart, since its batches are those of `crate::batch`.
-tonic::include_proto!("server/quorate.v1");
 
 /// The protocol's description, for gRPC reflection.
 pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
