@@ -2,15 +2,19 @@
 
 use crate::MAX_REFERENCE_BYTES;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use std::{borrow::Cow, fmt, str::FromStr, sync::Arc};
+use smallvec::SmallVec;
+use std::{borrow::Cow, fmt, str::FromStr};
+
+/// A UUID with a short prefix needs no allocation.
+const INLINE_BYTES: usize = 48;
 
 /// Text by which an opener knows a decision, such as the number of a withdrawal. In one committee,
 /// at most one decision with a given reference is ever approved.
 ///
 /// References are compared byte for byte. One that differed from another only by a stray space or line
 /// ending would be paid a second time, so there is no such reference.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Reference(Arc<str>);
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Reference(SmallVec<[u8; INLINE_BYTES]>);
 
 /// The text is no reference.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -22,7 +26,18 @@ pub struct ReferenceError;
 impl Reference {
     /// It may hold any printable character, so escape it before it is shown.
     pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).expect("it was made from text")
+    }
+
+    /// The same, as it is signed.
+    pub fn as_bytes(&self) -> &[u8] {
         &self.0
+    }
+}
+
+impl fmt::Debug for Reference {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.as_str().fmt(f)
     }
 }
 
@@ -32,7 +47,7 @@ impl FromStr for Reference {
         let is_valid = (1..=MAX_REFERENCE_BYTES).contains(&text.len())
             && !text.contains(char::is_control)
             && text.trim_matches(' ') == text;
-        is_valid.then(|| Self(text.into())).ok_or(ReferenceError)
+        is_valid.then(|| Self(SmallVec::from_slice(text.as_bytes()))).ok_or(ReferenceError)
     }
 }
 

@@ -52,7 +52,8 @@ fn main() {
         store.checkpoint(group, index, index, index + 1, &b"state"[..], run);
         store.want_index(group, wish);
         store.flush().unwrap();
-        let (began, leeway) = (cpu(), Leeway { now_ms: 0, may_write: true, may_merge: true });
+        let (began, leeway) =
+            (cpu(), Leeway { now_ms: 100 * nth, may_write: true, may_merge: true });
         while let Some((job, bytes)) = store.take_indexing(leeway) {
             store.finish(job.run()).unwrap();
             merged += bytes;

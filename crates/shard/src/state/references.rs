@@ -53,7 +53,7 @@ pub(super) struct Claim {
 
 impl Claim {
     pub fn new(slot: Slot, reference: Reference, payload: Digest) -> Self {
-        Self { key: key_of(slot, reference.as_str().as_bytes()), reference, payload }
+        Self { key: key_of(slot, reference.as_bytes()), reference, payload }
     }
 }
 
@@ -122,7 +122,7 @@ pub(super) struct References {
 
 impl References {
     pub fn bytes(&self) -> u64 {
-        const BYTES_OF_EACH: u64 = 128;
+        const BYTES_OF_EACH: u64 = 160;
         BYTES_OF_EACH * self.latest.len() as u64
     }
 
@@ -166,7 +166,7 @@ impl ShardState {
 
     pub(crate) fn key_of(&self, open: &Open) -> Option<(Slot, Digest)> {
         let (reference, slot) = (open.reference.as_ref()?, self.slot_of(open.committee).ok()?);
-        Some((slot, key_of(slot, reference.as_str().as_bytes())))
+        Some((slot, key_of(slot, reference.as_bytes())))
     }
 
     /// Takes no notice of the outcomes up to `ignored`.
@@ -259,7 +259,7 @@ impl ShardState {
         otherwise: Failure,
     ) -> Result<Answering, Refusal> {
         let slot = self.slot_of(committee)?;
-        let key = key_of(slot, reference.as_str().as_bytes());
+        let key = key_of(slot, reference.as_bytes());
         let (latest, reveals) = self.latest_in_memory(&key).unzip();
         let resident = latest.map(|it| (self.epoch(slot, it.epoch).cloned(), Box::new(it)));
         let kept_from_ms = self.recall().retention_gap(true).map_or(0, |gap| gap.until_ms);

@@ -123,6 +123,7 @@ fn latest_of_each(mut new: Vec<Entry>, sorted: &[Entry]) -> Vec<Entry> {
         }
         is_same
     });
+    new.shrink_to_fit();
     new
 }
 

@@ -14,7 +14,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const GROWTH: u64 = 3;
 /// What is not in a table may reach this many times [`IndexWish::table_bytes`].
 const MOST_FRESH: usize = 4;
-const RETRY_MS: u64 = 50;
+/// How long a group rests that has nothing to do, or whose job has failed.
+const REST_MS: u64 = 50;
 
 /// How a caller wants a group's archive indexed.
 #[derive(Clone, Copy)]
@@ -65,7 +66,7 @@ struct Upkeep {
     loaded: Option<Loaded>,
     /// Whether its files are worth loading.
     is_trusted: bool,
-    retry_at: u64,
+    rests_until: u64,
 }
 
 #[derive(Default)]
@@ -119,7 +120,7 @@ impl Indexes {
 impl Store {
     /// Has the group's archive indexed, from now until the group is dropped.
     pub fn want_index(&mut self, group: GroupId, wish: IndexWish) {
-        let new = Upkeep { wish, loaded: None, is_trusted: true, retry_at: 0 };
+        let new = Upkeep { wish, loaded: None, is_trusted: true, rests_until: 0 };
         self.indexes.groups.entry(group).or_insert(new).wish = wish;
     }
 
@@ -167,11 +168,17 @@ impl Store {
                 Task::Load { archive: None, floor: 0, groups: self.groups().collect() },
             ));
         }
-        let due = self.indexes.groups.iter().filter(|(_, it)| it.retry_at <= leeway.now_ms);
+        let due = self.indexes.groups.iter().filter(|(_, it)| it.rests_until <= leeway.now_ms);
         let mut due = Vec::from_iter(due.map(|(group, _)| *group));
         let served = due.partition_point(|group| *group <= self.indexes.last_served);
         due.rotate_left(served);
-        due.into_iter().find_map(|group| Some((group, self.task_of(group, leeway)?)))
+        due.into_iter().find_map(|group| {
+            let task = self.task_of(group, leeway);
+            if task.is_none() {
+                self.indexes.groups.get_mut(&group)?.rests_until = leeway.now_ms + REST_MS;
+            }
+            Some((group, task?))
+        })
     }
 
     fn task_of(&mut self, group: GroupId, leeway: Leeway) -> Option<Task> {
@@ -266,7 +273,7 @@ impl Store {
                 loaded.as_mut().expect("an unload voids the job").take(outcome, goal)
             }
             (Err(error), loaded) => {
-                upkeep.retry_at = began_ms + RETRY_MS;
+                upkeep.rests_until = began_ms + REST_MS;
                 loaded.iter_mut().for_each(|it| it.is_planned = false);
                 // The archive is repaired in its own way, and only a merge reads tables.
                 let is_of_merge = goal.is_none() && loaded.is_some();

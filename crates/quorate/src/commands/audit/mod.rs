@@ -68,7 +68,7 @@ pub enum Entry {
     },
     Proposal(Box<ProposalView>),
     /// A decision whose signatures are past the retention period.
-    Unproven(DecisionView),
+    Unproven(Box<DecisionView>),
     /// Counts the values before it, so that a file cut short is noticed.
     End {
         lines: u64,
@@ -296,7 +296,7 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
             }
             Ok(Err(view)) => {
                 unproven += 1;
-                export.add(&Entry::Unproven(view))?;
+                export.add(&Entry::Unproven(view.into()))?;
             }
             // It has been dropped since it was listed, and the coverage says so.
             Err(Failure::Refused(Refusal::PastRetention)) => {}
