@@ -158,6 +158,9 @@ with 42 to 79 elections in 20 s. And a signer on 100 Mbit/s, behind 250 MiB of o
 | Queue ids, and fetch each payload | Still 4 MB for each such committee and stream |
 | **Note the first serial that was not told, and list from there** | Chosen. A debt has a fixed size, and a queued notice can be turned back into one, so a shortage of memory loses nothing. The other committee's decision is approved in 0.1 to 0.2 s |
 
+A tenant may do the same within its scope: 3,000 streams on each of three nodes, half of them never read, on 20,000 decisions of its own. On one busy machine they were sent 2.8 GiB in 20 s,
+no reader was dropped, and a node held 280 MiB. A bystander's opens took 11 ms at the median and 187 at worst, against 3 and 4 before.
+
 Lists by id could not serve for that: a decision that opens during the list may sort before its place, so a busy committee would never get back to the news.
 The leader's list of a committee therefore keeps its old decisions by serial too.
 
