@@ -53,3 +53,13 @@ pub fn live_at(
 pub fn activation(link: &Link) -> String {
     link.activated_ms().map_or("not recorded".into(), exact_time)
 }
+
+#[test]
+fn the_last_undated_epoch_is_live_from_when_it_was_seen_to_be() {
+    let chain = include_str!("../../tests/fixtures/v1/chain.json");
+    let links = serde_json::from_str::<quorate_protocol::proof::Chain>(chain).unwrap().links;
+    let upgraded_ms = bounds(&links[2]).start() + MAX_SUBMIT_WINDOW_MS;
+    assert_eq!(live_at(&links, upgraded_ms, |_| Some(upgraded_ms)).unwrap(), 2);
+    assert!(live_at(&links, upgraded_ms - 1, |_| Some(upgraded_ms)).is_err());
+    assert_eq!(live_at(&links[..1], 0, |_| None).unwrap(), 0);
+}

@@ -195,7 +195,8 @@ fn only_a_key_that_left_before_a_thaw_holds_an_approval() {
 #[test]
 fn a_failing_payment_blocks_only_its_committee_until_it_is_skipped() {
     let desk = treasury(ONE_NODE);
-    let payloads = [vec!["bad".into()], numbers(300)].concat();
+    // More than the reader's window and one page of the feed together.
+    let payloads = [vec!["bad".into()], numbers(600)].concat();
     desk.flood(["a-stuck".into()], &payloads);
     desk.flood((0..8).map(|it| format!("a-{it}")), &["fine".into()]);
     for mode in ["", "--long-lived"] {
@@ -206,7 +207,7 @@ fn a_failing_payment_blocks_only_its_committee_until_it_is_skipped() {
         let status = desk.json("quorate executor status --state state.json");
         assert_eq!(status["approvals"][0]["status"], "failing");
         desk.order(&format!("skip a-stuck {}", status["approvals"][0]["id"]));
-        assert_eq!(desk.execute(0, &options, ""), numbers(300));
+        assert_eq!(desk.execute(0, &options, ""), numbers(600));
     }
 }
 

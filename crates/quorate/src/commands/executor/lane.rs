@@ -126,7 +126,7 @@ impl Executor<'_> {
         let (lines, unproven) = self.sort_out(committee, batch.iter().map(|it| it.id).zip(proofs));
         let given = self.give(committee, lines).await;
         drop(job);
-        if !self.program.is_long_lived() {
+        if !self.program.is_long_lived() && !self.state.is_large() {
             self.state.save().await?;
         }
         given.and(unproven).map(|()| None)

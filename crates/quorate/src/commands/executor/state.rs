@@ -209,6 +209,11 @@ impl State {
         committees.into_iter().for_each(|it| self.change(it, |backlog| backlog.obey(orders)));
     }
 
+    /// Whether it is too large to save for each payment. Strangers can make it so, and must not slow those.
+    pub fn is_large(&self) -> bool {
+        self.saved.borrow().committees.len() > 1000
+    }
+
     pub fn flowing(&self) -> usize {
         self.flowing.get()
     }
