@@ -26,6 +26,7 @@ pub struct Pin {
     pub is_first_sight: bool,
 }
 
+#[derive(Clone)]
 pub struct Pins {
     pub folder: PathBuf,
     /// The value of `--genesis`.

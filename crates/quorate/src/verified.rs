@@ -16,6 +16,7 @@ use quorate_protocol::proof::{Certificate, Chain};
 use quorate_protocol::reply::{CommitteeView, GapCause, Items, ProposalView};
 use quorate_protocol::{Epoch, EpochNumber, Id, MAX_PAGE, Name, Refusal, Subject, Topic};
 use std::{str::FromStr, sync::Arc};
+use tokio::sync::Semaphore;
 
 /// Verifying more links than this takes long enough to show a spinner.
 const LONG_CHAIN: EpochNumber = 500;
@@ -50,7 +51,7 @@ impl Session {
         if epoch.genesis() != view.epoch.genesis() || epoch.number() < view.epoch.number() {
             return Err(unverified(format!("the chain of {committee} lacks its live epoch")));
         }
-        self.pin(&epoch, pinned)?;
+        self.pin(&epoch, pinned).await?;
         Ok(CommitteeView { epoch, ..view })
     }
 
@@ -72,7 +73,7 @@ impl Session {
         {
             return Err(contradiction(&last, &known));
         }
-        self.pin(&last, pinned)?;
+        self.pin(&last, pinned).await?;
         Ok(chain)
     }
 
@@ -97,11 +98,14 @@ impl Session {
         self.in_cluster_file(epoch).map(drop)
     }
 
-    fn pin(&self, epoch: &Arc<Epoch>, was_pinned: bool) -> Result<()> {
+    async fn pin(&self, epoch: &Arc<Epoch>, was_pinned: bool) -> Result<()> {
         if !was_pinned && !self.in_cluster_file(epoch)? {
             terminal::note(first_use(epoch));
         }
-        self.pins.pin_verified(epoch)
+        // Creating a file is slow, and one folder takes them one at a time.
+        static WRITERS: Semaphore = Semaphore::const_new(2);
+        let (pins, epoch, _turn) = (self.pins.clone(), epoch.clone(), WRITERS.acquire().await?);
+        tokio::task::spawn_blocking(move || pins.pin_verified(&epoch)).await?
     }
 
     /// A past epoch, or the live one. Parent hashes tie it to a verified epoch, so no signature is checked again.
