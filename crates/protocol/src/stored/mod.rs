@@ -64,13 +64,44 @@ impl<const N: u8> Version<N> {
 
     /// Appends `value` to `to`.
     pub fn encode(value: &impl Write<N>, to: &mut Vec<u8>) {
-        let bytes = postcard::to_extend(&InLayout::<_, N>(value), std::mem::take(to));
-        *to = bytes.expect("stored values serialise");
+        append(&InLayout::<_, N>(value), to);
     }
 
     /// Reads one value in this version's layout.
     pub fn decode<T: Read<N>>(bytes: &[u8]) -> Result<T, Unreadable> {
         Ok(postcard::from_bytes::<InLayout<T, N>>(bytes)?.0)
+    }
+}
+
+/// Appends `value` as postcard. That crate's own `to_extend` copies a string of bytes one by one.
+pub fn append(value: &impl Serialize, to: &mut Vec<u8>) {
+    postcard::serialize_with_flavor(value, Appending(to)).expect("our own types serialise");
+}
+
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appending<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            // Most numbers are this short, and a call of `memcpy` costs more than all else.
+            [byte] => self.0.push(byte),
+            [first, second] => self.0.extend_from_slice(&[first, second]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
     }
 }
 
