@@ -31,6 +31,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::log::Log;
 use crate::{Index, NodeId, Position, Term};
@@ -44,7 +45,7 @@ pub struct Claims {
     /// This entry was committed.
     committed: Position,
     /// Past that, the last entry of each term that it took from that term's leader while sure.
-    accepted: Vec<Position>,
+    accepted: SmallVec<[Position; 1]>,
     /// The log was written without claims up to here, so any of that may have been applied.
     unclaimed: Option<Position>,
 }
@@ -124,7 +125,7 @@ impl Claimant {
         let accepted = &mut self.claims.accepted;
         let is_new = entry > self.claims.committed && accepted.last().is_none_or(|it| entry > *it);
         if is_new && accepted.len() < MAX_ACCEPTED_TERMS {
-            accepted.pop_if(|last| last.term == entry.term);
+            accepted.retain(|earlier| earlier.term != entry.term);
             accepted.push(entry);
             self.has_unwritten_acceptance = true;
         }

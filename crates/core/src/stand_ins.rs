@@ -6,7 +6,7 @@
 
 use quorate_protocol::fleet::Node;
 use quorate_protocol::proof::Trust;
-use quorate_protocol::{NodeId, Refusal, Request};
+use quorate_protocol::{NodeId, Refusal, Request, Verified};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -38,8 +38,8 @@ impl StandIns {
     }
 
     /// Members' signatures are no proof that a rotation ran: its proposal may have been withdrawn.
-    pub(crate) fn check(&self, request: &Request) -> Result<(), Refusal> {
-        let Request::Prove(chain) = request else { return Ok(()) };
+    pub(crate) fn check(&self, request: &Verified) -> Result<(), Refusal> {
+        let Some(Request::Prove(chain)) = request.unless_vote_on_decision() else { return Ok(()) };
         let never = || Refusal::invalid("this fleet was not restored from a backup");
         chain.check_receipts(self.earlier.as_ref().ok_or_else(never)?).map_err(Refusal::invalid)
     }

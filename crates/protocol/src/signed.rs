@@ -126,7 +126,11 @@ impl Open {
 
     /// What the opener signs.
     pub fn message(&self) -> Vec<u8> {
-        Canonical::new("quorate/1/open").raw(&self.id().0).finish()
+        Self::message_for(&self.id())
+    }
+
+    pub(crate) fn message_for(id: &Id) -> Vec<u8> {
+        Canonical::new("quorate/1/open").raw(&id.0).finish()
     }
 
     /// `key` must be the opener's.

@@ -15,9 +15,9 @@ use std::sync::Arc;
 
 /// An answer that may leave the shard only once the fleet has witnessed enough of the ledger.
 #[derive(Debug)]
-pub struct Gated {
+pub struct Gated<T = Answer> {
     /// What the caller is told.
-    pub answer: Answer,
+    pub answer: T,
     /// How many records of the ledger it reveals.
     pub reveals: u64,
 }
@@ -178,7 +178,7 @@ impl ShardState {
     }
 
     /// Every answer reveals the generation too.
-    pub(crate) fn gated_by(&self, answer: Answer, reveals: u64) -> Gated {
+    pub(crate) fn gated_by<T>(&self, answer: T, reveals: u64) -> Gated<T> {
         Gated { answer, reveals: reveals.max(self.saved.recovery.position) }
     }
 
