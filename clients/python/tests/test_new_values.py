@@ -82,6 +82,9 @@ def test_an_inbox_passes_over_what_it_cannot_show_in_full(proxy, client, committ
 
 @pytest.mark.parametrize(("outcome", "gap"), [("withdrawn", None), ("approved", "loss")])
 def test_a_feed_names_the_outcomes_that_it_cannot_verify(proxy, committee, alice, outcome, gap):
+    # From the shard's start, other tests' outcomes would cut the pages anywhere.
+    with proxy.client.feed(committee=committee.name, from_now=True) as feed:
+        start = next(feed)
     decisions = [committee.open(payload, alice) for payload in (b"a", b"b", b"c")]
     for decision in decisions:
         decision.withdraw(alice)
@@ -94,7 +97,8 @@ def test_a_feed_names_the_outcomes_that_it_cannot_verify(proxy, committee, alice
         return page
 
     proxy.alter = newer
-    with proxy.client.feed(committee=committee.name) as feed, pytest.warns(UnrecognizedWarning):
+    feed = proxy.client.feed(committee=committee.name, after={start.shard: start.bookmark})
+    with feed, pytest.warns(UnrecognizedWarning):
         page = next(feed)
     assert (page.gap, page.unrecognized) == (gap, (decisions[0].id, decisions[1].id))
     assert [each.payload for each in page.certificates] == [b"c"]
