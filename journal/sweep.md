@@ -42,7 +42,7 @@ now keeps an answer once the local copy has what it spoke of.
 | Where | What could happen | Now |
 |---|---|---|
 | The log says that a record is witnessed, and no witness that was heard has it | The shard took that for a rollback of the fleet, and dropped its state | It asks every node before it believes that. A winner applies much of its log only after the sweep, so it sweeps again if the floor has risen |
-| No witness has it at all: those that had synced it are lost, and the replicas' own were late | The same, though the shard had lost one disk of three | Each replica gives its own witness the records that it applies, so replaying the log puts them back |
+| No witness has it at all: those that had synced it are lost, and the replicas' own were late | The same, though the shard had lost one disk of three | The gate also waits for the witnesses of most of the shard's voters. [Two other ways](hostile-rounds.md#promise-d-when-most-of-the-fleet-is-lost) fell short |
 | A wiped witness answers with nothing, then finishes a catch-up that it began before. Another is wiped, and answers with nothing too | The record was missed with never two disks lost at once. I had known this, and stretched the meaning of "lost" to cover it | Answering a sweep ends a catch-up. The next needs a leader, and there is none until the sweep is over |
 | The fleet committee rotates, and the power fails. The news that its epoch passed the gate had not been saved | Orders were judged by the retired committee, and the present one was refused | An epoch that a majority holds counts too |
 | Every node of the founding roster loses its data, after the fleet has grown to more than twice that | They were "everyone", and founded their shards anew | A sweep without a sure majority also hears the newest roster. It first learns that roster from the nodes that `node.peers.json` names |
@@ -50,10 +50,6 @@ now keeps an answer once the local copy has what it spoke of.
 Fallback reads and the gate count only sure majorities, catch-up takes only a leader's word, and a rebuild sweeps like any other election. None of them guessed.
 
 A node that goes back whole, that file included, [cannot know](twins.md) that the fleet has grown.
-
-The second row is past P1, since most of the fleet's disks are gone. It is not closed entirely: a checkpoint can reach the disk before the witness's sync, and
-then no replay brings the record back. Holding checkpoints for the witness would close that, and would let a full disk stop the trimming that frees it. Keeping
-records in the state for a while only moves the window. So D names the fleet's minority beside the shard's.
 
 ## What checks it
 

@@ -591,3 +591,47 @@ fn a_damaged_entry_that_the_others_have_trimmed_is_given_up() {
     aged.restart_all();
     aged.assert_all_reads();
 }
+
+/// Each survivor has a damaged link in its ledger and damage in its log, at a place of its own.
+#[test]
+fn damage_is_repaired_after_a_power_cut_beside_a_lost_disk() {
+    for seed in 0..3 {
+        let mut aged = Aged::of(Scenario::calm(7, 5, 1), seed);
+        let nodes = aged.script.replicas(0);
+        let (lost, all) = (nodes[seed as usize % 5], aged.script.others(&[]));
+        let asked = aged.script.others(&[lost])[0];
+        if seed % 3 == 2 {
+            let remove = vec![*nodes.iter().find(|id| ![lost, asked].contains(id)).unwrap()];
+            aged.script
+                .order(asked, Order::ChangeRoster { from_version: 0, put: vec![], remove })
+                .unwrap();
+            aged.script.world.sleep(seed * 30);
+        }
+        aged.script.rotate(asked);
+        aged.script.cut_power(&all);
+        for node in aged.script.others(&[lost]) {
+            aged.spoil(
+                node,
+                "witness",
+                quorate_sim::operator(1 + node as usize).0.public_key().as_bytes(),
+            );
+            if nodes.contains(&node) {
+                let (path, _) = &aged.files(node, "log", ".log")[1 + node as usize % 5];
+                aged.smash(node, path, 4000 + 500 * u64::from(node));
+            }
+        }
+        aged.disk(lost).wipe();
+        aged.script.start(&aged.script.others(&[lost]));
+        match seed % 3 {
+            0 => drop(aged.script.order(asked, Order::WriteOff { nodes: vec![lost] }).unwrap()),
+            _ => aged.script.start(&[lost]),
+        }
+        aged.script.world.sleep(20_000);
+        assert_eq!(aged.script.read(asked).0, aged.script.epoch.number(), "seed {seed}");
+        for id in aged.approved.clone() {
+            let reply = aged.script.insist(asked, aged.certificate(id));
+            assert!(matches!(reply, Ok(Reply::Certificate(_))), "seed {seed}: {reply:?}");
+        }
+        aged.script.rotate(asked);
+    }
+}

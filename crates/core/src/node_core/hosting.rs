@@ -4,8 +4,9 @@ use super::Core;
 use crate::Stop;
 use crate::frame::Message;
 use crate::rewind::GREET_EVERY_MS;
-use crate::shard::{Group, Shard};
+use crate::shard::{Group, Shard, holds};
 use crate::stop::unless_damaged;
+use quorate_consensus::Position;
 use quorate_protocol::ledger::Placement;
 use quorate_protocol::{NodeId, ShardId};
 
@@ -63,18 +64,34 @@ impl Core {
             .try_for_each(|shard| self.follow_placement(shard, &self.host.witness.placement(shard)))
     }
 
-    pub(super) fn answer_leaver(&mut self, leaver: NodeId, group: Group, is_whole: bool) {
-        let (local, disk) = (self.shards.get(&group.shard), &self.host.disk);
+    /// A log can be whole and yet lack the leaver's entries, if it began again after a loss of disks.
+    pub(super) fn answer_leaver(
+        &mut self,
+        leaver: NodeId,
+        group: Group,
+        is_whole: bool,
+        committed: Option<Position>,
+    ) -> Result<(), Stop> {
+        let Self { host, shards, .. } = self;
+        let (local, disk) = (shards.get(&group.shard).filter(|it| it.group() == group), &host.disk);
         let holds_as_much =
             if is_whole { disk.store.is_whole(group.id()) } else { disk.has_history(group) };
-        if holds_as_much && local.is_some_and(|it| it.group() == group && it.raft().is_sure()) {
-            self.host.outbox.send(leaver, Message::Succeeded(group));
+        let Some(raft) = local.map(|it| it.raft()).filter(|it| holds_as_much && it.is_sure())
+        else {
+            return Ok(());
+        };
+        let kept = committed.filter(|it| it.index >= disk.store.first_index(group.id()));
+        let has_lost_some = !kept.map_or(Ok(true), |it| holds(group, host, shards, it))?;
+        let is_only_behind = has_lost_some && raft.position(raft.last_index()) < kept;
+        if !is_only_behind {
+            host.outbox.send(leaver, Message::Succeeded { group, has_lost_some });
         }
+        Ok(())
     }
 
-    pub(super) fn note_successor(&mut self, node: NodeId, group: Group) {
+    pub(super) fn note_successor(&mut self, node: NodeId, group: Group, has_lost_some: bool) {
         if let Some(local) = self.shards.get_mut(&group.shard).filter(|it| it.group() == group) {
-            local.successors.insert(node);
+            local.successors.insert(node, has_lost_some);
         }
     }
 
@@ -86,16 +103,22 @@ impl Core {
             let local = &shards[&shard];
             if local.is_retired(host) {
                 let (group, voters) = (local.group(), host.witness.placement(shard).voters);
-                let successors = voters.iter().filter(|it| local.successors.contains(it)).count();
+                let successors =
+                    voters.iter().filter(|it| local.successors.contains_key(it)).count();
                 if 2 * successors <= voters.len() && local.raft().last_index() > 0 {
                     if self.housekeeping_at.is_multiple_of(GREET_EVERY_MS) {
+                        let committed = local.raft().position(local.raft().commit_index());
                         shards.entry(shard).and_modify(|it| it.successors.clear());
                         let is_whole = host.disk.store.is_whole(group.id());
                         for voter in voters {
-                            host.outbox.send(voter, Message::Leaving { group, is_whole });
+                            host.outbox
+                                .send(voter, Message::Leaving { group, is_whole, committed });
                         }
                     }
                     continue;
+                }
+                if local.successors.values().any(|has_lost_some| *has_lost_some) {
+                    host.disk.store.set_aside(group.id())?;
                 }
             } else if unless_damaged(local.is_of_a_lost_move(host))? == Some(true) {
                 // It may hold the last copy of what its shard lost.

@@ -15,7 +15,7 @@ impl Script {
         spares
     }
 
-    fn await_that(&mut self, what: &str, mut holds: impl FnMut(&mut Self) -> bool) {
+    pub fn await_that(&mut self, what: &str, mut holds: impl FnMut(&mut Self) -> bool) {
         let deadline = self.world.now() + 120_000;
         while !holds(self) {
             assert!(self.world.now() < deadline, "it never happened that {what}");
@@ -110,6 +110,33 @@ fn a_replica_that_the_shard_has_left_is_kept_until_most_voters_say_that_they_are
     assert_eq!(script.world.metrics(stand_in).unwrap().shards, 1);
     script.start(&founders);
     script.await_that("it was dropped", |it| it.world.metrics(stand_in).unwrap().shards == 0);
+}
+
+/// The new voters have all of their log, but it began again after they had lost their disks.
+#[test]
+fn a_replica_that_the_shard_has_left_is_set_aside_if_the_shard_has_lost_its_log_since() {
+    for is_lost in [false, true] {
+        let (mut script, _) = with_history(9, 3, 3);
+        let voters = script.replicas(0);
+        let asked = voters[0];
+        script.world.kill(voters[2]);
+        script.await_that("it was replaced", |it| !it.replicas(asked).contains(&voters[2]));
+        let left = script.replicas(asked).into_iter().find(|id| !voters.contains(id)).unwrap();
+        script.world.start(voters[2]);
+        script.await_that("the stand-in left", |it| !it.replicas(asked).contains(&left));
+        script.world.sleep(5000);
+        script.world.isolate(&[left]);
+        if is_lost {
+            script.wipe_disks(&voters);
+        }
+        script.restart(&voters);
+        script.world.sleep(5000);
+        script.decide(asked);
+        assert_eq!(script.world.metrics(left).unwrap().shards, 1);
+        script.world.cuts.clear();
+        script.await_that("it was dropped", |it| it.world.metrics(left).unwrap().shards == 0);
+        assert_eq!(script.has_set_aside(left), is_lost);
+    }
 }
 
 /// Only `BEHIND` has the beginning, and only `EARLY` the middle. The leader has neither.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 const LONG_MS: u64 = 20_000;
 
 impl Script {
-    fn wipe_disks(&mut self, nodes: &[NodeId]) {
+    pub fn wipe_disks(&mut self, nodes: &[NodeId]) {
         self.cut_power(nodes);
         nodes.iter().for_each(|id| self.world.machine(*id).disk.wipe());
     }
@@ -61,18 +61,35 @@ fn a_power_cut_with_two_of_five_disks_lost_keeps_every_epoch_and_outcome() {
     }
 }
 
-/// The shard loses one disk of three, and the fleet every witness that had synced the last record.
+/// The witnesses of two replicas of three are slow, and every other disk is lost after the answer.
+/// The logs may not yet say that the record is witnessed, or a checkpoint may have forgotten it.
 #[test]
-fn a_record_that_only_the_logs_still_hold_is_witnessed_again() {
-    for seed in 0..8 {
-        let mut script = Script::seeded(Scenario { sync_ms: 3, ..Scenario::calm(5, 3, 1) }, seed);
-        let (nodes, approved) = (script.replicas(0), script.approved(0));
-        script.cut_power_ahead_of_witnesses(&nodes[1..], seed % 2 == 0);
+fn a_shard_that_loses_one_disk_of_three_keeps_its_answers_though_most_of_the_fleet_is_lost() {
+    for (is_link, grace_ms) in [(false, 0), (true, 0), (false, 400), (true, 400)] {
+        let mut scenario = Scenario { sync_ms: 3, ..Scenario::calm(5, 3, 1) };
+        scenario.tuning.checkpoint_ms = 100;
+        let mut script = Script::new(scenario);
+        let nodes = script.replicas(0);
+        let (approved, ended) = (script.approved(0), script.open(0, DAY_MS));
+        for id in &nodes[1..] {
+            script.world.machine(*id).slow_lanes_ms.insert(Lane::Witness, 1000);
+        }
+        let (last, outcome) = if is_link {
+            script.rotate(nodes[0]);
+            (script.approved(nodes[0]), Outcome::Approved)
+        } else {
+            assert_eq!(script.send(nodes[0], ended.vote(Choice::Withdraw)), Ok(Outcome::Withdrawn));
+            (ended, Outcome::Withdrawn)
+        };
+        script.world.sleep(grace_ms);
+        script.cut_power(&FIVE);
+        nodes.iter().for_each(|id| script.world.machine(*id).slow_lanes_ms.clear());
         script.wipe_disks(&script.others(&nodes[1..]));
         script.start(&FIVE);
         script.world.sleep(5000);
-        assert_eq!(script.read(0).0, script.epoch.number(), "seed {seed}");
-        assert_eq!(script.outcome(0, &approved), Ok(Outcome::Approved), "seed {seed}");
+        let found = (script.read(0).0, script.outcome(0, &approved), script.outcome(0, &last));
+        let expected = (script.epoch.number(), Ok(Outcome::Approved), Ok(outcome));
+        assert_eq!(found, expected, "{grace_ms} ms after the answer");
     }
 }
 

@@ -1,0 +1,127 @@
+//! A power cut at each moment of a move, and what the move then meets.
+
+use crate::items::DAY_MS;
+use crate::refills::with_history;
+use crate::script::Script;
+use quorate_protocol::fleet::Order;
+use quorate_protocol::reply::Outcome;
+use quorate_protocol::*;
+use quorate_sim::{Lane, Scenario};
+
+#[derive(Clone, Copy)]
+enum Loss {
+    None,
+    Wiped,
+    RolledBack,
+    WrittenOff,
+}
+
+/// The order removes two replicas of three, so the roster and the voters both change.
+fn cut_power_during_a_move(after_ms: u64, loss: Loss) {
+    let mut scenario = Scenario::calm(7, 3, 1);
+    scenario.tuning.checkpoint_ms = 1000;
+    let mut script = Script::seeded(scenario, after_ms);
+    let (old, all) = (script.replicas(0), script.others(&[]));
+    let victim = all[(after_ms / 10) as usize % all.len()];
+    let old_disk = script.back_up(&[victim]);
+    let (approved, open) = (script.approved(0), script.open(0, DAY_MS));
+    script.world.sleep(1500);
+    let remove = old[1..].to_vec();
+    let asked = script.others(&[old[1], old[2], victim])[0];
+    script.order(asked, Order::ChangeRoster { from_version: 0, put: Vec::new(), remove }).unwrap();
+    script.world.sleep(after_ms);
+    script.rotate(asked);
+    script.cut_power(&all);
+    match loss {
+        Loss::None | Loss::WrittenOff => {}
+        Loss::Wiped => script.wipe_disks(&[victim]),
+        Loss::RolledBack => script.restore(&old_disk),
+    }
+    if let Loss::WrittenOff = loss {
+        script.start(&script.others(&[victim]));
+        script.order(asked, Order::WriteOff { nodes: vec![victim] }).unwrap();
+    } else {
+        script.start(&all);
+    }
+    assert_eq!(script.read(asked).0, 2);
+    assert_eq!(script.send(asked, open.vote(Choice::Approve)), Ok(Outcome::Approved));
+    script.await_that("it moved", |it| !it.replicas(asked).iter().any(|id| old[1..].contains(id)));
+    assert_eq!(script.certify(asked, &approved), Ok(Outcome::Approved));
+    script.rotate(asked);
+}
+
+#[test]
+fn a_move_outlives_a_power_cut_and_one_lost_disk() {
+    for after_ms in (0..1500).step_by(150) {
+        for loss in [Loss::None, Loss::Wiped, Loss::RolledBack, Loss::WrittenOff] {
+            cut_power_during_a_move(after_ms, loss);
+        }
+    }
+}
+
+/// Two voters were removed, and wait for their successors. Only their witnesses keep the last mark.
+#[test]
+fn a_sweep_hears_voters_that_are_in_no_roster() {
+    for (seed, grace_ms) in (0..16).zip([0, 400].into_iter().cycle()) {
+        let mut scenario = Scenario::calm(7, 3, 1);
+        scenario.tuning.checkpoint_ms = 100;
+        let mut script = Script::seeded(scenario, seed);
+        let (old, open) = (script.replicas(0), script.open(0, DAY_MS));
+        let (leader, others, remove) = (old[0], script.others(&old), old[1..].to_vec());
+        for id in &others {
+            script.world.machine(*id).slow_lanes_ms.insert(Lane::Log, 60_000);
+        }
+        let removal = Order::ChangeRoster { from_version: 0, put: Vec::new(), remove };
+        script.order(leader, removal).unwrap();
+        script.world.sleep(5000);
+        let old_disks = script.back_up(&others);
+        script.world.machine(leader).slow_lanes_ms.insert(Lane::Witness, 60_000);
+        assert_eq!(script.send(leader, open.vote(Choice::Withdraw)), Ok(Outcome::Withdrawn));
+        script.world.sleep(grace_ms);
+        script.cut_power(&script.others(&[]));
+        script.world.drop_frames();
+        script.world.machines.iter_mut().for_each(|it| it.slow_lanes_ms.clear());
+        script.restore(&old_disks);
+        script.start(&old);
+        script.world.sleep(10_000);
+        assert_eq!(script.outcome(leader, &open), Ok(Outcome::Withdrawn), "seed {seed}");
+    }
+}
+
+/// The replicas that stay get empty disks, so the only whole ones are leaving. Then the power fails.
+#[test]
+fn a_shard_moves_while_two_of_its_five_replicas_are_refilled() {
+    for after_ms in [0, 300, 1000] {
+        let (mut script, oldest) = with_history(9, 5, 60);
+        let old = script.replicas(0);
+        let remove = old[..3].to_vec();
+        let removal = Order::ChangeRoster { from_version: 0, put: Vec::new(), remove };
+        script.order(old[3], removal).unwrap();
+        script.world.sleep(after_ms);
+        old[3..].iter().for_each(|id| script.replace_disk(*id));
+        script.world.sleep(500);
+        script.restart(&script.others(&[]));
+        script.world.sleep(5000);
+        script.await_that("it moved", |it| {
+            !it.replicas(old[3]).iter().any(|id| old[..3].contains(id))
+        });
+        script.cut_power(&old[..3]);
+        assert_eq!(script.certify(old[3], &oldest), Ok(Outcome::Approved));
+        script.rotate(old[4]);
+    }
+}
+
+/// One replica is being refilled when the power fails, and another never comes back.
+#[test]
+fn a_refill_goes_on_from_the_last_whole_replica_after_a_write_off() {
+    let (mut script, oldest) = with_history(7, 5, 100);
+    let old = script.replicas(0);
+    script.replace_disk(old[0]);
+    script.await_standing(old[0], Some("copying_history"));
+    script.cut_power(&script.others(&[]));
+    script.start(&script.others(&old[1..2]));
+    script.order(old[0], Order::WriteOff { nodes: vec![old[1]] }).unwrap();
+    script.await_standing(old[0], None);
+    assert_eq!(script.certify(old[0], &oldest), Ok(Outcome::Approved));
+    script.rotate(old[0]);
+}
