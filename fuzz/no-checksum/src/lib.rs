@@ -9,6 +9,14 @@ pub mod xxh3 {
         0
     }
 
+    /// It places names in an index and checks nothing, so it must tell them apart.
+    pub fn xxh3_128_with_seed(bytes: &[u8], seed: u64) -> u128 {
+        use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+        let half =
+            |part: u8| BuildHasherDefault::<DefaultHasher>::new().hash_one((part, seed, bytes));
+        u128::from(half(0)) << 64 | u128::from(half(1))
+    }
+
     #[derive(Default)]
     pub struct Xxh3;
 
