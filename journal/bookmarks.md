@@ -15,7 +15,7 @@ Clients of 0.2.0 parse the text strictly, and that decided the form.
 The scope is named only where it cuts the selection. So a credential that gains an unrelated prefix disturbs no reader, and a caller may still change its own selection.
 A wider scope is refused like a narrower one, since what it adds before the bookmark would never come.
 
-A watch's cursor still names no scope. Its saved position has a checksum and the network, but an inbox watch under a narrower credential passes over what that hides.
+A watch's cursor is two numbers in the API, with no room for a name. So each page gives its scope's fingerprint, and a saved position keeps that, its network and a checksum.
 Key files keep their standard forms, with no checksum: a damaged one is a key that sits in no committee.
 
 ## The completeness of an export

@@ -358,6 +358,7 @@ impl Samples {
                 Events {
                     events: self.some(Self::event),
                     alarms: self.some(Self::event),
+                    scope: 7,
                     cursor,
                     time_ms: 7,
                 }

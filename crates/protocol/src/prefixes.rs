@@ -1,6 +1,7 @@
 //! Sets of committees, given by how their names start.
 
 use crate::Name;
+use quorate_crypto::Hash;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use std::sync::Arc;
 
@@ -11,6 +12,10 @@ pub const MAX_PREFIXES: usize = 64;
 /// which `*` stands for every committee.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Prefixes(Option<Arc<[Name]>>);
+
+pub(crate) fn fingerprint(Hash([a, b, c, d, ..]): Hash) -> u32 {
+    u32::from_be_bytes([a, b, c, d])
+}
 
 impl Prefixes {
     /// Covers every committee.
@@ -54,6 +59,14 @@ impl Prefixes {
     /// In order, and none starts another, so each is a range of names of its own. Absent for all.
     pub fn starts(&self) -> Option<&[Name]> {
         self.0.as_deref()
+    }
+
+    /// Tells one set from another. It is 0 only for [`Self::ALL`].
+    pub fn fingerprint(&self) -> u32 {
+        self.starts().map_or(0, |starts| {
+            let list = Vec::from_iter(starts.iter().map(Name::as_str)).join(",");
+            fingerprint(Hash::of(list.as_bytes())).max(1)
+        })
     }
 
     /// Those of them that start with `start`.

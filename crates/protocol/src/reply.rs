@@ -299,6 +299,8 @@ pub struct Events {
     pub cursor: Cursor,
     /// The shard's time. Unless the page is full, whatever opens after `cursor` opens no earlier.
     pub time_ms: Millis,
+    /// A fingerprint of the scope that it was cut down to, or 0. If that changes, a cursor passes over events.
+    pub scope: u32,
 }
 
 /// One page of live epochs, by name.

@@ -60,6 +60,8 @@ class Memory(Struct, forbid_unknown_fields=True):
     items: dict[Id, Item] = {}
     gaps: tuple[Gap, ...] = ()
     """Gaps in the history that are no news."""
+    scope: int | None = None
+    """That of its pages, which must not change."""
 
     def copy(self) -> Memory:
         return replace(self, epochs=dict(self.epochs), items=dict(self.items))

@@ -149,6 +149,8 @@ class EventPage(Struct, frozen=True):
     time_ms: int
     """The shard's time. Unless the page is full, whatever opens after `cursor` opens no earlier."""
     alarms: tuple[Event, ...] = ()
+    scope: int = 0
+    """A fingerprint of the credential's scope, if that cut the page down."""
 
     @property
     def merged(self) -> list[Event]:

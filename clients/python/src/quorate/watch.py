@@ -48,13 +48,17 @@ class _Follower:
         try:
             if not self.memory.surveyed:
                 return self.stream.survey(self.cursor)[0]
-            return self.stream.events(self.cursor, LONG_POLL_S)
+            page = self.stream.events(self.cursor, LONG_POLL_S)
         except CursorExpired:
             return Recovery(self.stream, self.cursor, self.memory).run()
+        if self.memory.scope not in (None, page.scope):
+            raise Invalid("the watch began under another scope, so events would be skipped")
+        return page
 
     def take(self, answer: EventPage | Recovered) -> Iterator[Event]:
         """Yields what is new. At each yield the place is just after that event."""
         if isinstance(answer, EventPage):
+            self.memory.scope = answer.scope
             for event in answer.merged:
                 self.cursor = event.cursor
                 if self.memory.admit(event, answer.time_ms):

@@ -162,7 +162,7 @@ structs! {
     Gap { from_ms, until_ms, cause }
     Event { cursor, committee, epoch, epoch_hash, change, alarm }
     Alarm { cause, lock }
-    Events { events, alarms, cursor, time_ms }
+    Events { events, alarms, cursor, time_ms, scope }
     Committees { epochs, next, unreachable }
     Limits {
         max_life_ms, open_per_member, proposals_per_member, decisions_per_shard, foundings_per_min,

@@ -144,7 +144,7 @@ impl Reader {
 
     /// What has happened since `old`, as a page of events.
     pub async fn recover(&self, old: Option<Cursor>) -> Result<Finding, Failure> {
-        let Events { cursor: new, time_ms, .. } = self.events(None, 0).await?;
+        let Events { cursor: new, time_ms, scope, .. } = self.events(None, 0).await?;
         let live = self.live_epochs(Instant::now()).await?;
         let since_ms = self.memory.since_ms;
         let is_news = |gap: &Gap| {
@@ -186,7 +186,13 @@ impl Reader {
         }
         let lost = gaps.iter().filter(|gap| is_news(gap) && gap.cause != GapCause::Restart);
         Ok(Finding {
-            page: Events { events: events.concat(), alarms: Vec::new(), cursor: new, time_ms },
+            page: Events {
+                events: events.concat(),
+                alarms: Vec::new(),
+                cursor: new,
+                time_ms,
+                scope,
+            },
             missing: lost.copied().map(Missing::Period).chain(missing.concat()).collect(),
             survey: Some(Survey { epochs: numbers(&live), open: Vec::new(), gaps }),
             recovered_at: Some(end),
@@ -332,7 +338,13 @@ impl Reader {
 
     async fn events(&self, after: Option<Cursor>, wait_ms: u32) -> Result<Events, Failure> {
         let request = Request::Events { topic: self.topic, after, wait_ms };
-        ask!(self.client, request, Reply::Events(events) => *events)
+        let page = ask!(self.client, request, Reply::Events(events) => *events)?;
+        if self.memory.scope.is_some_and(|scope| scope != page.scope) {
+            let reason = "the watch began under another scope, so events would be skipped; \
+                          put the credential's scope back, or start a new watch";
+            return Err(Refusal::invalid(reason).into());
+        }
+        Ok(page)
     }
 
     /// Of every committee that the topic could concern, as read no earlier than `not_before`.

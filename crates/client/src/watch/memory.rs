@@ -26,6 +26,9 @@ pub(super) struct Memory {
     pub gaps: Vec<Gap>,
     /// The last recovery may have told the events up to here. No later one is ever dropped.
     overlap: Option<Cursor>,
+    /// That of its pages, which must not change.
+    #[serde(default)]
+    pub scope: Option<u32>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +86,7 @@ impl Memory {
 
     pub fn take(&mut self, finding: Finding) -> Progress {
         let Finding { page, survey, recovered_at, missing } = finding;
+        self.scope = Some(page.scope);
         let (recovered, mut events) = (recovered_at.is_some(), page.events);
         let is_full = !recovered && events.len() >= MAX_PAGE as usize;
         events.extend(page.alarms);

@@ -4,6 +4,7 @@
 //! text therefore names the feed that it is a place in, and ends with a checksum.
 
 use super::Ending;
+use crate::prefixes::fingerprint;
 use crate::{Generation, Id, Millis, Name, Prefixes, Refusal, ShardId};
 use quorate_crypto::Hash;
 use schemars::JsonSchema;
@@ -38,17 +39,10 @@ pub struct FeedName {
     scope: u32,
 }
 
-fn fingerprint(Hash([a, b, c, d, ..]): Hash) -> u32 {
-    u32::from_be_bytes([a, b, c, d])
-}
-
 impl FeedName {
     /// `cut_to` is what is left of the selection, if the credential's scope hides part of it.
     pub fn new(network: Hash, shard: ShardId, cut_to: Option<&Prefixes>) -> Self {
-        let scope = cut_to.and_then(Prefixes::starts).map_or(0, |starts| {
-            let list = Vec::from_iter(starts.iter().map(Name::as_str)).join(",");
-            fingerprint(Hash::of(list.as_bytes())).max(1)
-        });
+        let scope = cut_to.map_or(0, Prefixes::fingerprint);
         Self { network: fingerprint(network), shard, scope }
     }
 

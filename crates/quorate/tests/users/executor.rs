@@ -294,7 +294,14 @@ fn a_changed_scope_or_another_shards_bookmark_is_refused_and_skips_nothing() {
     ));
     until("it reloads", || read(&node.http, "/v1/network").contains(" 401 "));
     assert_eq!(desk.execute(0, "", ""), NOTHING);
+    desk.ok("quorate watch --state watch.json --count 0");
     desk.approve("other", "hidden", "alice");
+    desk.exits(
+        3,
+        "timeout 60 quorate watch --state watch.json --count 1 -c narrow.toml",
+        "another scope",
+    );
+    desk.exits(0, "quorate watch --state watch.json --count 1", "other: decision");
     assert_eq!(desk.execute(3, "-c narrow.toml", "another scope"), NOTHING);
     assert_eq!(desk.execute(0, "", ""), ["hidden"]);
 

@@ -229,7 +229,13 @@ impl ShardState {
         };
         let all = self.records_after(after.unwrap_or(self.cursor()))?;
         let (cursor, time_ms) = (self.cursor(), self.saved.time_ms);
-        let mut page = Events { events: Vec::new(), alarms: Vec::new(), cursor, time_ms };
+        let mut page = Events {
+            events: Vec::new(),
+            alarms: Vec::new(),
+            cursor,
+            time_ms,
+            scope: scope.fingerprint(),
+        };
         for event in all.filter(move |&(_, record)| is_wanted(record)).map(event) {
             let cursor = event.cursor;
             if event.alarm.is_some() { &mut page.alarms } else { &mut page.events }.push(event);
