@@ -184,24 +184,6 @@ fn a_watch_resumes_exactly_or_says_that_it_cannot() {
 }
 
 #[test]
-fn a_signature_that_was_wrongly_admitted_is_skipped_by_every_replica() {
-    let mut shard = Shard::new("a", 1);
-    let live = shard.live();
-    let (proposal, item) = shard.proposing(&live, 'a', config("a", 1));
-    for sound in [proposal, item.vote('a', Approve)] {
-        let mut forged = sound.clone();
-        match &mut forged {
-            Request::Propose(proposal) => proposal.signature.0[0] ^= 1,
-            Request::Vote(vote) => vote.signature.0[0] ^= 1,
-            _ => unreachable!(),
-        }
-        assert_eq!(shard.run_unchecked(&forged), Some(Err(Refusal::BadSignature.into())));
-        shard.run(sound).unwrap();
-    }
-    assert_eq!(shard.outcome(&item), Executed);
-}
-
-#[test]
 fn no_number_that_javascript_would_round_is_accepted() {
     let mut shard = Shard::new("a", 1);
     let living = |max_life_ms| Config { max_life_ms, ..config("a", 1) };
@@ -220,21 +202,6 @@ fn no_number_that_javascript_would_round_is_accepted() {
     assert!(is_refused(shard.run(Request::Order(order.into())).unwrap_err()));
     shard.charter.limits.max_life_ms = 1 << 53;
     assert!(shard.charter.check().is_ok() && shard.charter.check_new().is_err());
-}
-
-#[test]
-fn a_forged_vote_costs_the_other_votes_of_its_entry_nothing() {
-    let mut shard = Shard::new("abcde", 3);
-    let item = shard.propose('a', config("abcde", 3)).unwrap();
-    let live = shard.live();
-    let (rival, _) = shard.proposing(&live, 'b', config("abcd", 3));
-    let Request::Vote(sound) = item.vote('b', Approve) else { unreachable!() };
-    let forged = Request::Vote(Vote { voter: key('c').public_key(), ..sound.clone() });
-    let entry = [item.vote('a', Approve), rival, forged, Request::Vote(sound)];
-    shard.log(shard.draft(entry.iter()));
-    let Reply::Proposal(view) = shard.read(&item) else { panic!("not a proposal") };
-    let voters = Vec::from_iter(view.votes.iter().map(|cast| cast.key));
-    assert_eq!(voters, ['a', 'b'].map(|who| key(who).public_key()));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The rules, tested through a state as a leader drives it.
 
+mod audits;
 mod bounds;
 mod effects;
 mod model;

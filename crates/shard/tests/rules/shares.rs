@@ -353,14 +353,14 @@ fn the_largest_rotation_costs_a_replica_one_check_of_each_signature() {
     let proposal = Proposal { next, proposer, terms: shard.terms() };
     let approve = |key| Vote::sign(Subject::Proposal, &first, proposal.id(), Choice::Approve, key);
     let votes = Vec::from_iter(keys[..667].iter().map(approve).map(Request::Vote));
-    shard.run(Request::Propose(proposal.sign(&keys[0]).into())).unwrap();
 
     let before = verifier.signatures();
+    shard.run(Request::Propose(proposal.sign(&keys[0]).into())).unwrap();
     // Repeats of a counted vote are not even logged.
     for entry in votes.chunks(25).flat_map(|entry| [entry; 2]) {
         shard.log(shard.draft(entry.iter()));
     }
-    assert_eq!(verifier.signatures() - before, 667);
+    assert_eq!(verifier.signatures() - before, 1 + 667);
     assert_eq!(shard.live().number(), 2);
     assert!(shard.state.cost(&votes[0]).0 > 16 << 10, "only a few share an entry");
 }
