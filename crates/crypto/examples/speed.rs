@@ -46,12 +46,13 @@ fn main() {
     let jobs: Vec<_> =
         keys.iter().zip(scattered).map(|(key, claim)| (key, claim.message)).collect();
     let new = |engine| BulkVerifier::on(engine, usize::MAX);
-    let engines: Vec<_> = Engine::available().map(|engine| (engine, new(engine))).collect();
+    let engines: Vec<_> =
+        Engine::available().map(|engine| (engine, new(engine).growing(|_| ()))).collect();
 
     let mut rows = vec![row("reference", |size| sample(scattered, size, reference))];
     for (engine, warm) in &engines {
-        warm.set_heavy_load(true);
-        warm.verify(&claims(&enrolment));
+        // Enough to earn the larger tables.
+        [&claims(&enrolment), few, few, few].iter().for_each(|claims| bulk(warm)(claims));
         let name = |case| format!("{}, {case}", warm.engine());
         let all_keys = |size| sample(scattered, size, bulk(warm));
         rows.extend([

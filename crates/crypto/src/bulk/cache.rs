@@ -43,7 +43,7 @@ pub(super) struct Cache {
     hand: usize,
     /// By slot of `wide`, the slot of its owner.
     wide_owners: Vec<u32>,
-    wide: Slab,
+    pub wide: Slab,
     wide_hand: AtomicUsize,
     pub base: Base,
 }
@@ -69,6 +69,12 @@ pub(super) struct Promotion {
     pub key: Bytes,
     victim: Option<usize>,
     era: Era,
+}
+
+impl Promotion {
+    pub fn takes_memory(&self) -> bool {
+        self.victim.is_none()
+    }
 }
 
 impl Era {
@@ -106,7 +112,7 @@ impl Cache {
             narrow: Slab::new(Shape::NARROW, keys),
             hand: 0,
             wide_owners: Vec::new(),
-            wide: Slab::huge(Shape::WIDE, wide_bytes / Shape::WIDE.bytes()),
+            wide: Slab::new(Shape::WIDE, wide_bytes / Shape::WIDE.bytes()),
             wide_hand: AtomicUsize::new(0),
             base: Base::default(),
         }

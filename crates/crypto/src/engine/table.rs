@@ -66,14 +66,7 @@ const ROWS_PER_INVERSION: usize = 129;
 /// Tables for at most one point in each lane, or `None` for a point off the curve.
 pub fn tabulate<F: Field>(cpu: F, shape: Shape, encodings: &[Bytes]) -> Vec<Option<Vec<Row>>> {
     let (point, on_curve) = Point::decode(cpu, encodings);
-    let mut teeth = vec![point; shape.combs * shape.teeth];
-    for i in 1..teeth.len() {
-        teeth[i] = teeth[i - 1];
-        for _ in 0..shape.columns {
-            teeth[i].double();
-        }
-    }
-
+    let teeth = teeth(point, shape, shape.combs);
     let rows = shape.rows();
     let mut tables = vec![vec![Row::IDENTITY; rows]; encodings.len()];
     let (mut places, mut points) = (Vec::new(), Vec::with_capacity(ROWS_PER_INVERSION.min(rows)));
@@ -95,6 +88,39 @@ pub fn tabulate<F: Field>(cpu: F, shape: Shape, encodings: &[Bytes]) -> Vec<Opti
     }
     write(rows - 1, point);
     (0..).zip(tables).map(|(lane, table)| (on_curve >> lane & 1 == 1).then_some(table)).collect()
+}
+
+/// The rows of one point's table from `start` on, as many in each lane as share an inversion.
+/// `start` is where another piece ended, and is before the last row.
+pub fn tabulate_piece<F: Field>(cpu: F, shape: Shape, encoding: &Bytes, start: usize) -> Vec<Row> {
+    const LOW_TEETH: usize = ROWS_PER_INVERSION.ilog2() as usize;
+    let comb = start >> (shape.teeth - 1);
+    let teeth = teeth(Point::decode(cpu, &[*encoding]).0, shape, comb + 1);
+    let (top, lower) = teeth[comb * shape.teeth..].split_last().expect("a comb has teeth");
+    // A lane's rows differ only in their low teeth, so the others add up to one top tooth.
+    let mut top = *top;
+    for (bit, tooth) in lower.iter().enumerate().skip(LOW_TEETH) {
+        let is_minus = |lane: &usize| (start + (lane << LOW_TEETH)) >> bit & 1 == 0;
+        let minus = (0..F::LANES).filter(is_minus).fold(0, |mask, lane| mask | 1 << lane);
+        top = top.plus(&tooth.negate(minus).addend());
+    }
+    let mut points = vec![top; 1 << LOW_TEETH];
+    for_each_sum(&[&lower[..LOW_TEETH], &[top]].concat(), |row, sum| points[row] = sum);
+    let mut rows = vec![Row::IDENTITY; F::LANES << LOW_TEETH];
+    Point::to_rows(cpu, &points, |index, lane, row| rows[lane << LOW_TEETH | index] = row);
+    rows
+}
+
+/// Those of the first so many combs.
+fn teeth<F: Field>(point: Point<F>, shape: Shape, combs: usize) -> Vec<Point<F>> {
+    let mut teeth = vec![point; combs * shape.teeth];
+    for i in 1..teeth.len() {
+        teeth[i] = teeth[i - 1];
+        for _ in 0..shape.columns {
+            teeth[i].double();
+        }
+    }
+    teeth
 }
 
 /// Visits the rows of one comb in Gray-code order, where each differs from the last in one sign.
