@@ -635,3 +635,37 @@ fn damage_is_repaired_after_a_power_cut_beside_a_lost_disk() {
         aged.script.rotate(asked);
     }
 }
+
+/// Two disks of five are lost, so one witness alone has the last link. The link before it is damaged there.
+#[test]
+fn the_last_holder_of_a_link_borrows_the_record_before_it() {
+    for (seed, rests_ms) in [(1, 0), (2, 0), (1, 3000), (2, 3000)] {
+        let mut aged = Aged::of(Scenario::calm(5, 3, 1), seed);
+        let nodes = aged.script.replicas(0);
+        let (holder, lost) = (nodes[1], [nodes[0], aged.script.others(&nodes)[0]]);
+        let (path, _) = aged.files(holder, "witness", ".log").pop().unwrap();
+        let end = |aged: &mut Aged| {
+            aged.contents(holder, &path).iter().rposition(|it| *it != 0).unwrap() as u64
+        };
+        let from = end(&mut aged);
+        aged.script.rotate(holder);
+        aged.script.world.sleep(100);
+        aged.script.world.isolate(&[holder, lost[0], lost[1]]);
+        aged.script.world.sleep(3000);
+        let until = end(&mut aged);
+        aged.script.rotate(holder);
+        aged.script.world.sleep(rests_ms);
+        aged.script.cut_power(&ALL);
+        aged.script.world.drop_frames();
+        aged.script.world.cuts.clear();
+        let changes = frames_of_changes(&aged.contents(holder, &path));
+        let last = changes.iter().find(|it| it.start > from && it.start < until).unwrap().start;
+        let first = changes.iter().rfind(|it| it.end < last).unwrap().end;
+        (first + 16..last - 7).step_by(7).for_each(|at| aged.smash(holder, &path, at));
+        lost.iter().for_each(|id| aged.disk(*id).wipe());
+        aged.script.start(&ALL);
+        aged.script.world.sleep(20_000);
+        assert_eq!(aged.script.read(holder).0, aged.script.epoch.number(), "seed {seed}");
+        aged.assert_all_reads();
+    }
+}

@@ -125,3 +125,26 @@ fn a_refill_goes_on_from_the_last_whole_replica_after_a_write_off() {
     assert_eq!(script.certify(old[0], &oldest), Ok(Outcome::Approved));
     script.rotate(old[0]);
 }
+
+/// The orders may be lost with the power, so the operator gives them again.
+#[test]
+fn a_rebuild_outlives_a_power_cut() {
+    for after_ms in (0..600).step_by(50) {
+        let mut script = Script::seeded(Scenario::calm(7, 3, 1), after_ms);
+        let old = script.replicas(0);
+        let (dead, living) = (old[..2].to_vec(), script.others(&old[..2]));
+        script.rotate(old[0]);
+        script.cut_power(&dead);
+        let replicas = living[..3].to_vec();
+        let orders =
+            [Order::WriteOff { nodes: dead }, Order::Rebuild { shard: 0, lineage: 1, replicas }];
+        orders.iter().for_each(|it| drop(script.order(living[3], it.clone()).unwrap()));
+        script.world.sleep(after_ms);
+        script.restart(&living);
+        script.world.sleep(3000);
+        orders.iter().for_each(|it| drop(script.order(living[4], it.clone()).unwrap()));
+        script.world.sleep(5000);
+        assert_eq!(script.read(old[2]).0, 2);
+        script.rotate(old[2]);
+    }
+}

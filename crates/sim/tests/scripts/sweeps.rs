@@ -178,6 +178,34 @@ fn a_dead_replica_is_waited_for_however_long_it_has_been_dead() {
 }
 
 #[test]
+fn a_dead_replica_that_alone_has_an_epoch_brings_it_back() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let nodes = script.replicas(0);
+    script.world.isolate(&nodes[..2]);
+    script.rotate(nodes[2]);
+    script.cut_power(&nodes[4..]);
+    script.wipe_disks(&nodes[2..4]);
+    script.world.cuts.clear();
+    script.start(&nodes[2..4]);
+    script.world.sleep(30_000);
+    script.assert_cannot_know(nodes[0]);
+    script.start(&nodes[4..]);
+    assert_eq!(script.read(nodes[0]).0, 2);
+}
+
+#[test]
+fn once_a_long_dead_replica_is_ready_any_two_may_go() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let nodes = script.replicas(0);
+    script.cut_power(&nodes[4..]);
+    script.world.sleep(LONG_MS);
+    script.start(&nodes[4..]);
+    assert!(script.await_standing(nodes[4], None) < 3000);
+    script.cut_power(&nodes[..2]);
+    script.rotate(nodes[4]);
+}
+
+#[test]
 fn a_replica_that_was_long_silent_makes_a_majority_with_any_two() {
     for is_paused in [false, true] {
         let mut script = Script::new(Scenario::calm(5, 5, 1));
