@@ -12,7 +12,7 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{Cast, DecisionView, Gap, Items, Outcome, Tally};
 use quorate_protocol::{
-    Choice, Endorsement, Epoch, EpochNumber, MAX_PAYLOAD_BYTES, Millis, Name, Payload, Reference,
+    Choice, Endorsement, Epoch, EpochNumber, Failure, MAX_PAYLOAD_BYTES, Millis, Name, Payload, Reference,
     Refusal, Subject,
 };
 use serde_json::{Value, json};
@@ -97,7 +97,13 @@ pub async fn run(session: &Session, command: Command) -> Result<()> {
         Command::Open(args) => open(session, args).await,
         Command::Show(target) => print(session, &fetch(session, &target).await?).await,
         Command::Find { committee, reference } => {
-            let id = session.client()?.referenced(committee, reference.clone()).await?.id;
+            let id = match session.client()?.referenced(committee, reference.clone()).await {
+                Err(why @ Failure::Refused(Refusal::Interrupted)) => {
+                    let loss = "no decision that is left has this reference, but a lost one may have had it";
+                    return Err(failure(why).context(loss));
+                }
+                found => found?.id,
+            };
             let certificate = session.decision(committee, id).await?;
             let has_it = certificate.open.body.reference == Some(reference);
             ensure!(has_it, unverified("the decision that the server shows has another reference"));
