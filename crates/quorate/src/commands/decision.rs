@@ -12,8 +12,8 @@ use quorate_crypto::PublicKey;
 use quorate_protocol::proof::Certificate;
 use quorate_protocol::reply::{Cast, DecisionView, Gap, Items, Outcome, Tally};
 use quorate_protocol::{
-    Choice, Endorsement, Epoch, EpochNumber, Failure, MAX_PAYLOAD_BYTES, Millis, Name, Payload, Reference,
-    Refusal, Subject,
+    Choice, Endorsement, Epoch, EpochNumber, Failure, MAX_PAYLOAD_BYTES, Millis, Name, Payload,
+    Reference, Refusal, Subject,
 };
 use serde_json::{Value, json};
 use std::io::Read;
