@@ -3,10 +3,11 @@
 use crate::{Network, Observer, Sent};
 use quorate_check::record::{Header, Micros, Upset};
 use quorate_check::{Checker, Violation};
-use quorate_crypto::BulkVerifier;
+use quorate_crypto::{BulkVerifier, PublicKey};
 use quorate_protocol::fleet::Charter;
 use quorate_protocol::proof::{Certificate, Trust};
 use quorate_protocol::{Answer, Millis, Request, ShardId};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// The caller's clock counts whole milliseconds, and the history's may run a little ahead of it.
@@ -19,6 +20,8 @@ pub struct Referee {
     now: Micros,
     /// The upsets that are not over.
     upsets: Vec<(ShardId, Upset)>,
+    /// Whether each signature holds. Most requests are sent many times.
+    verdicts: BTreeMap<(PublicKey, Vec<u8>, [u8; 64]), bool>,
 }
 
 impl Referee {
@@ -29,7 +32,7 @@ impl Referee {
         let mut observer = Observer::new(network, 0);
         observer.retention(charter.retention_ms);
         observer.begin(0, &charter.fleet_genesis());
-        Self { observer, checker, now: 0, upsets: Vec::new() }
+        Self { observer, checker, now: 0, upsets: Vec::new(), verdicts: BTreeMap::new() }
     }
 
     /// Says whose receipts count from now on.
@@ -52,7 +55,8 @@ impl Referee {
     /// Call this for every send, also of a request that was sent before.
     pub fn sending(&mut self, now_ms: Millis, request: &Request) -> Sent {
         let at = self.tick(now_ms);
-        self.observer.sending(at, request, is_forged(request))
+        let is_forged = self.is_forged(request);
+        self.observer.sending(at, request, is_forged)
     }
 
     /// Judges the answer to a send.
@@ -71,7 +75,7 @@ impl Referee {
     /// became of each send. `interrupted` and `past_retention` do not say that.
     pub fn told(&mut self, now_ms: Millis, request: &Request) -> Result<(), Violation> {
         let at = self.tick(now_ms);
-        if !is_forged(request) {
+        if !self.is_forged(request) {
             self.observer.tell_refused(at, request);
         }
         self.judge()
@@ -99,13 +103,15 @@ impl Referee {
         let violations = self.observer.records.drain(..).filter_map(|it| self.checker.handle(&it));
         violations.reduce(|first, _| first).map_or(Ok(()), Err)
     }
-}
 
-fn is_forged(request: &Request) -> bool {
-    !match request {
-        Request::Vote(vote) => vote.voter.verify(&vote.message(), &vote.signature),
-        Request::Open(open) => open.body.opener.verify(&open.body.message(), &open.signature),
-        Request::Propose(it) => it.body.proposer.verify(&it.body.message(), &it.signature),
-        _ => true,
+    fn is_forged(&mut self, request: &Request) -> bool {
+        let (key, message, signature) = match request {
+            Request::Vote(vote) => (vote.voter, vote.message().to_vec(), vote.signature),
+            Request::Open(open) => (open.body.opener, open.body.message(), open.signature),
+            Request::Propose(it) => (it.body.proposer, it.body.message(), it.signature),
+            _ => return false,
+        };
+        let verdict = self.verdicts.entry((key, message, signature.0));
+        !*verdict.or_insert_with_key(|(key, message, _)| key.verify(message, &signature))
     }
 }
