@@ -9,8 +9,8 @@ together with the rules, and the design's own notes said that the two layers had
 
 The replica owns no thread, socket or clock, so `crates/sim` runs the shipped code with a heap of events and
 an in-memory disk. We kept real signatures. Sharing one verifier and one set of keys across seeds made that
-affordable: a seed is about 22 simulated seconds, 30 faults and 65 decisions or proposals, and costs about
-0.15 s of CPU. Each run leaves out half the fault kinds, so that the rest meet more often.
+affordable: a seed is about 35 simulated seconds and 70 decisions or proposals, and costs about
+0.25 s of CPU. Each run leaves out half the fault kinds, so that the rest meet more often, and half the runs end in a [plot](simulator-plots.md).
 
 The judge sees only requests and answers. At first it was an oracle of its own, which gave up on finality in any run that might lose
 a shard. It is now [the bench's checker](checker.md), which is told when most of a shard restarts or loses its disks. The feed of
@@ -64,16 +64,15 @@ Each has a script that fails without its fix, but for the one marked *.
 | 1 in 100,000 | A deadline too far ahead was accepted | Both of a leader's clocks leapt, so both followers seemed silent. Once it heard one, its own clock was the later of two. A node's own pause or leap no longer counts as a peer's silence |
 | 1 in 50,000 | A certificate stayed `busy`, or damage was never repaired | Every peer had trimmed the damaged entry. Its replica had learnt of the retention late, and so had kept no checkpoint to trim to. It now drops its history up to the next one that it has, and copies theirs |
 
-One more is left to the operator. A shard goes joint, loses most of its new voters before that is witnessed, and its old voters are
-removed from the roster. No survey hears from those, so nobody can know that they will not elect a leader, and a rebuild beside a living
-shard could judge a decision twice. Switching one off and writing it off settles it.
+A shard can go joint, lose most of its new voters before that is witnessed, and have its old voters removed from the roster. The simulated
+operator used to switch one of those off after 30 s. That hid the stall, and could leave the shard down for good. Fellow replicas now speak
+for a removed node, and the operator does only what the runbook says.
 
 ## Judging waits
 
-Judging waits during the random faults was not tried: it needs a model of which overlapping faults excuse which request, and that model
-would be a second copy of the protocols. Instead a healed run makes one node unwell, and every request through the others has a budget
+A healed run makes one node unwell, and every request through the others has a budget
 that follows from the run's latency, sync time and pace. On its first 2,000 seeds, 53 failed on a slow disk or link, and 34 on a node outside
-the shard that kept trying a silent replica.
+the shard that kept trying a silent replica. Waits *during* the faults came [later](simulator-plots.md#waits-during-faults).
 
 ## What it missed
 
@@ -91,7 +90,7 @@ little until it has been seen to fail.
 ## Tests that were themselves wrong
 
 Simulated clients kept sending to removed nodes, which are cut off by design, and timed out. They now retry on
-other nodes. A review by a model that had not written the change found that this had stopped checking P1 on
+other nodes. That stopped checking P1 on
 removed nodes, so reads go there again, and need not be answered. In one seed the simulated operator read the
 roster from a wiped node, and so never wrote off a dead one that a shard was rightly waiting for. It now waits for a
 current roster, and the runbook warns of the trap.

@@ -51,6 +51,8 @@ enum Act {
     Start(Vec<NodeId>),
     /// In place of any other cut.
     Isolate(Vec<NodeId>),
+    /// The machines are up before their switch is.
+    IsolateEach,
     Lag(Vec<NodeId>, Lane, u64),
     LosePieces(f64),
     Lose(Vec<NodeId>),
@@ -170,6 +172,7 @@ impl Plot {
                 world.cuts.clear();
                 world.isolate(nodes);
             }
+            IsolateEach => world.ids().for_each(|id| world.isolate(&[id])),
             Lag(nodes, lane, lag_ms) => {
                 for &id in nodes {
                     world.machine(id).slow_lanes_ms.insert(*lane, *lag_ms);
@@ -262,11 +265,13 @@ impl Cast {
         };
         let (lost, late) = holders.split_at(holders.len() - pick(rng, &[1, 1, 1, 1, 1, 2]));
         let dark = if rng.random_bool(0.7) { all.clone() } else { [lost, missing].concat() };
-        let delay = match rng.random_range(0..8) {
-            0 => Strike(Fault::SlowLink, late.to_vec()),
-            1 => Isolate(late.to_vec()),
-            2 | 3 => KeepDown(late.to_vec()),
-            _ => Lag(late.to_vec(), Lane::Witness, 4000),
+        // A shard elects nobody while one of its replicas is away, so that one can only be slow.
+        let is_needed = late.iter().any(|id| self.hosts.contains(id));
+        let delay = match rng.random_range(0..4) {
+            0 | 1 if is_needed => Strike(Fault::SlowLink, late.to_vec()),
+            _ if is_needed => IsolateEach,
+            0 | 1 => Isolate(late.to_vec()),
+            _ => KeepDown(late.to_vec()),
         };
         vec![
             miss,

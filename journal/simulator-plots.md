@@ -1,0 +1,68 @@
+# Plots, and what the simulator forgave
+
+## The problem
+
+100,000 seeds passed on a release that could show an old epoch in three ways, and lose a history with no disk lost. Each of those has a short
+script. Each needs four or five faults in one order, on the right nodes, within a second or two. The seeds also counted a crash against
+a fleet's minority of lost disks, so they never cut the power of a fleet that had lost any.
+
+## What was tried
+
+Each figure is how many seeds find a bug, with its fix taken out.
+
+| Draws | Old epoch after a power cut | After a write-off or a cut | Lost history |
+|---|---|---|---|
+| Independent faults | 0 in 100,000 | 0 in 100,000 | 0 in 100,000 |
+| A *plot* after them: the kinds of fault and their order are fixed, and victims, times and fates are drawn | 4 in 600 | 0 in 600 | Not measured |
+| No disk is lost for good before the plot, which waits until all are back | 13 in 900 | 14 in 900 | 4 in 600 |
+| Pieces of history are lost on the way, and a stand-in starts from a checkpoint | | | 13 in 600 |
+| The last holder of a record is down or cut off, where its disk had only lagged | 14 in 600 | 24 in 600 | 13 in 600 |
+
+The first column's bug and the three-quarters sweep (15 in 600) are found by much the same seeds. The 300 seeds of the test suite find each of the four
+planted bugs at least four times. A seed now costs about 0.25 s in place of 0.16, since plots and long locks make runs longer.
+
+A plot knows the protocols' weak moments, so it is half a script. We still prefer it: it meets every cluster size, tuning, load and
+leftover of the faults before it, and one run in seven goes on injecting faults through it.
+
+Wrong guesses:
+
+- *More kinds of fault will do.* Plots mostly failed because the random faults had used up the disks that may be lost.
+- *A witness with a lagging disk is heard last.* It passes its records to its neighbours from memory.
+- *A slow disk lane makes a history long.* A short history is sent from the leader's memory, as ordinary entries. Slow loans then held up
+  checkpoints too, which share the reader, so nobody was replaced. Losing every loan also lost the answer "I lack it", so nobody gave up.
+
+## Waits during faults
+
+We had thought that this needs a second copy of the protocols. It needs one sentence of the promises: a shard and the fleet each need a sure
+majority, or else everyone who is not written off. The judge looks for a group of nodes that have been sound and in touch for ten seconds. If
+the group suffices and the shard has served nothing in that time, the seed fails. One plot leaves a few faults standing for up to two minutes.
+
+It found at once that a sweep which waits for everyone wanted all answers in one try. With 5% of frames lost, 15 nodes never finished their founding.
+
+## What it no longer forgives
+
+| It used to excuse | Now |
+|---|---|
+| Restarts and losses on any node, once shards could move | Only those of the shard's members since it last rested on ready nodes |
+| Forks and old epochs, for good after a rollback of the fleet | A second judge starts at each rollback or restore |
+| Wrong clocks, for good | Until six seconds after them, and a reply that shows the shard's time is not ahead |
+| A flipped bit, as a whole disk | All flips in old data count as one disk together. One in the newest data can read as a torn write, so it still counts |
+| A node that is ready and has given up its history | That fails the seed, unless some shard has lost most of its disks |
+
+Still forgiven: a wait in which the shard serves *something*, since one answer resets the judge; and the checker's own rules on chains after a rollback of the fleet.
+
+Narrower blame showed that one restart can start a generation, in about one seed of 10,000. The other replicas cannot elect across a one-way cut,
+so the election becomes unanimous, and its winner is deposed before it logs that its electors had kept running. The log does not tell its successor.
+
+## The seed that never ended
+
+Under the planted bug that trusts a disk, one seed ran for hours. We suspected a call with no answer. In fact two leaders published rival ledgers, and
+a witness set its whole store aside at every offer, a hundred times a second. Each copy made the next dearer, so simulated time crawled. A bound on steps
+would not have ended it in time. The simulator now also fails a node that holds 40 such copies. A seed takes about 45,000 steps, one in
+3,000 takes over a million, and the bound is ten million.
+
+## Restores
+
+A restore cuts logs and ledgers with the shipped code, and only the copying of files is the simulator's own. Members then show true chains and four kinds of
+forgery. A forged epoch needs no judge, because the checker objects to any epoch that nobody proposed. A backup of a shard that had never served came back in
+generation 0 and denied an acknowledged open. The real command waits until every shard serves, and so does the simulator.
