@@ -54,6 +54,9 @@ Still forgiven: a wait in which the shard serves *something*, since one answer r
 Narrower blame showed that one restart can start a generation, in about one seed of 10,000. The other replicas cannot elect across a one-way cut,
 so the election becomes unanimous, and its winner is deposed before it logs that its electors had kept running. The log does not tell its successor.
 
+Two more were open when this was written. After a shard has lost its older history, one more lost disk can cost items that it acknowledged since (3 seeds in 4,000).
+And with 5% of frames lost and 40 ms between nodes, a unanimous election and its sweep once took over ten seconds.
+
 ## The seed that never ended
 
 Under the planted bug that trusts a disk, one seed ran for hours. We suspected a call with no answer. In fact two leaders published rival ledgers, and

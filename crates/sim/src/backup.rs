@@ -92,6 +92,7 @@ impl Backup {
         }
         let heads = Vec::from_iter(heads.into_values());
         for (id, machine) in (0..).zip(&world.machines) {
+            machine.disk.set_capacity(u64::MAX);
             let shared = |log: &Log| log.members.iter().filter(|it| **it == id).count();
             let closest =
                 self.logs.values().filter(|log| shared(log) > 0).max_by_key(|log| shared(log));

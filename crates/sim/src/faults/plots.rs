@@ -64,7 +64,9 @@ enum Act {
     TakeBackup,
     /// Members save every committee's chain.
     SaveChains,
-    /// Does nothing unless the backup was taken.
+    /// A forgery that is still on its way could be as good as true for the next fleet.
+    AwaitProofs,
+    /// Does nothing unless the backup was taken, and no proof is on its way.
     RestoreFleet,
     Prove,
     Forge,
@@ -124,6 +126,7 @@ impl Plot {
                     faults.has_recovered() && load.is_founded() || waited_ms >= PATIENCE_MS
                 }
                 TakeBackup => self.take_backup(world, faults, load) || waited_ms >= PATIENCE_MS,
+                AwaitProofs => !load.client.is_proving() || waited_ms >= PATIENCE_MS,
                 Rotate => self.rotate(world, load) || waited_ms >= PATIENCE_MS,
                 AwaitReplacement(id) => self.is_replaced(world, id) || waited_ms >= PATIENCE_MS,
                 _ => true,
@@ -159,7 +162,7 @@ impl Plot {
                 .keys()
                 .for_each(|it| load.proofs.prove(world, &mut load.client, *it)),
             Forge => (0..3).for_each(|_| load.forge(world, self.committee)),
-            Wait(_) | AwaitRecovery | TakeBackup | AwaitReplacement(_) => {}
+            Wait(_) | AwaitRecovery | AwaitProofs | TakeBackup | AwaitReplacement(_) => {}
             Strike(fault, nodes) => nodes.iter().for_each(|id| faults.strike(world, *fault, *id)),
             KeepDown(nodes) => {
                 for &id in nodes {
@@ -216,7 +219,10 @@ impl Plot {
     }
 
     fn restore_fleet(&mut self, world: &mut World, faults: &mut Faults, load: &mut Load) {
-        let Some((backup, taken_at)) = self.backup.take() else { return };
+        let Some((backup, taken_at)) = self.backup.take().filter(|_| !load.client.is_proving())
+        else {
+            return;
+        };
         faults.summary.add("runs", "restores", 1);
         let mut chains = load.note_restore();
         chains.retain(|_| world.rng.random_bool(0.25));
@@ -346,7 +352,14 @@ fn restore(world: &mut World) -> Vec<Act> {
     let rng = &mut world.rng;
     let mut acts = vec![Mend, TakeBackup];
     acts.extend((0..pick(rng, &[0, 1, 1, 2, 3])).map(|_| Rotate));
-    acts.extend([SaveChains, Wait(rng.random_range(100..2000)), RestoreFleet, Mend, AwaitRecovery]);
+    acts.extend([
+        SaveChains,
+        Wait(rng.random_range(100..2000)),
+        AwaitProofs,
+        RestoreFleet,
+        Mend,
+        AwaitRecovery,
+    ]);
     let mut shown = [Forge, Prove, Rotate, Forge];
     if rng.random_bool(0.4) {
         shown.shuffle(rng);
