@@ -23,8 +23,8 @@ impl Run {
     pub(super) fn prove_lock(&mut self) {
         let rng = &mut self.world.rng;
         let (nuisance, delay_ms) = match rng.random_range(0..8) {
-            0..2 if self.world.scenario.limits.proposals_per_member > 2 => (Nuisance::Flood, 2000),
-            2 => (Nuisance::Crashes, pick(rng, &[160_000, 160_000, 160_000, 960_000])),
+            0..5 if self.world.scenario.limits.proposals_per_member > 2 => (Nuisance::Flood, 2000),
+            5 => (Nuisance::Crashes, pick(rng, &[160_000, 160_000, 160_000, 960_000])),
             _ => (Nuisance::Crashes, 20_000),
         };
         tracing::debug!(now = self.world.now(), ?nuisance, delay_ms, "lock");
