@@ -17,10 +17,28 @@ Closing the door sooner was the wrong guess for the second time. The queue integ
 response swings. The rate has to move slowly, and sit just under capacity.
 
 The slow rate has a price: if capacity returns while demand stays high, it held opens back for 11.4 s, where the first pacing took 6. Doubling the rate in 5 s in place of 10
-raised the mean backlog in the model's four cases from 2, 12, 12 and 17 ms to 4, 22, 21 and 26. So only the first climb is quick, as far as the rate that the node carried
-with ease before, and the test has its 6 s again. Once demand falls, the pacing ends in 3 s.
+raised the mean backlog in the model's four cases from 2, 12, 12 and 17 ms to 4, 22, 21 and 26. So only the first climbs are quick. Once demand falls, the pacing ends in 3 s.
 
 A node that is full with no backlog is probably waiting out an outage, so that starts the pacing only after five seconds.
+
+### After a cold start
+
+At first the quick climb went only as far as the rate that the node had carried with ease before. A fresh node has carried nothing, so two slow seconds at the start of a load held it to
+their average: `peak,ramp,cores=5` once gave 13,304 decisions a second against 0.1.0's 29,249.
+
+The model shows it. A node idles, gets 48 to 90% of its capacity, and is 4 to 26 times slower for 1.5 to 4 s (six cases). The other columns are the overload test's fourteen cases.
+
+| Rule | Opens refused after the trouble for | Overload: least capacity used | Mean backlog, ms | Worst from 5 to 15 s, mean of the cases |
+|---|---|---|---|---|
+| Climb to the easy rate | 11.7 to 13.9 s | 93% | 19 | 68 |
+| That, and 1.3 times the last two seconds while there is no backlog | 5.7 to 10.2 s | 94% | 35 | 79 |
+| No easy rate; the first climb doubles in 1.25 s, and each failed one doubles that | 1.0 to 2.4 s | 95% | 17 | 172 |
+| **The same from 2 s** | 2.1 to 3.7 s | 95% | 18 | 116 |
+| The same from 2.5 s | 2.8 to 4.6 s | 96% | 17 | 94 |
+
+A backlog says nothing about how much room is left, so a node can only find out by trying, and in a true overload the first try fails. That is the last column. The gain grows with the fourth
+power of time: the sixth used 93% of the capacity, and the third refused opens for up to 4.5 s. We hoped that the quick climb would make the floor of the next section needless, but without it no
+variant passed that test.
 
 ### After an outage
 
