@@ -152,6 +152,11 @@ impl Ended {
         }
     }
 
+    /// Where the id would be noted, for a caller that prefetches.
+    pub fn in_index(&self, id: &Id) -> Option<&impl Sized> {
+        self.by_id.as_ref().and_then(|index| index.home(index.hash(id)))
+    }
+
     pub fn find(&self, slot: Slot, id: &Id) -> Option<Decision> {
         let row_at = |Position { block, offset }| {
             let nth = block.wrapping_sub(self.first_block) as usize;
