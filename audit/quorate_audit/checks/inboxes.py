@@ -15,7 +15,7 @@ def check(history: History, findings: Findings) -> None:
     for call in history.record.calls:
         if call.done and call.kind == "events":
             stream = streams[call.committee, call.reply["cursor"]["generation"]]
-            stream |= {event["cursor"]["sequence"]: event for event in call.reply["events"]}
+            stream |= {event["cursor"]["sequence"]: event for event in _events_of(call)}
     for call in history.record.calls:
         if call.done and call.kind == "inbox":
             _check_list(history, findings, call)
@@ -79,8 +79,12 @@ def _events_agree(history: History, page: Call, stream: dict[int, Json]) -> bool
     return (
         places == sorted(set(places).intersection(span))
         and due <= set(places)
-        and all(stream.get(at, e) == e for at, e in zip(places, page.reply["events"], strict=True))
+        and all(stream.get(at, e) == e for at, e in zip(places, _events_of(page), strict=True))
     )
+
+
+def _events_of(page: Call) -> list[Json]:
+    return [wire.without_nulls(event) for event in page.reply["events"]]
 
 
 def _concerns(history: History, event: Json, key: str) -> bool:

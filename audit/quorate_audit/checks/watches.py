@@ -9,7 +9,7 @@ from bisect import bisect_right
 from collections import Counter, defaultdict
 
 from ..record import Call, Watch
-from ..wire import Json
+from ..wire import Json, without_nulls
 from .durability import listed_ids
 from .history import History, precedes
 from .rules import Findings, Rule
@@ -36,7 +36,9 @@ def check(history: History, findings: Findings) -> None:
 
 def _check_shipped_watch(history: History, findings: Findings, watch: Watch) -> None:
     printed = Counter(_change_of(event) for event in watch.events if not event.get("alarm"))
-    findings.expect(Rule.SHIPPED_WATCH, max(printed.values(), default=0) == 1, watch)
+    alarms = Counter((_change_of(e), str(e["alarm"])) for e in watch.events if e.get("alarm"))
+    once = max(printed.values(), default=0) == 1 and max(alarms.values(), default=1) == 1
+    findings.expect(Rule.SHIPPED_WATCH, once, watch)
     for item in history.items_of[watch.committee]:
         ended = item.ended
         if ended and watch.start < item.first_sent and ended.call.received < watch.end:
@@ -49,7 +51,7 @@ def _check_shipped_watch(history: History, findings: Findings, watch: Watch) -> 
 def _check_order(findings: Findings, pages: list[Call]) -> set[Change]:
     stream: dict[int, tuple[Json, Call]] = {}
     for page in pages:
-        for event in page.reply["events"]:
+        for event in _events_then_alarms(page):
             stream.setdefault(event["cursor"]["sequence"], (event, page))
     places = sorted(stream)
     for page in pages:
@@ -58,7 +60,8 @@ def _check_order(findings: Findings, pages: list[Call]) -> set[Change]:
         holds = (
             start <= end
             and page.request["generation"] == page.reply["cursor"]["generation"]
-            and page.reply["events"] == [event for event, _ in due]
+            and not any(event.get("alarm") for event in page.reply["events"])
+            and _events_then_alarms(page) == sorted((e for e, _ in due), key=lambda e: "alarm" in e)
         )
         findings.expect(Rule.EVENT_ORDER, holds, page, *{by for _, by in due if by is not page})
 
@@ -67,6 +70,9 @@ def _check_order(findings: Findings, pages: list[Call]) -> set[Change]:
     newest_epoch = 0
     for event, page in map(stream.__getitem__, places):
         subject, state = change = _change_of(event)
+        if "alarm" in event:
+            findings.expect(Rule.EVENT_ORDER, state == "open" and subject not in ended, page)
+            continue
         if subject == "epoch":
             in_order = event["epoch"] > newest_epoch
             newest_epoch = event["epoch"]
@@ -108,6 +114,11 @@ def _check_nothing_missed(
             if ended.outcome == "executed":
                 seen = seen and ("epoch", item.body["next"]["number"]) in changes
             findings.expect(Rule.EVENT_MISSED, seen, ended.call, first, last)
+
+
+def _events_then_alarms(page: Call) -> list[Json]:
+    """A field that is null in JSON is absent over gRPC."""
+    return [without_nulls(event) for event in page.reply["events"] + page.reply.get("alarms", [])]
 
 
 def _end_of(call: Call) -> int:

@@ -490,6 +490,12 @@ def events_are_swapped(history: History) -> None:
     busiest_page(history).reply["events"].reverse()
 
 
+@breaks(Rule.EVENT_ORDER)
+def event_is_listed_as_an_alarm_too(history: History) -> None:
+    page = busiest_page(history).reply
+    page["alarms"] = [page["events"][-1] | {"alarm": {"cause": "waiting"}}]
+
+
 @breaks(Rule.EVENT_MISSED)
 def no_watcher_hears_of_an_epoch(history: History) -> None:
     for call in done(history, "events"):
