@@ -70,7 +70,12 @@ impl ShardState {
             Request::Found(ref link) => {
                 Ok(self.done(request, self.answer_founding(link.epoch(), now.reached_ms)))
             }
-            Request::Prove(ref chain) => Ok(self.done(request, self.answer_proof(chain))),
+            Request::Prove(ref chain) => {
+                match request.committee().zip(self.search_for_proof(chain)) {
+                    Some((name, search)) => self.lookup(name, search, self.reveals(Some(name))),
+                    None => Ok(self.done(request, self.answer_proof(chain))),
+                }
+            }
             Request::Order(ref order) => {
                 Ok(self.done(request, self.answer_order(order, now.reached_ms)))
             }

@@ -6,6 +6,7 @@
 use super::answer::{about_decision, about_proposal};
 use super::decision::Decision;
 use super::lists::HistoryPage;
+use super::proving::rival;
 use super::references::{Digest, Referenced};
 use super::retention::{Archived, Recall};
 use super::streams::Unfinished;
@@ -137,6 +138,11 @@ pub(super) enum Search {
         times: bool,
         at_the_gate: Vec<Arc<Link>>,
     },
+    /// The end of a proof, and what to answer if the committee has had that very epoch.
+    Proved {
+        last: Arc<Epoch>,
+        reply: Box<Reply>,
+    },
     Referenced(Referenced),
     History(HistoryPage),
     Stream(Unfinished),
@@ -185,6 +191,9 @@ impl Lookup {
                     Chain::page(*from, *limit, *times, self.live, link, |it| archive.receipt(it));
                 chain.map(|chain| Reply::Chain(Box::new(chain)))
             }
+            Search::Proved { last, reply } => links.epoch(last.number()).and_then(|own| {
+                if own == *last { Ok(Reply::clone(reply)) } else { Err(rival(own.number()).into()) }
+            }),
             Search::Referenced(search) => search.finish(&self, request, &mut links),
             Search::Stream(page) => page.finish(archive),
             Search::History(page) => page.finish(&self, &mut links),

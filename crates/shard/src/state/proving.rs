@@ -7,6 +7,7 @@
 
 use super::ShardState;
 use super::committee::KeptEpoch;
+use super::lookup::Search;
 use quorate_protocol::proof::Chain;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::{
@@ -70,6 +71,10 @@ fn refusal(link: &Link, why: impl std::fmt::Display) -> Refusal {
     Refusal::invalid(format!("epoch {}: {why}", link.epoch().number()))
 }
 
+pub(super) fn rival(number: EpochNumber) -> Refusal {
+    Refusal::invalid(format!("the committee has another epoch {number}"))
+}
+
 impl ShardState {
     /// Whether it was restored from a backup, and proving has not been closed.
     pub fn takes_proofs(&self) -> bool {
@@ -119,7 +124,7 @@ impl ShardState {
         let (held, lacking) =
             chain.links.split_at(chain.links.partition_point(|it| it.epoch().number() <= number));
         if held.last().is_some_and(|it| it.epoch().number() == number && Some(it.epoch()) != live) {
-            return Err(Refusal::invalid(format!("the committee has another epoch {number}")));
+            return Err(rival(number));
         }
         let Some(next) = lacking.first() else { return Ok(None) };
         let mut period = self.period_of_next(next)?;
@@ -127,6 +132,13 @@ impl ShardState {
             period = self.period_of(link, Some(parent.epoch()), period..)?;
         }
         Ok(Some(next))
+    }
+
+    /// For a chain that ends before the live epoch, whose like may be only on the disk.
+    pub(super) fn search_for_proof(&self, chain: &Chain) -> Option<Search> {
+        let last = chain.links.last()?.epoch();
+        let live = self.live_epoch(last.committee()).filter(|it| it.number() > last.number())?;
+        Some(Search::Proved { last: last.clone(), reply: self.committee_reply(live).into() })
     }
 
     pub(super) fn answer_proof(&self, chain: &Chain) -> Result<Option<Reply>, Failure> {
