@@ -5,6 +5,7 @@
 //! of those join each batch: a flood of duplicates must not hold up the opens of other committees.
 
 use super::queue::{Queue, shed_largest};
+use crate::replicated::Replicated;
 use crate::state::{ArchiveReader, Digest, Screened, Screening, ShardState, Slot, Use};
 use crate::{Effect, Output, Pending};
 use quorate_protocol::{Request, Unknown};
@@ -16,6 +17,9 @@ const GLANCES_PER_BATCH: usize = 1024;
 const LOOKS_PER_BATCH: usize = 4;
 /// How soon an index that is not ready is asked again.
 const RETRY_MS: u64 = 20;
+/// What the disk says is void once more decisions have left memory. So a disk that is slower than the
+/// checkpoints would open nothing. After a void answer, none leave for the time of this many batches.
+const BATCHES_OF_CALM: u64 = 4;
 
 /// Opens whose references are to be searched for on disk.
 pub struct Screen {
@@ -57,14 +61,23 @@ pub(super) struct Screens {
     /// See [`Use::Ending`], and how much of the ledger was witnessed when they were last tried.
     awaiting_witnesses: Vec<Pending>,
     witnessed: u64,
-    is_out: bool,
+    /// When the batch that is out left, and how long the last took.
+    out_since: Option<u64>,
+    took_ms: u64,
     /// For a batch, and for reads of the archive.
     retry_at: [u64; 2],
 }
 
 impl Screens {
     /// Takes the opens with references out of `queue`, and gives back those that can be prepared.
-    pub fn advance(&mut self, now: u64, state: &ShardState, queue: &mut Queue, out: &mut Output) {
+    pub fn advance(
+        &mut self,
+        now: u64,
+        shard: &mut Replicated,
+        queue: &mut Queue,
+        out: &mut Output,
+    ) {
+        let Replicated { state, checkpoints, .. } = shard;
         let witnessed = state.ledger().witnessed().length;
         let mut opens = queue.take_referring();
         if std::mem::replace(&mut self.witnessed, witnessed) != witnessed {
@@ -78,7 +91,12 @@ impl Screens {
                     out.give_up(pending.caller, Unknown::Busy)
                 }
                 Use::Ending => self.awaiting_witnesses.push(pending),
-                Use::Unscreened => self.unseen.push_back(pending),
+                Use::Unscreened => {
+                    if pending.caller.screened != Screened::No {
+                        checkpoints.keep_archived_until(now + BATCHES_OF_CALM * self.took_ms);
+                    }
+                    self.unseen.push_back(pending)
+                }
             }
         }
         for waiting in [&mut self.unseen, &mut self.suspects] {
@@ -109,14 +127,14 @@ impl Screens {
         let looks =
             take(&mut self.suspects, if now >= self.retry_at[1] { LOOKS_PER_BATCH } else { 0 });
         take(&mut self.unseen, GLANCES_PER_BATCH);
-        self.is_out = true;
+        self.out_since = Some(now);
         let screen = Screen { screening: state.screening(), opens, looks, failed_at: None };
         out.effects.push(Effect::Screen(screen.into()));
     }
 
     pub fn finish(&mut self, now: u64, screen: Screen, queue: &mut Queue) {
         let Screen { opens, looks, failed_at, .. } = screen;
-        self.is_out = false;
+        self.took_ms = self.out_since.take().map_or(0, |since| now - since);
         for (nth, (pending, ..)) in opens.into_iter().enumerate() {
             if pending.caller.screened != Screened::No {
                 queue.push_again(pending);
@@ -133,7 +151,7 @@ impl Screens {
     /// When the next batch is due.
     pub fn next_deadline(&self) -> u64 {
         let [batch, looks] = self.retry_at;
-        match (self.is_out, self.unseen.is_empty(), self.suspects.is_empty()) {
+        match (self.out_since.is_some(), self.unseen.is_empty(), self.suspects.is_empty()) {
             (true, ..) | (_, true, true) => u64::MAX,
             (_, false, _) => batch,
             (_, true, false) => batch.max(looks),

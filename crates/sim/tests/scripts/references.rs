@@ -4,7 +4,7 @@ use crate::items::{FIVE, Item};
 use crate::script::Script;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
-use quorate_sim::Scenario;
+use quorate_sim::{Lane, Scenario};
 use quorate_store::Disk;
 
 /// Long enough for a checkpoint, and for what it archived to leave memory.
@@ -17,25 +17,25 @@ fn archiving(scenario: Scenario) -> Script {
 }
 
 impl Script {
-    fn refer(&mut self, node: NodeId, reference: &str, payload: &'static str) -> Item {
+    pub fn refer(&mut self, node: NodeId, reference: &str, payload: &'static str) -> Item {
         let (payload, reference) = (Payload(payload.into()), reference.parse().ok());
         self.sign_open_with(node, 50_000, payload, reference)
     }
 
     /// The decision that the open is given.
-    fn given(&mut self, node: NodeId, item: &Item) -> Result<(Id, Outcome), Refusal> {
+    pub fn given(&mut self, node: NodeId, item: &Item) -> Result<(Id, Outcome), Refusal> {
         let Reply::Opened(opened) = self.insist(node, item.request.clone())? else { panic!() };
         Ok((*opened.id.expect("it has a reference"), opened.tally.outcome))
     }
 
-    fn ended(&mut self, node: NodeId, reference: &str, choice: Choice) -> Item {
+    pub fn ended(&mut self, node: NodeId, reference: &str, choice: Choice) -> Item {
         let item = self.refer(node, reference, "pay");
         assert_eq!(self.given(node, &item), Ok((item.id, Outcome::Open)));
         self.send(node, item.vote(choice)).unwrap();
         item
     }
 
-    fn latest(&mut self, node: NodeId, reference: &str) -> Result<Id, Refusal> {
+    pub fn latest(&mut self, node: NodeId, reference: &str) -> Result<Id, Refusal> {
         let (committee, reference) = (self.name, reference.parse().unwrap());
         let reply = self.insist(node, Request::Referenced { committee, reference })?;
         let Reply::Decision(view) = reply else { panic!("{reply:?}") };
@@ -182,6 +182,30 @@ fn a_leader_that_is_still_copying_its_history_waits() {
     );
     script.start(&[0]);
     script.assert_taken(1, "17", &first, Outcome::Approved);
+}
+
+#[test]
+fn references_are_screened_though_the_disk_is_slower_than_the_checkpoints() {
+    let mut script = archiving(Scenario::calm(3, 3, 1));
+    let first = script.ended(0, "17", Choice::Approve);
+    script.world.sleep(ARCHIVED_MS);
+    let leader = script.replicas(0)[0];
+    script.world.machine(leader).slow_lanes_ms.insert(Lane::Screen, 1200);
+    for (reference, ticket) in [("17", 1 << 40), ("18", 1 << 41)] {
+        // Other decisions keep leaving memory.
+        for after_ms in (0..20_000).step_by(100) {
+            let other = script.sign_open(leader, 50_000);
+            script.world.submit_after(after_ms, leader, ticket + after_ms, other.request.clone());
+            let vote = other.vote(Choice::Approve);
+            script.world.submit_after(after_ms + 50, leader, ticket + after_ms + 1, vote);
+        }
+        script.world.sleep(3000);
+        let (open, began) = (script.refer(leader, reference, "pay"), script.world.now());
+        let due = if reference == "17" { first.id } else { open.id };
+        assert_eq!(script.given(leader, &open).map(|it| it.0), Ok(due));
+        assert!(script.world.now() < began + 10_000, "it waited for the others to stop");
+        script.world.sleep(20_000);
+    }
 }
 
 #[test]
