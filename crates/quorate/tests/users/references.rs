@@ -1,6 +1,8 @@
 //! A withdrawal that is opened again is paid once.
 
+use crate::backup::UNPINNED;
 use crate::desk::{Desk, ONE_NODE, treasury};
+use crate::restores::lose_and_restore;
 use serde_json::{Value, json};
 
 const OPEN: &str = "quorate decision open treasury 'pay 400' --reference 'w/17 ü'";
@@ -69,4 +71,26 @@ fn a_stream_gives_a_reference_only_to_a_reader_that_asks() {
     };
     assert_eq!(has_proofs(feed), [false, true]);
     assert_eq!(has_proofs(&format!("{feed}&references=true")), [true, true]);
+}
+
+#[test]
+fn a_restore_keeps_the_references_of_its_backup_and_denies_none_that_it_lost() {
+    let desk = treasury(ONE_NODE);
+    let open = |reference: &str| format!("decision open treasury pay --reference {reference}");
+    let paid = desk.id(&format!("quorate {} --approve -k alice.key -k bob.key", open("paid")));
+    let pending = desk.id(&format!("quorate {}", open("pending")));
+    desk.json("quorate fleet backup --out backup");
+    desk.json(&format!("quorate decision approve treasury {pending} -k alice.key -k bob.key"));
+    desk.id(&format!("quorate {} --approve -k alice.key -k bob.key", open("lost")));
+    let _stopper = lose_and_restore(&desk);
+
+    for _and_after_a_power_cut in 0..2 {
+        for (reference, id) in [("paid", &paid), ("pending", &pending)] {
+            let again = format!("{UNPINNED} {} -k alice.key -y", open(reference));
+            desk.ok(&format!("{again} --json > again.json; true"));
+            assert!(desk.read("again.json").contains(id), "{}", desk.read("again.json"));
+        }
+        desk.exits(6, &format!("{UNPINNED} decision find treasury lost"), "interrupted");
+        desk.ok("quorate cluster down --dir restored && quorate cluster up --dir restored");
+    }
 }

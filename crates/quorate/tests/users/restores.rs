@@ -1,6 +1,6 @@
 //! Neither a restore nor a new node opens a door that the fleet had shut.
 
-use crate::backup::{Stopper, UNPINNED, approve, connect, remove_carol};
+use crate::backup::{RESTORED, Stopper, UNPINNED, approve, connect, remove_carol};
 use crate::desk::{Desk, ONE_NODE, treasury};
 use quorate_client::ClusterFile;
 use quorate_cluster::reserve_ports;
@@ -14,7 +14,7 @@ const BACK_UP: &str = "quorate fleet backup --out backup";
 const OPS: &str = "the-token-of-the-operators";
 const ACME: &str = "the-token-of-one-tenant";
 
-fn lose_and_restore(desk: &Desk) -> Stopper<'_> {
+pub fn lose_and_restore(desk: &Desk) -> Stopper<'_> {
     desk.ok(
         "quorate cluster down --dir net && quorate cluster restore --from backup --dir restored",
     );
@@ -259,4 +259,22 @@ fn a_local_cluster_grows_with_its_credentials_and_only_while_its_nodes_agree_on_
         "quorate cluster grow --dir net --nodes 1",
         "nodes 0 and 1 have different tokens",
     );
+}
+
+#[test]
+fn an_executor_pays_nothing_that_it_held_for_a_freeze_which_a_restore_has_lost() {
+    let desk = treasury(ONE_NODE);
+    desk.id("quorate decision open treasury stolen --approve -k carol.key -k alice.key");
+    desk.json(BACK_UP);
+    desk.json("quorate key revoke carol.pub --freeze -k alice.key -k bob.key");
+    desk.json("quorate committee history treasury --times --out treasury.json");
+    let executor = |options: &str| {
+        format!("quorate executor --state state.json --once --allow-gaps {options} -- touch paid")
+    };
+    desk.exits(11, &executor(""), "frozen in epoch 2");
+    let _stopper = lose_and_restore(&desk);
+    desk.exits(7, &executor(RESTORED), "rewind");
+    desk.json(&format!("{UNPINNED} committee prove treasury.json"));
+    desk.exits(11, &executor(RESTORED), "frozen in epoch 2");
+    assert!(!desk.path("paid").exists());
 }

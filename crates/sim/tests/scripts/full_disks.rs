@@ -1,7 +1,8 @@
 //! A disk that fills under a retention frees itself.
 
 use crate::script::Script;
-use quorate_protocol::reply::Outcome;
+use quorate_protocol::reply::{GapCause, Outcome};
+use quorate_protocol::stream::FeedQuery;
 use quorate_protocol::*;
 use quorate_sim::Scenario;
 
@@ -81,4 +82,31 @@ fn decisions_are_refused_before_a_disk_fills_that_the_quorum_needs() {
     assert_eq!(script.send(leader, open.vote(Choice::Approve)), Ok(Outcome::Approved));
     script.world.sleep(20_000);
     script.approved(leader);
+}
+
+/// The node that trimmed has the best log that is left, and that log knows nothing of the trim.
+#[test]
+fn what_was_trimmed_on_a_leaders_word_is_not_denied_after_most_of_the_shard_is_rolled_back() {
+    let (mut script, [leader, other, small]) = keeping(20_000);
+    let feed = |after| Request::Outcomes(FeedQuery { after, ..FeedQuery::default() }.into());
+    let Ok(Reply::Outcomes(start)) = script.insist(leader, feed(None)) else { panic!() };
+    let first = script.approved(leader);
+    script.load_for(leader, 8);
+    let backups = script.back_up(&[leader, other]);
+    script.load_for(leader, 4);
+    let used = script.used_bytes(small);
+    script.world.machine(small).disk.set_capacity(used + MIB / 2);
+    script.add_history(leader, 20);
+    let files = |script: &mut Script| script.world.machine(small).disk.files();
+    let oldest = files(&mut script).into_iter().find(|it| it.0.ends_with(".archive")).unwrap().0;
+    while files(&mut script).iter().any(|it| it.0 == oldest) {
+        script.world.sleep(10);
+    }
+    script.cut_power(&[small]);
+    script.world.machine(small).disk.set_capacity(1000 * MIB);
+    script.restore(&backups);
+    script.start(&[small]);
+    assert_eq!(script.outcome(small, &first), Err(Refusal::Interrupted));
+    let page = script.insist(small, feed(Some(start.bookmark)));
+    assert!(matches!(page, Ok(Reply::Outcomes(it)) if it.gap == Some(GapCause::Retention)));
 }

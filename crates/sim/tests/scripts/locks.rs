@@ -154,3 +154,19 @@ fn a_lock_stands_still_while_every_machine_is_paused() {
     }
     assert_eq!(script.outcome(replicas[0], &takeover), Ok(Outcome::Open));
 }
+
+/// Each outage may count for a second, but only if the service has answered since the last.
+#[test]
+fn a_lock_stands_still_through_outages_too_close_together_for_an_answer() {
+    let scenario = Scenario { latency_ms: 2, ..Scenario::calm(3, 3, 1) };
+    let (mut script, replicas) = locked(scenario, 20_000);
+    let takeover = begin_takeover(&mut script, replicas[0]);
+    for up_ms in (1..=10).cycle().take(200) {
+        replicas.iter().for_each(|node| script.world.isolate(&[*node]));
+        script.world.sleep(3000);
+        script.world.cuts.clear();
+        script.world.sleep(up_ms);
+    }
+    script.world.sleep(17_000);
+    assert_eq!(script.send(replicas[0], takeover.vote(Choice::Veto)), Ok(Outcome::Vetoed));
+}
