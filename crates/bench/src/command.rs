@@ -36,6 +36,8 @@ const READ_BACK_UNDER_FAULTS: f64 = 1_000_000.0;
 const STRAY_READS: f64 = 0.25;
 /// A thread can play more, but this leaves it room for a hot committee.
 const DECISIONS_PER_THREAD: f64 = 15_000.0;
+/// Each of its votes is answered with the whole proposal, which is decoded and checked.
+const DECISIONS_PER_PROPOSAL: f64 = 10.0;
 /// The most by which a node's clock may differ from the bench's, unless a fault sets it wrong.
 const CLOCK_ERROR: Micros = 2 * SECOND;
 const ROTATION_HINTS: usize = 1024;
@@ -369,8 +371,11 @@ impl Args {
 
     fn threads(&self, workload: &Workload, parts: u32) -> Result<usize> {
         let busiest = workload.phases.iter().map(|phase| phase.per_s).fold(0.0, f64::max);
-        let wanted =
-            (busiest + workload.reads_per_s / 10.0) / f64::from(parts) / DECISIONS_PER_THREAD;
+        let proposals_per_s = (workload.storms.iter())
+            .map(|it| f64::from(it.count) * f64::from(it.proposals) / it.over_s.max(1.0))
+            .fold(0.0, f64::max);
+        let load = busiest + workload.reads_per_s / 10.0 + proposals_per_s * DECISIONS_PER_PROPOSAL;
+        let wanted = load / f64::from(parts) / DECISIONS_PER_THREAD;
         let fitting = (wanted.ceil() as usize).min(thread::available_parallelism()?.get());
         Ok(self.threads.map_or(fitting, usize::from))
     }
