@@ -36,6 +36,8 @@ const READ_BACK_UNDER_FAULTS: f64 = 1_000_000.0;
 const STRAY_READS: f64 = 0.25;
 /// A thread can play more, but this leaves it room for a hot committee.
 const DECISIONS_PER_THREAD: f64 = 15_000.0;
+/// Those of a larger committee count for more.
+const USUAL_SIZE: f64 = 18.0;
 /// Each of its votes is answered with the whole proposal, which is decoded and checked.
 const DECISIONS_PER_PROPOSAL: f64 = 10.0;
 /// The most by which a node's clock may differ from the bench's, unless a fault sets it wrong.
@@ -374,7 +376,9 @@ impl Args {
         let proposals_per_s = (workload.storms.iter())
             .map(|it| f64::from(it.count) * f64::from(it.proposals) / it.over_s.max(1.0))
             .fold(0.0, f64::max);
-        let load = busiest + workload.reads_per_s / 10.0 + proposals_per_s * DECISIONS_PER_PROPOSAL;
+        let size = f64::from(workload.size.least() + workload.size.most()) / 2.0;
+        let items = busiest + proposals_per_s * DECISIONS_PER_PROPOSAL;
+        let load = items * (size / USUAL_SIZE).max(1.0) + workload.reads_per_s / 10.0;
         let wanted = load / f64::from(parts) / DECISIONS_PER_THREAD;
         let fitting = (wanted.ceil() as usize).min(thread::available_parallelism()?.get());
         Ok(self.threads.map_or(fitting, usize::from))
