@@ -12,6 +12,11 @@ impl Canonical {
         Self(Vec::with_capacity(256)).raw(tag.as_bytes()).raw(&[0])
     }
 
+    pub fn reserve(mut self, bytes: usize) -> Self {
+        self.0.reserve(bytes);
+        self
+    }
+
     pub fn raw(mut self, bytes: &[u8]) -> Self {
         self.0.extend_from_slice(bytes);
         self

@@ -72,12 +72,12 @@ impl<'a> Succession<'a> {
 
     /// What an approval by `key` adds.
     pub fn say(&self, key: &PublicKey) -> Say {
-        let old_weight = match self.recovery {
-            Some(_) => self.old.guardian(key).is_some().into(),
-            None => self.old.weight_of(key),
-        };
-        let is_added = !self.old.holds(key) && self.new.holds(key);
-        Say { old_weight, new_weight: self.new.weight_of(key), is_added }
+        let [old, new] = [self.old, self.new].map(|it| it.member(key).map(|it| it.weight.into()));
+        let was_guardian = self.old.guardian(key).is_some();
+        let old_weight = if self.is_recovery() { was_guardian.into() } else { old.unwrap_or(0) };
+        let is_added =
+            old.is_none() && !was_guardian && (new.is_some() || self.new.guardian(key).is_some());
+        Say { old_weight, new_weight: new.unwrap_or(0), is_added }
     }
 
     /// Whether `key` may approve or reject.
