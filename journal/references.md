@@ -39,7 +39,8 @@ Only the leader searches, and all five replicas merge. So the factor by which a 
 The sums are alike, so the middle was taken. These are single runs from the page cache, on a machine with a load of 50 on 32 cores. A cold disk was not measured.
 
 `measure/references` measures whole nodes. On that machine, two clusters side by side at a tenth of the peak spent 5% more CPU with references, and an open's median wait was 18 ms
-against 13. Runs in turn, at three and four tenths, gave from 5% less to 18% more, which is mostly the machine.
+against 13. Runs in turn, at three and four tenths, gave from 5% less to 18% more, which is mostly the machine. One node at a twentieth of the peak
+had 430 MiB and a median open of 11 ms with none stored, and 437 MiB and 9 ms with 5.2 million.
 
 ## Derived, and outside the catalog
 
