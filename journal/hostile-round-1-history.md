@@ -55,9 +55,14 @@ A crossing only runs a lock beside the feed and references. It aims nothing at t
 | The date of a backup by 0.2.0 has no checksum | Read | An earlier date widens only the case above. The restore prints it. Left |
 | Two restores can draw one generation | Read | No choice among 15 bits ends that. Left |
 
+The first form of the schedule with the trim took the disk's room in the instant before a burst. On a later build a write then failed, and the node freed nothing in 30 s. That is the
+[case that is left](full-disks.md#what-is-left) of another program taking the last byte. The schedule now gives the node time to measure its disk.
+
 One more came from reading, and was not tried. An order that closes proving names no restore. Until its deadline, whoever has a copy could give it to a second restore of the same network.
 
 ## The outside check
 
 It broke three rules on a sound fleet, and was wrong each time. It took `"alarm": null` in JSON for another event than the same one over gRPC, where the field is absent. And it did not know that
 an epoch over gRPC now states its hash. It now checks that hash. It also holds alarms to one order on all nodes, and to being printed once, from which they had been exempt.
+
+It used to release whatever the executor held, unjudged. A held approval must now have met a freeze. It still cannot tell that an approval was paid which should have been held.
