@@ -30,15 +30,10 @@ fn main() {
             Vec::from_iter((0..rng.random_range(5..=31)).map(|_| keys.choose(rng).unwrap()))
         }));
     let clutter = vec![1; 128 * EVICTED_BYTES];
-    let verifier = BulkVerifier::default().growing(|_| ());
+    let verifier = BulkVerifier::default().growing();
     let times = thread::scope(|scope| {
         let (verifier, committees, clutter) = (&verifier, &committees, &clutter);
-        scope.spawn(move || {
-            for _ in 0..seconds / 2 {
-                thread::sleep(Duration::from_secs(2));
-                verifier.end_period();
-            }
-        });
+        scope.spawn(move || tend(verifier, seconds));
         let run = |seed| scope.spawn(move || calls(verifier, committees, clutter, seconds, seed));
         [1, 2].map(run).map(|thread| thread.join().unwrap())
     });
@@ -53,6 +48,18 @@ fn main() {
             [calls.iter().sum::<f64>() / calls.len() as f64, calls[calls.len() / 2]]
                 .map(|micros| micros / CALL_SIZE as f64);
         println!("{second:6}{mean:22.2}{median:8.2}{:19.2}", calls[calls.len() - 1] / 1e3);
+    }
+}
+
+/// As a node does.
+fn tend(verifier: &BulkVerifier, seconds: usize) {
+    let start = Instant::now();
+    for end in (2..seconds as u64).step_by(2) {
+        thread::sleep(Duration::from_secs(end).saturating_sub(start.elapsed()));
+        verifier.end_period();
+        for _ in (0..50).take_while(|_| verifier.move_to_huge_pages()) {
+            thread::sleep(Duration::from_millis(20));
+        }
     }
 }
 

@@ -47,12 +47,13 @@ fn main() {
         keys.iter().zip(scattered).map(|(key, claim)| (key, claim.message)).collect();
     let new = |engine| BulkVerifier::on(engine, usize::MAX);
     let engines: Vec<_> =
-        Engine::available().map(|engine| (engine, new(engine).growing(|_| ()))).collect();
+        Engine::available().map(|engine| (engine, new(engine).growing())).collect();
 
     let mut rows = vec![row("reference", |size| sample(scattered, size, reference))];
     for (engine, warm) in &engines {
         // Enough to earn the larger tables.
         [&claims(&enrolment), few, few, few].iter().for_each(|claims| bulk(warm)(claims));
+        while warm.move_to_huge_pages() {}
         let name = |case| format!("{}, {case}", warm.engine());
         let all_keys = |size| sample(scattered, size, bulk(warm));
         rows.extend([

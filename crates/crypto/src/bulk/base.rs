@@ -1,15 +1,27 @@
 //! The tables of the base point.
 
-use super::pages::{HUGE_PAGE_BYTES, HugePages, Pages};
+use super::pages::Pages;
 use crate::engine::{Engine, Row, Shape, Table};
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use std::sync::LazyLock;
 
 const LARGE: Shape = Shape::LARGE_BASE;
 
+static SMALL: LazyLock<Vec<Row>> = LazyLock::new(|| {
+    let mut rows = Vec::with_capacity(Shape::SMALL_BASE.rows());
+    while rows.len() < Shape::SMALL_BASE.rows() {
+        rows.extend(piece(Engine::chosen(), Shape::SMALL_BASE, rows.len()));
+    }
+    rows
+});
+
+fn piece(engine: Engine, shape: Shape, start: usize) -> Vec<Row> {
+    engine.0.tabulate_piece(shape, &ED25519_BASEPOINT_COMPRESSED.0, start)
+}
+
 /// A large table, or by default a small one that all verifiers share.
 #[derive(Default)]
-pub(super) struct Base(Option<Pages>);
+pub(super) struct Base(pub Option<Pages>);
 
 /// As much of a large table as has been built.
 #[derive(Default)]
@@ -20,10 +32,6 @@ pub(super) struct Unfinished {
 
 impl Base {
     pub fn table(&self) -> Table<'_> {
-        static SMALL: LazyLock<Vec<Row>> = LazyLock::new(|| {
-            let base = [ED25519_BASEPOINT_COMPRESSED.0];
-            Engine::chosen().0.tabulate(Shape::SMALL_BASE, &base).remove(0).expect("on the curve")
-        });
         match &self.0 {
             Some(large) => Table { shape: LARGE, rows: large.rows() },
             None => Table { shape: Shape::SMALL_BASE, rows: &SMALL },
@@ -38,25 +46,15 @@ impl Base {
 
 impl Unfinished {
     /// Builds one more piece, and returns the table if that was the last.
-    pub fn advance(&mut self, engine: Engine, huge_pages: &HugePages) -> Option<Base> {
+    pub fn advance(&mut self, engine: Engine) -> Option<Base> {
         let pages = match &mut self.pages {
             Some(pages) => pages,
-            none => none.insert(Pages::new(LARGE.bytes())?),
+            none => none.insert(Pages::small(LARGE.rows())?),
         };
-        let written = self.rows * size_of::<Row>();
-        let piece = engine.0.tabulate_piece(LARGE, &ED25519_BASEPOINT_COMPRESSED.0, self.rows);
-        let rows = self.rows..self.rows + piece.len();
-        let page = written.div_ceil(HUGE_PAGE_BYTES);
-        if page * HUGE_PAGE_BYTES < rows.end * size_of::<Row>() {
-            huge_pages.take(pages, page);
-        }
-        self.rows = rows.end;
-        pages.rows_mut()[rows].copy_from_slice(&piece);
-        if self.rows < LARGE.rows() - 1 {
-            return None;
-        }
-        pages.rows_mut()[self.rows] = *Base::default().table().point();
-        Some(Base(std::mem::take(self).pages))
+        let piece = piece(engine, LARGE, self.rows);
+        pages.rows_mut()[self.rows..][..piece.len()].copy_from_slice(&piece);
+        self.rows += piece.len();
+        (self.rows == LARGE.rows()).then(|| Base(std::mem::take(self).pages))
     }
 
     pub fn bytes(&self) -> usize {

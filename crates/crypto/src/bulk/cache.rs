@@ -14,6 +14,7 @@
 
 use super::Bytes;
 use super::base::Base;
+use super::pages::Pages;
 use super::slab::Slab;
 use crate::engine::{Row, Shape, Table, prefetch};
 use std::hash::BuildHasher;
@@ -39,11 +40,11 @@ pub(super) struct Cache {
     hasher: foldhash::fast::RandomState,
     /// By slot of `narrow`.
     owners: Vec<Owner>,
-    pub narrow: Slab,
+    narrow: Slab,
     hand: usize,
     /// By slot of `wide`, the slot of its owner.
     wide_owners: Vec<u32>,
-    pub wide: Slab,
+    wide: Slab,
     wide_hand: AtomicUsize,
     pub base: Base,
 }
@@ -69,12 +70,6 @@ pub(super) struct Promotion {
     pub key: Bytes,
     victim: Option<usize>,
     era: Era,
-}
-
-impl Promotion {
-    pub fn takes_memory(&self) -> bool {
-        self.victim.is_none()
-    }
 }
 
 impl Era {
@@ -124,6 +119,13 @@ impl Cache {
 
     pub fn bytes(&self) -> usize {
         self.narrow.bytes() + self.wide.bytes() + self.base.bytes()
+    }
+
+    /// The next that are worth moving to huge pages. None are until a load has earned the large base table.
+    pub fn small_pages(&mut self) -> Option<&mut Pages> {
+        let base = std::iter::once(self.base.0.as_mut()?);
+        let mut all = base.chain(self.wide.full_chunks()).chain(self.narrow.full_chunks());
+        all.find(|pages| !pages.are_huge)
     }
 
     /// Starts to fetch what [`Self::find`] will most likely read.

@@ -11,12 +11,15 @@ pub(super) const RENT: u64 = 50_000;
 /// A piece takes about as long to build as 200 signatures to judge, so building adds at most a fifth.
 pub(super) const PIECE: u64 = 1_000;
 
+/// A new key's table takes about as long as so many signatures. Building waits for a cold start to pass.
+const NEW_KEY: u64 = 8;
+
 #[derive(Default)]
 pub(super) struct Savings(AtomicU64);
 
 impl Savings {
-    pub fn earn(&self, signatures: u64) {
-        self.0.fetch_add(signatures, Relaxed);
+    pub fn earn(&self, signatures: u64, new_keys: u64) {
+        self.0.fetch_add(signatures.saturating_sub(NEW_KEY * new_keys), Relaxed);
     }
 
     /// A load that has ended leaves nothing for the next.

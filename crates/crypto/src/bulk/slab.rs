@@ -1,7 +1,7 @@
 //! Tables of one shape, side by side in memory that is taken as they come.
 //!
 //! A signature reads rows from all over a table, and the tables are far larger than the CPU's cache.
-//! So all but the first few lie in huge pages, which spare each read a walk of the page tables.
+//! So each chunk fits a huge page, which spares each read a walk of the page tables.
 
 use super::pages::{HUGE_PAGE_BYTES, Pages};
 use crate::engine::{Row, Shape, Table};
@@ -25,29 +25,20 @@ impl Slab {
         self.len * self.shape.bytes()
     }
 
-    pub fn chunks(&self) -> usize {
-        self.chunks.len()
-    }
-
     pub fn room(&self) -> usize {
         self.capacity - self.len
     }
 
-    /// Whether so many more tables would take another chunk.
-    pub fn lacks_chunk(&self, more: usize) -> bool {
-        self.capacity.min(self.len + more) > self.chunks.len() * self.per_chunk
-    }
-
-    /// For a caller that has made the chunk ready while it held no lock.
-    pub fn add_chunk(&mut self, chunk: Option<Pages>) {
-        self.chunks.extend(chunk);
+    /// All but the last, which would leave a huge page part empty.
+    pub fn full_chunks(&mut self) -> &mut [Pages] {
+        &mut self.chunks[..self.len / self.per_chunk]
     }
 
     /// A new slot, if there is memory for one.
     pub fn grow(&mut self) -> Option<usize> {
         let slot = Some(self.len).filter(|slot| *slot < self.capacity)?;
-        if self.lacks_chunk(1) {
-            self.chunks.push(Pages::new(HUGE_PAGE_BYTES)?);
+        if slot / self.per_chunk == self.chunks.len() {
+            self.chunks.push(Pages::small(self.per_chunk * self.shape.rows())?);
         }
         self.len += 1;
         Some(slot)
@@ -72,16 +63,15 @@ impl Slab {
 }
 
 #[test]
-fn tables_stay_their_own_across_chunks() {
+fn tables_stay_their_own_across_chunks_and_moves() {
     let (shape, count) = (Shape::WIDE, 4 * HUGE_PAGE_BYTES / Shape::WIDE.bytes());
     let row = |slot: usize| Row([bytemuck::cast([slot as u64; 4]); 3]);
     let mut slab = Slab::new(shape, count);
     while let Some(slot) = slab.grow() {
         slab.set(slot, &vec![row(slot); shape.rows()]);
-        if slot > count / 2 && slab.lacks_chunk(8) {
-            slab.add_chunk(super::pages::HugePages::new(|_| ()).chunk());
+        for chunk in slab.full_chunks().iter_mut().filter(|chunk| !chunk.are_huge) {
+            chunk.move_to(&mut Pages::huge(chunk.rows().len()).unwrap());
         }
     }
-    assert_eq!((slab.room(), slab.lacks_chunk(usize::MAX / 2)), (0, false));
     assert!((0..count).all(|slot| slab.get(slot).rows.iter().all(|it| it.0 == row(slot).0)));
 }

@@ -91,11 +91,16 @@ pub fn tabulate<F: Field>(cpu: F, shape: Shape, encodings: &[Bytes]) -> Vec<Opti
 }
 
 /// The rows of one point's table from `start` on, as many in each lane as share an inversion.
-/// `start` is where another piece ended, and is before the last row.
+/// `start` is where another piece ended. The last row is a piece of its own.
 pub fn tabulate_piece<F: Field>(cpu: F, shape: Shape, encoding: &Bytes, start: usize) -> Vec<Row> {
     const LOW_TEETH: usize = ROWS_PER_INVERSION.ilog2() as usize;
-    let comb = start >> (shape.teeth - 1);
-    let teeth = teeth(Point::decode(cpu, &[*encoding]).0, shape, comb + 1);
+    let (point, comb) = (Point::decode(cpu, &[*encoding]).0, start >> (shape.teeth - 1));
+    if comb == shape.combs {
+        let mut last = Row::IDENTITY;
+        Point::to_rows(cpu, &[point], |_, _, row| last = row);
+        return vec![last];
+    }
+    let teeth = teeth(point, shape, comb + 1);
     let (top, lower) = teeth[comb * shape.teeth..].split_last().expect("a comb has teeth");
     // A lane's rows differ only in their low teeth, so the others add up to one top tooth.
     let mut top = *top;
