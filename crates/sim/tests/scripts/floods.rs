@@ -44,6 +44,35 @@ fn a_rotation_overtakes_the_large_opens_of_another_committee() {
     assert!(place < 100, "it was answered after {place} of the flood");
 }
 
+/// A storm of them would otherwise wait for the network, however idle the nodes were.
+#[test]
+fn proposals_of_several_entries_are_under_way_at_once() {
+    const RIVALS: u64 = 240;
+    const SYNC_MS: u64 = 40;
+    let mut script = Script::new(Scenario { sync_ms: SYNC_MS, ..Scenario::calm(3, 3, 1) });
+    let Request::Propose(sample) = script.prepare_rotation(0).0 else { unreachable!() };
+    let key = (0..).map(operator).find(|(_, it)| it.key == sample.body.proposer).unwrap().0;
+    let member = |seat: u8| {
+        let key = quorate_crypto::SecretKey::from_seed([seat; 32]).public_key();
+        Member::voter(format!("m{seat}").parse().unwrap(), key)
+    };
+    let next = script.epoch.successor(Config::new((0..64).map(member).collect(), 1)).unwrap();
+    for nth in 0..RIVALS {
+        let terms = Terms { nonce: Nonce(u128::from(nth).to_be_bytes()), ..sample.body.terms };
+        let rival = Proposal { next: next.clone().into(), terms, ..sample.body };
+        script.world.submit_after(0, 0, nth, Request::Propose(rival.sign(key).into()));
+    }
+    let (start, mut answered) = (script.world.now(), 0);
+    while answered < RIVALS {
+        for (_, answer) in script.world.advance(u64::MAX) {
+            answer.unwrap();
+            answered += 1;
+        }
+    }
+    let syncs = (script.world.now() - start) / SYNC_MS;
+    assert!(syncs < 6, "eight entries took the time of {syncs} syncs");
+}
+
 #[test]
 fn a_lone_replica_answers_a_read_without_waiting_for_a_timer() {
     let mut script = Script::new(Scenario::calm(1, 1, 1));
