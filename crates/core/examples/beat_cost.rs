@@ -3,7 +3,7 @@
 //! Five cores share one thread and a virtual clock, so every run does the same work however busy the
 //! machine is. The other four keep the first one's caches as cold as a real node's are.
 //!
-//!     cargo run --release --example beat_cost -- [DECISIONS_PER_S] [BEAT_MS] [SHARDS]
+//!     MIMALLOC_ALLOW_THP=0 cargo run --release --example beat_cost -- [DECISIONS_PER_S] [BEAT_MS] [SHARDS]
 
 use quorate_core::{Core, Frame, Job, Now, Settings, Tuning};
 use quorate_crypto::{BulkVerifier, SecretKey, Signature};
@@ -123,15 +123,15 @@ fn step(
     }
     done.into_iter().for_each(|done| core.handle_done(now, done));
     requests.into_iter().for_each(|request| core.handle_request(now, 0, request));
-    let output = core.step(now).unwrap();
+    let is_due = core.next_deadline_us() <= now.monotonic_us();
+    let output = if is_due { core.step(now).unwrap() } else { Default::default() };
     for (to, frame) in output.frames {
         buffer.clear();
         frame.encode(&mut buffer);
         later(JOURNEY + TICK * u64::from(id), to, Input::Frame(id, buffer.clone()));
     }
-    core.next_deadline_us();
     *cpu += cpu_time() - began;
-    *steps += 1;
+    *steps += u32::from(is_due);
     *answers += output.responses.iter().filter(|(_, it)| it.answer.is_ok()).count() as u32;
     output.jobs.into_iter().for_each(|job| later(SYNC, id, Input::Job(job)));
 }
