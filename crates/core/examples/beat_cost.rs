@@ -123,15 +123,15 @@ fn step(
     }
     done.into_iter().for_each(|done| core.handle_done(now, done));
     requests.into_iter().for_each(|request| core.handle_request(now, 0, request));
-    let is_due = core.next_deadline_us() <= now.monotonic_us();
-    let output = if is_due { core.step(now).unwrap() } else { Default::default() };
+    let output = core.step(now).unwrap();
     for (to, frame) in output.frames {
         buffer.clear();
         frame.encode(&mut buffer);
         later(JOURNEY + TICK * u64::from(id), to, Input::Frame(id, buffer.clone()));
     }
+    core.next_deadline_us();
     *cpu += cpu_time() - began;
-    *steps += u32::from(is_due);
+    *steps += 1;
     *answers += output.responses.iter().filter(|(_, it)| it.answer.is_ok()).count() as u32;
     output.jobs.into_iter().for_each(|job| later(SYNC, id, Input::Job(job)));
 }
