@@ -8,6 +8,7 @@ use quorate_crypto::{Hash, PublicKey, Signature};
 use quorate_protocol::fleet::{Charter, Node, Order, RosterHistory, RosterReceipt, SignedOrder};
 use quorate_protocol::proof::{Certificate, Chain, TimeReceipt};
 use quorate_protocol::reply::*;
+use quorate_protocol::stream::{Bookmark, Ending, Invitation, Notice, Outcomes, Proof};
 use quorate_protocol::*;
 use rand::distr::{Distribution, StandardUniform};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -497,6 +498,48 @@ fn responses_are_written_as_prost_reads_them() {
         }
         let expected = pb::ResponseBatch { responses, crowding_percent: seed as u32 };
         assert_eq!(pb::ResponseBatch::decode(&written.encode_to_vec()[..]).unwrap(), expected);
+    }
+}
+
+#[test]
+fn notices_and_endings_are_written_as_prost_reads_them_at_every_width_of_a_length() {
+    for length in (0..200).chain(15_500..16_500).chain([1 << 21]) {
+        let samples = Samples::new(length as u64);
+        let mut open = samples.open();
+        open.body.payload = Payload(vec![7; length].into());
+        open.body.reference = samples.maybe("invoice-7".parse().unwrap());
+        let (id, epoch_hash) = (samples.id(), samples.hash());
+        let (epoch, opened_ms) = (samples.one_of(&[0, 1, u64::MAX]), samples.any());
+        let invitation = Invitation { id, open: open.clone(), epoch, epoch_hash, opened_ms };
+        let notice = Notice::Decision(invitation.into());
+        assert_eq!(pb::Notice::decode(&encode_notice(&notice)[..]).unwrap(), notice.to_wire());
+
+        let ending = |it: &Samples| Ending {
+            number: it.any(),
+            committee: it.name(),
+            id,
+            tally: it.tally(),
+            opened_ms,
+            proof: it.maybe(Proof {
+                open: open.clone(),
+                approvals: it.some(Samples::endorsement),
+                rejections: it.some(Samples::endorsement),
+                withdrawal: it.maybe(it.endorsement()),
+                receipt: it.endorsement(),
+            }),
+        };
+        let page = Outcomes {
+            shard: samples.any(),
+            gap: samples.maybe(GapCause::Loss),
+            endings: samples.some(ending),
+            bookmark: Bookmark { number: samples.any(), ..Bookmark::default() },
+            newest: samples.any(),
+        };
+        let response = Response { answer: Ok(Reply::Outcomes(page.into())), served_by: 3 };
+        let mut written = batch::Responses::new(0, 0);
+        written.push(5, &response);
+        let read = pb::ResponseBatch::decode(&written.encode_to_vec()[..]).unwrap();
+        assert_eq!(read.responses, [pb::Response { tag: 5, ..response.to_wire() }]);
     }
 }
 

@@ -22,37 +22,43 @@ pub(super) type StreamId = u64;
 
 /// The streams that follow each key, sorted.
 #[derive(Default)]
-pub(super) struct Followers(HashMap<PublicKey, Vec<StreamId>>);
+pub(super) struct Followers {
+    by_key: HashMap<PublicKey, Vec<StreamId>>,
+    /// What was found under one count holds until the next.
+    pub changes: u64,
+}
 
 impl Followers {
     pub fn add(&mut self, id: StreamId, keys: &[PublicKey]) {
+        self.changes += 1;
         for key in keys {
-            let streams = self.0.entry(*key).or_default();
+            let streams = self.by_key.entry(*key).or_default();
             streams.insert(streams.partition_point(|it| *it < id), id);
         }
     }
 
     fn remove(&mut self, id: StreamId, keys: &[PublicKey]) {
+        self.changes += 1;
         for key in keys {
-            let streams = self.0.get_mut(key).expect("it was listed when it opened");
+            let streams = self.by_key.get_mut(key).expect("it was listed when it opened");
             streams.remove(streams.partition_point(|it| *it < id));
             if streams.is_empty() {
-                self.0.remove(key);
+                self.by_key.remove(key);
             }
         }
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &PublicKey> {
-        self.0.keys()
+        self.by_key.keys()
     }
 
     pub fn has(&self, key: &PublicKey) -> bool {
-        self.0.contains_key(key)
+        self.by_key.contains_key(key)
     }
 
     /// Adds those of any of `keys`. Some may come twice.
     pub fn find<'a>(&self, keys: impl IntoIterator<Item = &'a PublicKey>, to: &mut Vec<StreamId>) {
-        keys.into_iter().filter_map(|key| self.0.get(key)).for_each(|found| to.extend(found));
+        keys.into_iter().filter_map(|key| self.by_key.get(key)).for_each(|found| to.extend(found));
     }
 }
 

@@ -32,8 +32,8 @@ const FEW_STREAMS: usize = 50;
 const ROUND_PER_STREAM: Duration = Duration::from_micros(100);
 const FIRST_ROUND: Duration = Duration::from_millis(2);
 const LONGEST_ROUND: Duration = Duration::from_millis(16);
-/// Waking more at once would call every thread, and take the cores from the votes.
-const WAKES_AT_ONCE: usize = 2;
+/// Their writes take about a millisecond, and then the front sees to its other sockets.
+const WAKES_AT_ONCE: usize = 32;
 /// How often quiet streams are looked over.
 const TICK: Duration = Duration::from_millis(50);
 /// How long a list lets a waiting request run on, and other lists gather.

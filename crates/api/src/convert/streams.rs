@@ -1,0 +1,130 @@
+//! Writes invitations and endings straight from the protocol's types.
+//!
+//! Prost's messages own their bytes, so a certificate took some thirty allocations on its way out.
+
+use super::Wire;
+use crate::pb;
+use prost::Message;
+use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint};
+use quorate_protocol::stream::{Ending, Invitation, Notice, Outcomes, Proof};
+use quorate_protocol::{Endorsement, NodeId, Open, Signed, Terms};
+
+/// The bytes of a `Notice`.
+pub fn encode_notice(notice: &Notice) -> Vec<u8> {
+    let Notice::Decision(invitation) = notice else {
+        return Wire::<pb::Notice>::to_wire(notice).encode_to_vec();
+    };
+    let Invitation { id, open, epoch, epoch_hash, opened_ms } = &**invitation;
+    let mut bytes = Vec::with_capacity(384 + open.body.payload.0.len());
+    Fields(&mut bytes).message(2, |to| {
+        to.bytes(1, &id.0);
+        to.open(2, open);
+        to.number(3, *epoch);
+        to.bytes(4, &epoch_hash.0);
+        to.number(5, *opened_ms);
+    });
+    bytes
+}
+
+/// Appends a `Response` of a batch.
+pub(crate) fn write_outcomes(tag: u32, served_by: NodeId, page: &Outcomes, to: &mut Vec<u8>) {
+    let head: pb::Outcomes = Outcomes { endings: Vec::new(), ..*page }.to_wire();
+    let votes = page.endings.iter().flat_map(|it| &it.proof).map(|it| 6 + it.approvals.len());
+    to.reserve(128 * (page.endings.len() + votes.sum::<usize>()));
+    let outcomes = |to: &mut Fields| {
+        head.encode_raw(to.0);
+        page.endings.iter().for_each(|ending| to.ending(3, ending));
+    };
+    Fields(to).message(1, |to| {
+        to.number(1, tag.into());
+        to.number(2, served_by.into());
+        to.message(3, |to| to.message(20, outcomes));
+    });
+}
+
+struct Fields<'a>(&'a mut Vec<u8>);
+
+impl Fields<'_> {
+    #[inline]
+    fn number(&mut self, field: u32, value: u64) {
+        if value != 0 {
+            encode_key(field, WireType::Varint, self.0);
+            encode_varint(value, self.0);
+        }
+    }
+
+    #[inline]
+    fn head(&mut self, field: u32, length: usize) {
+        encode_key(field, WireType::LengthDelimited, self.0);
+        encode_varint(length as u64, self.0);
+    }
+
+    #[inline]
+    fn bytes(&mut self, field: u32, value: &[u8]) {
+        self.head(field, value.len());
+        self.0.extend_from_slice(value);
+    }
+
+    /// Leaves two bytes for the length, and moves the message if that was wrong.
+    fn message(&mut self, field: u32, write: impl FnOnce(&mut Self)) {
+        self.head(field, 128);
+        let start = self.0.len();
+        write(self);
+        let length = (self.0.len() - start) as u64;
+        let mut varint = [0; 10];
+        encode_varint(length, &mut &mut varint[..]);
+        match &varint[..encoded_len_varint(length)] {
+            two @ [_, _] => self.0[start - 2..start].copy_from_slice(two),
+            other => drop(self.0.splice(start - 2..start, other.iter().copied())),
+        }
+    }
+
+    fn open(&mut self, field: u32, Signed { body, signature }: &Signed<Open>) {
+        let Open { committee, genesis, opener, terms, payload, reference } = body;
+        let Terms { generation, nonce, submit_by_ms, deadline_ms } = *terms;
+        self.message(field, |to| {
+            to.message(1, |to| {
+                to.bytes(1, committee.as_str().as_bytes());
+                to.bytes(2, &genesis.0);
+                to.bytes(3, opener.as_bytes());
+                to.message(4, |to| {
+                    to.number(1, generation.into());
+                    to.bytes(2, &nonce.0);
+                    to.number(3, submit_by_ms);
+                    to.number(4, deadline_ms);
+                });
+                to.bytes(5, &payload.0);
+                reference.iter().for_each(|it| to.bytes(6, it.as_str().as_bytes()));
+            });
+            to.bytes(2, &signature.0);
+        });
+    }
+
+    fn endorsements(&mut self, field: u32, all: &[Endorsement]) {
+        for Endorsement { key, signature } in all {
+            self.head(field, 2 + key.as_bytes().len() + 2 + signature.0.len());
+            self.bytes(1, key.as_bytes());
+            self.bytes(2, &signature.0);
+        }
+    }
+
+    fn ending(&mut self, field: u32, ending: &Ending) {
+        let Ending { number, committee, id, tally, opened_ms, proof } = ending;
+        self.message(field, |to| {
+            to.number(1, *number);
+            to.bytes(2, committee.as_str().as_bytes());
+            to.bytes(3, &id.0);
+            prost::encoding::message::encode(4, &Wire::<pb::Tally>::to_wire(tally), to.0);
+            to.number(5, *opened_ms);
+            if let Some(Proof { open, approvals, rejections, withdrawal, receipt }) = proof {
+                to.message(6, |to| {
+                    to.open(1, open);
+                    to.endorsements(2, approvals);
+                    to.endorsements(3, rejections);
+                    to.endorsements(4, withdrawal.as_slice());
+                    to.endorsements(5, &[*receipt]);
+                });
+            }
+        });
+    }
+}
