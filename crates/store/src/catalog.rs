@@ -193,13 +193,15 @@ impl Group {
         };
         let first = self.indexes().start;
         match step {
-            Step::Volume { after, .. } => *after < runs_through,
+            Step::Volume { after, .. } | Step::NoRunsAfter(after) => *after < runs_through,
             Step::NoOlderRuns | Step::WholeFromBase => true,
-            _ if runs_through > 0 => false,
+            // Entries and checkpoints never reach further back than the archive.
             Step::Segment(CopiedSegment { indexes, .. }) => {
-                indexes.end == first && (1..first).contains(&indexes.start)
+                indexes.end == first && (runs_through + 1..first).contains(&indexes.start)
             }
-            Step::Base(older) => older.index < base.index && first <= older.index + 1,
+            Step::Base(older) => {
+                (runs_through..base.index).contains(&older.index) && first <= older.index + 1
+            }
             Step::WholeFromStart => first == 1,
         }
     }
@@ -212,6 +214,7 @@ impl Group {
                 Arc::make_mut(&mut self.volumes).insert(0, volume);
             }
             Step::NoOlderRuns => self.missing_runs_through = Some(0),
+            Step::NoRunsAfter(after) => self.missing_runs_through = Some(after),
             Step::Segment(segment) => Arc::make_mut(&mut self.copied).insert(0, segment),
             Step::Base(older) => drop(self.checkpoints.splice(..0, self.base.replace(older))),
             Step::WholeFromBase => self.forgo_history_before_base(released),

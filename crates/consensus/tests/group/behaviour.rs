@@ -3,7 +3,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use quorate_consensus::{Entry, Limits, Raft, Refusal, Role};
+use quorate_consensus::message::Body;
+use quorate_consensus::{Entry, Limits, Payload, Raft, Refusal, Role};
 
 use crate::host::Disk;
 use crate::network::{Fate, Group, Packet};
@@ -239,4 +240,56 @@ fn replicas_catch_up_across_more_terms_than_a_summary_lists() {
     group.restore(D, Disk::default());
     group.converge();
     assert!(!group.is_committed("divergent"));
+}
+
+#[test]
+fn an_overtaken_reply_does_not_pass_a_follower_off_as_whole() {
+    let mut group = Group::led_by_a(3, 3);
+    (0..40).for_each(|_| group.commit(A, "history"));
+    let leader = group.node(A);
+    leader.process.as_ref().unwrap().checkpoint(&mut leader.disk, true);
+    group.route(|it| match &it.message.body {
+        Body::AppendReply(reply) if it.from == C && reply.holds == 0 && reply.gap.is_none() => {
+            Fate::Twice(1, 2 * SHORT)
+        }
+        _ => DELIVER,
+    });
+    group.restore(C, Disk::default());
+    group.run(SHORT);
+    for _ in 0..3 * SHORT {
+        group.run(1);
+        let followers = group.raft(A).status().followers;
+        assert!(followers.iter().any(|it| it.id == C && it.match_index > 0 && !it.is_whole));
+    }
+}
+
+/// A leader that is still copying its history may be unable to send older entries at all.
+#[test]
+fn heartbeats_alone_do_not_rewind_the_log_of_a_restarted_follower() {
+    let mut group = Group::led_by_a(3, 3);
+    (0..5).for_each(|_| group.commit(A, "held by all"));
+    group.run(LONG);
+    group.sweep_ms = SHORT;
+    let resent = meter(&mut group, 1, |it| {
+        it.entries().iter().filter(|entry| matches!(entry.payload, Payload::Data(_))).count()
+    });
+    group.cut_power();
+    group.run(LONG);
+    assert!(resent.get() <= 2, "{} entries, where each follower needs one", resent.get());
+    group.converge();
+}
+
+#[test]
+fn a_lost_request_or_vote_does_not_cost_an_election() {
+    for is_lost in [Packet::is_vote_request, Packet::is_vote] {
+        let mut group = Group::led_by_a(5, 5);
+        let (term, mut has_lost_one) = (group.raft(A).term(), false);
+        group.route(move |it| match is_lost(it) && !std::mem::replace(&mut has_lost_one, true) {
+            true => Fate::Lost,
+            false => it.favouring(A, &[A, B, C, D, E]),
+        });
+        group.cut_power();
+        group.await_role(A, Role::Leader);
+        assert_eq!(group.raft(A).term(), term + 1);
+    }
 }

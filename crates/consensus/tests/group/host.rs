@@ -63,7 +63,7 @@ impl History for Disk {
     }
 
     fn is_whole(&self) -> bool {
-        true
+        self.base.is_none()
     }
 
     fn entries(&self, indexes: RangeInclusive<Index>, max_bytes: usize) -> io::Result<Vec<Entry>> {

@@ -6,6 +6,7 @@ use crate::script::Script;
 use quorate_protocol::fleet::Order;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
+use quorate_sim::Lane;
 
 impl Script {
     /// Makes a copy to any other node take longer than the wait before a dead replica is replaced.
@@ -187,4 +188,38 @@ fn under_a_retention_too_a_log_is_set_aside_when_what_followed_it_is_lost() {
     (0..5).for_each(|node| _ = script.await_standing(node, None));
     assert_eq!(script.world.metrics(0).unwrap().lost_histories, 1);
     assert!(script.has_set_aside(4));
+}
+
+#[test]
+fn what_is_decided_after_a_loss_outlives_a_change_of_every_disk() {
+    let (mut script, oldest) = with_history(3, 3, 5);
+    script.world.lost_pieces = 1.0;
+    script.leave_the_history_on_a_dead_node();
+    script.world.lost_pieces = 0.0;
+    script.replace_disk(0);
+    (0..3).for_each(|node| _ = script.await_standing(node, None));
+    assert!(script.is_denied(1, &oldest));
+
+    let later = script.approved(1);
+    script.add_history(1, 5);
+    script.world.sleep(5000);
+    for node in 0..3 {
+        script.replace_disk(node);
+        script.await_standing(node, None);
+    }
+    assert_eq!(script.certify(1, &later), Ok(Outcome::Approved));
+}
+
+/// A leader that waits for the history in order to mend its quorum takes no checkpoint either.
+#[test]
+fn a_history_is_lent_to_a_replica_whose_checkpoints_are_behind_the_lenders() {
+    let (mut script, _) = with_history(3, 3, 5);
+    script.world.lost_pieces = 1.0;
+    script.replace_disk(2);
+    script.await_standing(2, Some("copying_history"));
+    script.world.machine(2).slow_lanes_ms.insert(Lane::Log, 1_000_000);
+    script.add_history(0, 5);
+    script.world.sleep(5000);
+    script.world.lost_pieces = 0.0;
+    script.await_that("it was whole", |it| !it.is_copying(2));
 }

@@ -56,8 +56,13 @@ impl Loanable {
         if is_whole && group.base.is_some_and(|base| base.index >= lack.base) {
             return Ok(Self::Step(Step::WholeFromBase));
         }
-        if lack.runs_through > 0 {
-            return Ok(newest_volume(group, lack)?.map_or(Self::Step(Step::NoOlderRuns), start));
+        let own_missing = group.missing_runs_through.unwrap_or(0);
+        if own_missing < lack.runs_through {
+            return Ok(match newest_volume(group, own_missing, lack)? {
+                Some(volume) => start(volume),
+                None if own_missing == 0 => Self::Step(Step::NoOlderRuns),
+                None => Self::Step(Step::NoRunsAfter(own_missing)),
+            });
         }
         let older = kept.rfind(|file| file.index < lack.base);
         let first = older.map_or(group.indexes().start, |file| file.index + 1);
@@ -95,11 +100,7 @@ impl Loanable {
 }
 
 /// The volume with the newest of the lacking runs, unless none is left to copy.
-fn newest_volume(group: &Group, lack: &Lack) -> Result<Option<Original>, Supply> {
-    let own_missing = group.missing_runs_through.unwrap_or(0);
-    if own_missing >= lack.runs_through {
-        return Err(Supply::Absent);
-    }
+fn newest_volume(group: &Group, own_missing: u64, lack: &Lack) -> Result<Option<Original>, Supply> {
     if group.newest_checkpoint().is_none_or(|newest| newest.index < lack.runs_through) {
         return Err(Supply::Later);
     }
@@ -110,7 +111,6 @@ fn newest_volume(group: &Group, lack: &Lack) -> Result<Option<Original>, Supply>
         // Its later runs come along, so they must be of the asker's own log.
         Some(volume) if volume.last_index > lack.same_through => Err(Supply::Later),
         Some(volume) => Ok(Some(Original::Volume { volume: volume.clone(), after })),
-        None if own_missing == 0 => Ok(None),
-        None => Err(Supply::Absent),
+        None => Ok(None),
     }
 }

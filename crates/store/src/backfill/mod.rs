@@ -3,7 +3,8 @@
 //! That checkpoint is the group's base. What came before is copied a file at a time, newest first:
 //! the archive, then the entries back to each checkpoint that the peer keeps, which becomes the base in
 //! turn. One log record names each file once it is whole, so a crash loses only the file under way.
-//! In the end the group is like any other.
+//! In the end the group is like any other. A peer that lacks the older archive itself goes on to its
+//! entries, since it may be the last to have what came after a loss.
 //!
 //! The store says what it [`Lack`]s, the peer chooses the next [`Piece`] (`lend`), and a `Draft` writes it.
 
@@ -101,6 +102,8 @@ pub enum Step {
     WholeFromBase,
     /// The log has its first entry, and needs no base.
     WholeFromStart,
+    /// No checkpoint after this index archived anything that is missing. The lender lacks the earlier runs too.
+    NoRunsAfter(u64),
 }
 
 /// A segment of one group's entries, in the form of a rewritten one.

@@ -92,7 +92,7 @@ impl Indexes {
             Change::Drop => self.dropped.extend(self.groups.remove(&group).map(|_| group)),
             Change::InstallBase(_)
             | Change::AwaitHistory
-            | Change::Backfill(Step::Volume { .. } | Step::NoOlderRuns) => {}
+            | Change::Backfill(Step::Volume { .. } | Step::NoOlderRuns | Step::NoRunsAfter(_)) => {}
             Change::Trim { .. } => {
                 return self.loaded(group).into_iter().for_each(|it| it.is_planned = false);
             }
