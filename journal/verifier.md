@@ -228,7 +228,62 @@ had gone cold. It now halves about once a second, and wide tables have 32 MiB. A
 We had guessed that fetching earlier could only help. The likely cause of the loss is that a core holds few misses in flight and stalls on the rest; we did not confirm it.
 
 **Huge pages had not been there.** The allocator turns them off for the whole process, to keep a quiet node small, so a node's advice did nothing. That may be why an earlier trial found no gain
-(`node-threads.md`). A node now turns them on above 25,000 signatures a second and moves its tables into them.
+(`node-threads.md`). A node now turns them on for the moments in which it moves tables into them.
+
+## Growing without a stall
+
+Larger tables used to come with a mode. Two seconds into a heavy load, a third thread built the large base table in one lane and copied every table to huge pages, 8 MiB to a hold of the lock.
+New wide tables then took their huge pages under that lock too.
+
+`examples/cold.rs` plays one node's share of the peak from a cold start: two threads, 1,000 calls of 70 a second each, with 2 MiB read between calls. The machine, a Zen 4 with IFMA, had twice as
+many runnable threads as cores, which put stalls of up to 20 ms into every build. So these ran under `chrt -f 1`, in turn. Cells are the range of the runs' longest calls, in ms.
+
+| Design | Runs | First second | Afterwards |
+|---|---:|---|---|
+| The mode | 5 | 2.7 to 3.0 | 5.3 to 7.0 |
+| Pieces, in huge pages from the start ("Let signatures pay for the verifier's larger tables, piece by piece") | 3 | 9.7 to 10.7 | 5.4 to 9.7 |
+| **Pieces, moved to huge pages later** | 5 | 2.2 to 3.7 | 1.2 to 2.0 |
+| The mode, on `avx2` | 3 | 4.3 to 9.8 | 5.5 to 8.6 |
+| **Pieces, moved later,** on `avx2` | 3 | 3.6 to 3.9 | 1.3 to 1.7 |
+
+Signatures now pay for each piece (`bulk/savings.rs`): a 64th of the base table, built in all eight lanes, or one set of wide tables. A rent of 25,000 signatures a second keeps a lighter node as small as it was.
+A new key counts against the savings, so that building waits for the worst of a cold start.
+
+We expected huge pages from the start to win, since nothing is copied. But calls stalled for 5 ms, or 10 when both threads wanted a page. The likely cause is the host, which backs a guest's fresh memory
+4 KiB at a time. So a thread that nobody waits for takes each page, and the lock is held only to copy one full chunk of 2 MiB, or once the base table. A page is never part empty either.
+
+The total work is about the same, and comes a second sooner: the second second's mean rose from 3.3 µs to 3.6, and the third's fell from 3.4 to 2.5. The first second still costs 5.2, for its new keys.
+The old stall was milder here than the hundreds of milliseconds seen in clusters, where the third thread had no core to itself.
+
+## Cold caches
+
+A front on a real machine paid about 4 µs a signature, against 2.2 in a loop. We suspected the fixed cost of a call. Its profile said otherwise: three quarters were the additions, the inversion at most
+a thirtieth, and key lookup with the rest of `verify` a tenth. So the allocations and the lock stayed as they were.
+
+Variants took turns call by call in `examples/cold.rs`. Cells are µs a signature, as the mean of the quickest nine tenths of the calls. Compare within a race.
+
+| Rows are fetched, so many additions ahead | IFMA | `avx2` |
+|---|---:|---:|
+| **First race** | | |
+| To the first cache: 2; 4 (as before); 8 | 2.11; 2.13; 2.15 | 4.14; 4.15; 4.17 |
+| At 4, a lane at a time between the products of an addition | 2.14 | 4.51 |
+| At 4, with no wide tables; and with the small base table too | 2.33; 2.45 | 4.64; 4.86 |
+| At 4, the same call again, so that all is cached | 1.81 | 3.70 |
+| **Second race** | | |
+| Not at all | 3.87 | 7.03 |
+| To the first cache at 4 | 2.12 | 3.95 |
+| To the second cache: 2; 4; 8 | 1.98; 2.00; 2.02 | 4.00; 3.99; 4.04 |
+| **To the second at 4, and on to the first at 1** | 1.97 | 3.91 |
+| To the second at 16, and on at 1 | 1.98 | 3.94 |
+
+Which cache matters, and distance does not. That took about half of what cold caches cost here. The example never came near 4 µs, so the rest of that figure is unexplained. A core that has just
+woken, or that shares its units with another hardware thread, would explain it; we measured neither.
+
+Not built, with gains by count alone:
+
+- Rows of 64 bytes, with the third field computed. That halves the lines read and adds at least one product to seven, which is more than the misses still cost here.
+- Filling the last set of lanes from the next call: 5% at 70 a call, for a wait.
+- Making S odd by adding L, which spares one addition in 65.
 
 ## Giving the tables back
 
@@ -249,7 +304,7 @@ We then read the crate for every other value that outlives its lock or changes u
 | Heat, the used bit, the hand of the wide tables | They choose among keys, and never say which table is whose |
 | A key's slot, after the lock was let go to build tables | It is looked up again. A key that was evicted meanwhile goes to the reference |
 | A promotion's key and victim | The key is looked up again, and the victim's present owner loses the table. Giving tables back made a victim past the end possible, so that is checked |
-| Chunks that move to huge pages | They move under the exclusive lock, and a table is borrowed from the shared one |
+| Chunks that move to huge pages | They are chosen again and moved under the exclusive lock, and a table is borrowed from the shared one |
 
 ## Why we believe it
 
