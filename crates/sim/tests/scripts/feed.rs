@@ -137,10 +137,11 @@ fn a_new_leader_waits_to_number_what_the_last_may_have_reported() {
 
 #[test]
 fn a_stream_goes_round_a_cut_between_its_node_and_the_leader() {
-    for (nodes, is_replica, cut) in
-        [(5, true, 0..2), (5, true, 0..1), (5, true, 1..2), (8, false, 0..2)]
+    let cuts = [(5, true, 0..2), (5, true, 0..1), (5, true, 1..2), (8, false, 0..2)];
+    for (seed, (nodes, is_replica, cut)) in
+        (1..=40).flat_map(|seed| cuts.clone().map(|cut| (seed, cut)))
     {
-        let mut script = Script::new(Scenario::calm(nodes, 5, 1));
+        let mut script = Script::seeded(Scenario::calm(nodes, 5, 1), seed);
         let replicas = script.replicas(0);
         let (leader, node) =
             (replicas[0], if is_replica { replicas[1] } else { script.others(&replicas)[0] });
