@@ -1,7 +1,6 @@
 //! What the gate counts on: the witnesses of a shard's own voters, and nodes that say they are ready.
 
 use crate::script::Script;
-use quorate_protocol::*;
 use quorate_sim::{Lane, Scenario};
 
 /// Each holder of epoch 2 gets an empty disk once the last is ready, and then the power fails.
