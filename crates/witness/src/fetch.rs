@@ -42,6 +42,9 @@ impl Fetches {
             if fetch.asked.is_none() {
                 fetch.due = 0;
             }
+        } else if stamp == fetch.wanted && fetch.failures > 0 {
+            // The first may have lost it, and this one may be in no roster to draw from.
+            fetch.holder = holder.or(fetch.holder);
         }
     }
 
