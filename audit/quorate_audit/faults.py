@@ -189,7 +189,7 @@ async def wipe_two_beside_a_dead_node(stage: Stage) -> None:
     await stage.cluster.kill(wiped)
     await stage.cluster.wipe(wiped)
     await stage.cluster.start(wiped)
-    await stage.hold()
+    await stage.standstill(stage.hosted_by([*gone, *wiped]))
     await stage.cluster.start(gone)
 
 

@@ -90,6 +90,13 @@ class Stage:
         """Gives the nodes time to say something wrong, where the documents promise no progress."""
         await asyncio.sleep(self.rng.uniform(2.0, 3.0))
 
+    async def standstill(self, committees: Collection[Committee]) -> None:
+        """Holds, where the documents promise that these committees' shards will wait."""
+        start = now()
+        await self.hold()
+        still = all(max(c.rotated_since, c.decided_since) < start for c in committees)
+        self.recorder.add(Wait("shards wait", start, now(), happened=bool(committees) and still))
+
     def mostly_on(self, nodes: Nodes) -> list[int]:
         return [shard for shard, held in self.placement.items() if _holds_most(nodes, held)]
 
