@@ -64,7 +64,7 @@ The leader logs only what its book would accept, and answers the rest after a Re
 
 **A vote is counted once.** Each vote on a proposal used to recount every member against every vote, and activation verified
 every signature again. Both tallies now move with each vote, and activation recounts without verifying. With 1,000 members, on a
-loaded machine, the last vote is answered in 7 to 28 ms.
+loaded machine, the last vote is answered in 7 to 28 ms. [Audits](rival-storms.md#audits) now say when signatures are checked.
 
 ## What we did not solve
 
