@@ -134,7 +134,13 @@ impl PublicKey {
 
 impl fmt::Display for PublicKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&format!("{}:{}", self.algorithm(), hex::encode(self.as_bytes())))
+        // An export prints fifty for each certificate, so this allocates nothing.
+        let (name, mut text) = (self.algorithm().name(), [b':'; 80]);
+        let end = name.len() + 1 + 2 * self.as_bytes().len();
+        text[..name.len()].copy_from_slice(name.as_bytes());
+        hex::encode_to_slice(self.as_bytes(), &mut text[name.len() + 1..end])
+            .expect("there is room");
+        f.pad(str::from_utf8(&text[..end]).expect("it is ASCII"))
     }
 }
 

@@ -1,11 +1,12 @@
 //! Reads a period of one committee's feed in several spans at once, each from another follower.
 //!
-//! It may leave outcomes out, and gives them in any order. The history says what is missing.
+//! It may leave outcomes out, or give them twice, and in any order. The history says what is missing.
 
+use futures_util::future::try_join_all;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use quorate_client::Client;
-use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Selection};
+use quorate_protocol::stream::{Bookmark, Ending, FeedQuery, Outcomes, Selection};
 use quorate_protocol::{Failure, Millis, Name};
 use std::ops::Range;
 
@@ -16,6 +17,8 @@ const PASSED_FREELY: u64 = 20_000;
 /// Each span reads again the part of the log in which its first decisions were open.
 const SHORTEST_SPAN: u64 = 16_384;
 const MOST_SPANS: u64 = 4;
+/// Of one span. With one, its follower would idle while each page travels.
+const PAGES_AT_ONCE: u64 = 4;
 /// A page may wait for slack on the disk. No span reaches the present, so none waits for news.
 const WAIT_MS: u32 = 20_000;
 
@@ -84,25 +87,42 @@ impl Reader {
         numbers: Range<u64>,
         period: Range<Millis>,
     ) -> BoxStream<'static, Result<Vec<Ending>, Failure>> {
-        let next = move |(passed, wanted): (u64, u64)| {
+        let next = move |(mut passed, mut wanted, mut stride): (u64, u64, u64)| {
             let (reader, period) = (self.clone(), period.clone());
             async move {
-                let allowed = PASSED_FREELY + MOST_PASSED_PER_WANTED * wanted;
-                if passed >= numbers.end.min(numbers.start + allowed) {
-                    return Ok(None);
+                let end = numbers
+                    .end
+                    .min(numbers.start + PASSED_FREELY + MOST_PASSED_PER_WANTED * wanted);
+                if passed >= end {
+                    return Ok::<_, Failure>(None);
                 }
-                let mut query = reader.after(passed);
-                (query.selection.proofs, query.wait_ms) = (true, WAIT_MS);
-                let mut page = reader.client.outcomes(query).await?;
-                page.endings
-                    .retain(|it| it.number <= numbers.end && period.contains(&it.opened_ms));
-                // After a rollback, the made-up bookmarks would lead back for ever.
-                let is_stuck = page.bookmark.number <= passed;
-                let passed = if is_stuck { numbers.end } else { page.bookmark.number };
-                let wanted = wanted + page.endings.len() as u64;
-                Ok(Some((page.endings, (passed, wanted))))
+                let count = if stride == 0 { 1 } else { PAGES_AT_ONCE };
+                let starts = (0..count).map(|nth| passed + nth * stride).filter(|it| *it < end);
+                let pages = try_join_all(starts.map(|start| reader.page_after(start))).await?;
+                let (mut found, mut longest) = (Vec::new(), 0);
+                for (start, Outcomes { mut endings, bookmark, .. }) in pages {
+                    // After a rollback, the made-up bookmarks would lead back for ever.
+                    let reached =
+                        if bookmark.number <= start { numbers.end } else { bookmark.number };
+                    longest = longest.max(reached - start);
+                    if start <= passed {
+                        passed = passed.max(reached);
+                    }
+                    endings.retain(|it| it.number <= numbers.end && period.contains(&it.opened_ms));
+                    wanted += endings.len() as u64;
+                    found.push(Ok(endings));
+                }
+                // They overlap a little, since what follows a hole is asked for again.
+                stride = longest - longest / 16;
+                Ok(Some((stream::iter(found), (passed, wanted, stride))))
             }
         };
-        stream::try_unfold((numbers.start, 0), next).into_stream().boxed()
+        stream::try_unfold((numbers.start, 0, 0), next).try_flatten().boxed()
+    }
+
+    async fn page_after(&self, number: u64) -> Result<(u64, Outcomes), Failure> {
+        let mut query = self.after(number);
+        (query.selection.proofs, query.wait_ms) = (true, WAIT_MS);
+        Ok((number, self.client.outcomes(query).await?))
     }
 }
