@@ -5,6 +5,7 @@ use crate::dispatch::{self, Dialer, Job, Sink};
 use crate::lists::Omissions;
 use crate::roster::Knowledge;
 use crate::{ClusterFile, ConfigError, Options};
+use quorate_crypto::BulkVerifier;
 use quorate_protocol::fleet::{RosterHistory, SignedOrder};
 use quorate_protocol::proof::{Certificate, Chain, Trust};
 use quorate_protocol::reply::*;
@@ -43,6 +44,7 @@ pub struct Client {
     pub(crate) via: Option<NodeId>,
     follower: Option<usize>,
     resends: bool,
+    pub(crate) verifier: Option<Arc<BulkVerifier>>,
 }
 
 /// Takes from a reply the one kind that it can have.
@@ -101,6 +103,7 @@ impl Client {
             via: options.via,
             follower: None,
             resends: false,
+            verifier: None,
         })
     }
 
@@ -112,6 +115,11 @@ impl Client {
     /// A client that sends to `node`, for as long as it answers.
     pub fn via(&self, node: NodeId) -> Self {
         Self { via: Some(node), ..self.clone() }
+    }
+
+    /// A clone that checks chains with `verifier`, whose tables then serve the members' certificates too.
+    pub fn verifying_with(&self, verifier: Arc<BulkVerifier>) -> Self {
+        Self { verifier: Some(verifier), ..self.clone() }
     }
 
     /// A client that sends to the `nth` follower of each shard, which can give old pages of a feed

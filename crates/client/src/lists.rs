@@ -90,6 +90,7 @@ impl Client {
             let request = Request::Chain { committee, from, limit: MAX_PAGE, times };
             tokio::spawn(async move { ask!(client, request, Reply::Chain(page) => *page) })
         };
+        let verifier = self.verifier.clone().unwrap_or_default();
         let (mut links, mut time_receipts) = (Vec::new(), Vec::new());
         let mut from = trusted.map_or(1, |epoch| epoch.number().saturating_add(1));
         let (mut parent, mut fetching) = (None::<Arc<Epoch>>, fetch(from));
@@ -103,7 +104,7 @@ impl Client {
             // The next page travels while this one is checked.
             let next = (from <= page.live).then(|| fetch(from));
             let trust = self.trust_for(&page.receipt).await?;
-            parent = Some(page.verify(&trust, parent.as_deref().or(trusted))?);
+            parent = Some(page.verify_with(&trust, parent.as_deref().or(trusted), &verifier)?);
             links.extend(page.links);
             time_receipts.extend(page.time_receipts);
             match next {

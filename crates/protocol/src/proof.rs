@@ -194,18 +194,27 @@ impl Chain {
     /// Returns the last epoch. The chain starts at its genesis, or just after `trusted`; a chain
     /// from the genesis must pass through `trusted`, if that is given.
     pub fn verify(&self, trust: &Trust, trusted: Option<&Epoch>) -> Result<Arc<Epoch>, ProofError> {
+        self.verify_with(trust, trusted, &BulkVerifier::default())
+    }
+
+    /// As [`Chain::verify`], for a caller who will meet the same keys again.
+    pub fn verify_with(
+        &self,
+        trust: &Trust,
+        trusted: Option<&Epoch>,
+        verifier: &BulkVerifier,
+    ) -> Result<Arc<Epoch>, ProofError> {
         let (Some(first), Some(last)) = (self.links.first(), self.links.last()) else {
             return Err(ProofError::Empty);
         };
         let mut parent = trusted.filter(|_| first.epoch().number() > 1);
-        let verifier = BulkVerifier::default();
         for link in &self.links {
             let (epoch, number) = (link.epoch(), link.epoch().number());
             if epoch.network() != trust.network {
                 return Err(ProofError::OtherNetwork(number));
             }
             if parent.is_some() || epoch.hash() != trust.fleet_genesis {
-                check_link(link, parent, &verifier)?;
+                check_link(link, parent, verifier)?;
             }
             parent = Some(epoch);
         }
@@ -267,7 +276,32 @@ impl Certificate {
         captured: &Epoch,
         verifier: &BulkVerifier,
     ) -> Result<Outcome, ProofError> {
-        let Signed { body: open, signature } = &self.open;
+        Self::verify_all(&[(self, trust, captured)], verifier).remove(0)
+    }
+
+    /// What [`Certificate::verify`] gives for each. Their signatures are checked together, which is cheaper.
+    pub fn verify_all(
+        all: &[(&Self, &Trust, &Epoch)],
+        verifier: &BulkVerifier,
+    ) -> Vec<Result<Outcome, ProofError>> {
+        let messages = Vec::from_iter(all.iter().map(|(it, _, captured)| it.messages(captured)));
+        let (mut claims, mut places) = (Vec::new(), Vec::with_capacity(all.len()));
+        for ((it, ..), messages) in all.iter().zip(&messages) {
+            let start = claims.len();
+            claims.extend(messages.iter().flat_map(|messages| it.claims(messages)));
+            places.push(messages.as_ref().map(|_| start..claims.len()).map_err(Clone::clone));
+        }
+        let verdicts = verifier.verify(&claims);
+        let judged = all.iter().zip(places).map(|((it, trust, captured), place)| {
+            let place = place?;
+            it.judge(trust, captured, &claims[place.clone()], &verdicts[place])
+        });
+        judged.collect()
+    }
+
+    /// What its request, approvals, rejections, withdrawal and receipt must have signed.
+    fn messages(&self, captured: &Epoch) -> Result<[Vec<u8>; 5], ProofError> {
+        let open = &self.open.body;
         if *self.epoch != *captured
             || open.genesis != captured.genesis()
             || open.committee != captured.committee()
@@ -278,22 +312,45 @@ impl Certificate {
             return Err(ProofError::NotAnOpener);
         }
         let id = open.id();
-        let opener = [Endorsement { key: open.opener, signature: *signature }];
         let vote =
             |choice| Vote::message_for(Subject::Decision, &captured.hash(), &id, choice).to_vec();
-        let signed = [
-            (&opener[..], open.message()),
-            (&self.approvals, vote(Choice::Approve)),
-            (&self.rejections, vote(Choice::Reject)),
-            (self.withdrawal.as_slice(), vote(Choice::Withdraw)),
-            (&[self.receipt], Self::receipt_message(open, captured, self.opened_ms, self.outcome)),
+        Ok([
+            open.message(),
+            vote(Choice::Approve),
+            vote(Choice::Reject),
+            vote(Choice::Withdraw),
+            Self::receipt_message(open, captured, self.opened_ms, self.outcome),
+        ])
+    }
+
+    /// The receipt's is the last.
+    fn claims<'a>(
+        &'a self,
+        [message, rest @ ..]: &'a [Vec<u8>; 5],
+    ) -> impl Iterator<Item = Claim<'a>> {
+        let open = Claim { key: &self.open.body.opener, message, signature: &self.open.signature };
+        let signers = [
+            &self.approvals,
+            &self.rejections,
+            self.withdrawal.as_slice(),
+            std::slice::from_ref(&self.receipt),
         ];
-        // One call costs half as much as one for each kind.
-        let claims = Vec::from_iter(signed.iter().flat_map(|(all, message)| {
+        let others = signers.into_iter().zip(rest).flat_map(|(all, message)| {
             all.iter().map(move |by| Claim { key: &by.key, message, signature: &by.signature })
-        }));
-        let mut verdicts = verifier.verify(&claims);
-        let has_receipt = verdicts.pop() == Some(true) && trust.accepts(&self.receipt.key);
+        });
+        std::iter::once(open).chain(others)
+    }
+
+    fn judge(
+        &self,
+        trust: &Trust,
+        captured: &Epoch,
+        claims: &[Claim<'_>],
+        verdicts: &[bool],
+    ) -> Result<Outcome, ProofError> {
+        let (open, (&is_signed, verdicts)) =
+            (&self.open.body, verdicts.split_last().expect("it has a receipt"));
+        let has_receipt = is_signed && trust.accepts(&self.receipt.key);
         if let Some(forged) = verdicts.iter().position(|is_valid| !is_valid) {
             return Err(ProofError::BadSignature(*claims[forged].key));
         }

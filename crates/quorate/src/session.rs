@@ -7,7 +7,7 @@ use crate::profiles::{Profile, Profiles};
 use crate::{edits, terminal};
 use anyhow::{Context, Result, ensure};
 use quorate_client::{Client, ClusterFile};
-use quorate_crypto::{Hash, PublicKey};
+use quorate_crypto::{BulkVerifier, Hash, PublicKey};
 use quorate_keys::{Problem, Signer};
 use quorate_protocol::{Epoch, Name, NodeId};
 use serde::Serialize;
@@ -53,6 +53,8 @@ pub struct Session {
     pub options: Options,
     pub home: PathBuf,
     pub pins: Pins,
+    /// Set by a command that will meet the keys of its chains again.
+    pub verifier: OnceLock<Arc<BulkVerifier>>,
     profile: Profile,
     cluster: OnceLock<ClusterFile>,
     client: OnceLock<Client>,
@@ -79,6 +81,7 @@ impl Session {
             home,
             cluster: OnceLock::new(),
             client: OnceLock::new(),
+            verifier: OnceLock::new(),
             roster_kept: AtomicU64::new(0),
             signers: OnceLock::new(),
         })

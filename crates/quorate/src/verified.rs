@@ -79,7 +79,8 @@ impl Session {
 
     /// On a worker, since a daemon may meet thousands of new committees and has one thread for the rest.
     async fn fetch_chain(&self, committee: Name, after: Option<Arc<Epoch>>) -> Result<Chain> {
-        let client = self.client()?.clone();
+        let client =
+            self.client()?.verifying_with(self.verifier.get().cloned().unwrap_or_default());
         let chain = tokio::spawn(async move { client.chain(committee, after.as_deref()).await });
         self.accept(committee, chain.await?).await
     }

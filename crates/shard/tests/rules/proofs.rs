@@ -82,10 +82,19 @@ fn a_tampered_certificate_fails_and_a_true_one_survives_the_archive() {
     assert_eq!(shard.state.resident_items(), 0);
     assert_eq!(shard.certificate(&decision), fresh);
 
+    let live = shard.live();
     let verify = |change: fn(&mut Certificate)| {
         let mut certificate = fresh.clone();
         change(&mut certificate);
-        certificate.verify(&shard.trust(), &decision.epoch, &VERIFIER)
+        let (trust, epoch) = (shard.trust(), &*decision.epoch);
+        let alone = certificate.verify(&trust, epoch, &VERIFIER);
+        // Among others, each gets its own verdict.
+        let (sound, stray) = ((&fresh, &trust, epoch), (&fresh, &trust, &*live));
+        let all = [sound, stray, (&certificate, &trust, epoch), sound];
+        let approved = Ok(Outcome::Approved);
+        let expected = [approved.clone(), Err(ProofError::OtherEpoch), alone.clone(), approved];
+        assert_eq!(Certificate::verify_all(&all, &VERIFIER), expected);
+        alone
     };
     assert_eq!(verify(|_| {}), Ok(Outcome::Approved));
     assert!(matches!(

@@ -117,7 +117,7 @@ impl Executor<'_> {
             return Ok(Some(Obstacle::Frozen(live.number())));
         }
         let read_at = Instant::now();
-        let proofs = self.prover.prove(&live, &batch, self.args.certificate).await;
+        let proofs = self.prover.prove(&live, &batch).await;
         let job = self.program.await_job(is_retry).await?;
         if read_at.elapsed() > FRESH && self.prover.live(committee).await? != live {
             return Ok(None);

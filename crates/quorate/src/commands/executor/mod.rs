@@ -10,6 +10,7 @@ mod lane;
 mod monitor;
 mod operator;
 mod orders;
+mod pool;
 mod program;
 mod prover;
 mod reader;
@@ -111,7 +112,7 @@ pub async fn run(session: &Session, mut args: Args) -> Result<()> {
         shards: Cell::new(0),
         state: State::open(path, follows)?,
         orders: OrderBook::beside(path),
-        prover: Prover::new(session),
+        prover: Prover::new(session, args.certificate),
         program: Program::start(args.program.clone())?,
         monitor: Arc::default(),
         lanes: RefCell::default(),

@@ -1,13 +1,13 @@
 //! Checks approvals against their committee's pinned chain, and makes the program's lines.
 
 use super::incident::{Deed, Past};
+use super::pool::Pool;
 use super::state::Approval;
 use crate::commands::decision;
 use crate::exit::{failure, unverified};
 use crate::session::{IN_FLIGHT, Session};
 use crate::verified::{chain_error, proof_error};
 use anyhow::{Result, ensure};
-use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use quorate_crypto::{BulkVerifier, Hash};
 use quorate_protocol::proof::{Certificate, Trust};
@@ -16,13 +16,11 @@ use quorate_protocol::{Epoch, EpochNumber, Id, Name, Refusal};
 use serde_json::json;
 use std::collections::{BTreeSet, HashMap};
 use std::{cell::RefCell, sync::Arc, thread};
-use tokio::sync::Semaphore;
 
-/// Tables for some ten thousand keys. Any other costs little more than without a table.
-const VERIFIER_BYTES: usize = 64 << 20;
+/// Tables for 40,000 keys, each taken when its key first signs. Any other key costs four times as much.
+const VERIFIER_BYTES: usize = 256 << 20;
 /// More would outrun the one thread that feeds them, and each keeps a heap of its own.
 const MOST_THREADS: usize = 8;
-const CERTIFICATES_PER_TASK: usize = 128;
 /// Past this, the chains are all forgotten and read again as they are needed.
 const MOST_PAST_EPOCHS: usize = 16_384;
 
@@ -32,8 +30,7 @@ pub struct Prover<'a> {
     verified: RefCell<HashMap<Name, (EpochNumber, Hash)>>,
     /// Only of committees that have rotated since an approval opened, with their lengths' sum.
     pasts: RefCell<(HashMap<Name, Arc<Past>>, usize)>,
-    verifier: Arc<BulkVerifier>,
-    threads: Semaphore,
+    pool: Arc<Pool<Claim, Result<Proven>>>,
 }
 
 pub struct Proven {
@@ -50,15 +47,15 @@ struct Claim {
 }
 
 impl<'a> Prover<'a> {
-    pub fn new(session: &'a Session) -> Self {
+    pub fn new(session: &'a Session, with_certificate: bool) -> Self {
+        let verifier =
+            session.verifier.get_or_init(|| BulkVerifier::new(VERIFIER_BYTES).into()).clone();
+        let threads = thread::available_parallelism().map_or(1, |it| MOST_THREADS.min(it.get()));
         Self {
             session,
             verified: RefCell::default(),
             pasts: RefCell::default(),
-            verifier: BulkVerifier::new(VERIFIER_BYTES).into(),
-            threads: Semaphore::new(
-                thread::available_parallelism().map_or(1, |it| MOST_THREADS.min(it.get())),
-            ),
+            pool: Pool::new(threads, move |claims| verify(claims, &verifier, with_certificate)),
         }
     }
 
@@ -81,12 +78,7 @@ impl<'a> Prover<'a> {
     }
 
     /// One result for each approval, in order. `live` was read after they all had ended.
-    pub async fn prove(
-        &self,
-        live: &Arc<Epoch>,
-        approvals: &[Approval],
-        with_certificate: bool,
-    ) -> Vec<Result<Proven>> {
+    pub async fn prove(&self, live: &Arc<Epoch>, approvals: &[Approval]) -> Vec<Result<Proven>> {
         let mut claims = Vec::with_capacity(approvals.len());
         let (mut past, committee) = (Arc::new(Past::from(live.clone())), live.committee());
         let fetch = async |approval: &Approval| match approval.ending {
@@ -96,21 +88,10 @@ impl<'a> Prover<'a> {
         let mut fetched =
             stream::iter(approvals).map(fetch).buffered(IN_FLIGHT).zip(stream::iter(approvals));
         while let Some((fetched, approval)) = fetched.next().await {
-            claims.push(self.claim(approval, fetched, &mut past).await);
+            let claim = self.claim(approval, fetched, &mut past).await;
+            claims.push(claim.map(|it| self.pool.submit(it)));
         }
-        let (mut claims, mut tasks) = (claims.into_iter(), Vec::new());
-        while claims.len() > 0 {
-            let share = Vec::from_iter(claims.by_ref().take(CERTIFICATES_PER_TASK));
-            let verifier = self.verifier.clone();
-            let verify = move |claim: Result<Claim>| claim?.verify(&verifier, with_certificate);
-            tasks.push(async {
-                let _thread = self.threads.acquire().await;
-                let task =
-                    tokio::task::spawn_blocking(|| Vec::from_iter(share.into_iter().map(verify)));
-                task.await.expect("verifying does not panic")
-            });
-        }
-        join_all(tasks).await.into_iter().flatten().collect()
+        stream::iter(claims).then(async |proof| proof?.await).collect().await
     }
 
     async fn fetch(&self, committee: Name, id: Id) -> Result<Certificate> {
@@ -170,22 +151,39 @@ impl<'a> Prover<'a> {
     }
 }
 
-impl Claim {
-    fn verify(self, verifier: &BulkVerifier, with_certificate: bool) -> Result<Proven> {
-        let Self { id, certificate, trust, past } = self;
-        ensure!(certificate.open.body.id() == id, unverified("its request has another id"));
-        let captured = past.epoch(certificate.epoch.number()).expect("it was reached");
-        certificate.verify(&trust, captured, verifier).map_err(proof_error)?;
+fn verify(
+    claims: Vec<Claim>,
+    verifier: &BulkVerifier,
+    with_certificate: bool,
+) -> Vec<Result<Proven>> {
+    let all = Vec::from_iter(claims.iter().map(|it| (&it.certificate, &*it.trust, it.captured())));
+    let verdicts = Certificate::verify_all(&all, verifier);
+    let prove = |(claim, verdict): (Claim, Result<_, _>)| {
+        ensure!(
+            claim.certificate.open.body.id() == claim.id,
+            unverified("its request has another id")
+        );
+        verdict.map(|_| claim.into_proven(with_certificate)).map_err(proof_error)
+    };
+    claims.into_iter().zip(verdicts).map(prove).collect()
+}
 
-        let (live, mut line) = (past.live(), decision::without_votes(&certificate));
+impl Claim {
+    fn captured(&self) -> &Epoch {
+        self.past.epoch(self.certificate.epoch.number()).expect("it was reached")
+    }
+
+    fn into_proven(self, with_certificate: bool) -> Proven {
+        let (captured, Self { certificate, past, .. }) = (self.captured(), &self);
+        let (live, mut line) = (&**past.live(), decision::without_votes(certificate));
         let is_retired = |(deed, key): &(Deed, _)| live != captured && !deed.is_allowed(live, key);
-        let retired = Vec::from_iter(Deed::all_in(&certificate).filter(is_retired));
+        let retired = Vec::from_iter(Deed::all_in(certificate).filter(is_retired));
         line["live_epoch"] = live.number().into();
         line["opener_retired"] = retired.iter().any(|(deed, _)| *deed == Deed::Opened).into();
         line["retired_keys"] = json!(BTreeSet::from_iter(retired.iter().map(|(_, key)| key)));
         if with_certificate {
             line["certificate"] = json!(certificate);
         }
-        Ok(Proven { line: line.to_string(), suspicion: past.suspicion(&certificate) })
+        Proven { line: line.to_string(), suspicion: past.suspicion(certificate) }
     }
 }
