@@ -40,6 +40,9 @@ A backlog says nothing about how much room is left, so a node can only find out 
 power of time: the sixth used 93% of the capacity, and the third refused opens for up to 4.5 s. We hoped that the quick climb would make the floor of the next section needless, but without it no
 variant passed that test.
 
+Two rounds of `peak,ramp,cores=5` gave 22,329 and 11,373 decisions a second, against 14,206 and 7,222 for 0.2.0, and 1,267 and 2,820 for 0.1.0. The machine was overloaded by other work and the
+builds differ in much else, so that shows little more than their order.
+
 ### After an outage
 
 The recent average is the wrong guide there. After two restarts, one node led ten shards where it had led five, and its average held two seconds of nothing. It paced
