@@ -53,7 +53,7 @@ Such a state cannot be saved for each payment, so past 1,000 waiting committees 
 
 ## Wrong guesses
 
-- That the memory was epochs. Most was the verifier's tables for keys, which may take 512 MB. They now get 64, and building them again is most of the extra CPU.
+- That the memory was epochs. Most was the verifier's tables for keys, which may take 512 MB. With 64, building them again was most of the extra CPU, so [they now get 256](stream-cost.md#the-executor).
 - That new committees were slow for their round trips. With chains and pins on its one thread, that thread was full at 1,700 a second. With both moved off, two workers are the limit, at 0.5 ms a chain.
   Eight threads for them took 80 MB more, and showed no gain on that machine.
 - That a test with 300 waiting approvals covered the second reading. One page held the rest, so a planted bug that forgot the bookmark survived.
