@@ -35,6 +35,7 @@ Each front is a thread with a tokio runtime of its own. A connection goes to the
 | jemalloc, whose thread cache reuses the block freed last | Side by side | 236, 234 | 19.3, 19.2 |
 | glibc's allocator | The same | 232, 240 | 16.5, 17.5 |
 | One front and a beat of 4 ms, against two and 2 ms | The same | 220, 171 | 14.8, 17.2 |
+| A fixed thread for the connections to peers ("Try a fixed thread for the connections to peers") | The same | 222, 243 | 14.1, 14.0 |
 | 10 shards in place of 20 | The same | 214, 200 | 13.5, 12.9 |
 | 5 shards | The same | 217, 189 | 13.4, 12.7 |
 
@@ -50,6 +51,20 @@ The machines have no counters to prove it. It fits the rows above: what removes 
 So only a machine with over eight nodes to a core goes without.
 
 **Not taken: the longer beat, and fewer shards.** The first buys a fifth of the CPU with a sixth of the median, and `pace = "4ms"` gives it to whoever wants that. The second costs a small fleet its room to grow, since shards cannot be split.
+
+## What it lost
+
+The old node had a last gear: peers and shards left the loop. Offered three times the peak, in single runs of different minutes, no build held it.
+
+| Build | Carried a second | Cores a node | The loop |
+|---|---:|---:|---:|
+| 0.2.0 | 134,000 | 3.1 | 0.74 |
+| Fronts | 105,000 | 2.0 | 0.87 |
+| And 10 shards | 111,000 | 2.2 | 0.94 |
+| Fronts, a [cheaper core](loop-cost.md), and a thread for peers | 124,000 | 2.5 | 0.81 |
+
+So the ceiling is a fifth lower, and it is the loop. A thread for peers wins half of that back, and costs 9% at half the peak, so it is not in. What would lift it is fewer entries
+for each beat, or a second loop.
 
 ## Wrong guesses
 
