@@ -5,6 +5,7 @@
 
 use super::Core;
 use crate::Stop;
+use crate::disk::LogDisk;
 use crate::frame::Message;
 use crate::host::Host;
 use crate::shard::{Group, Shards};
@@ -30,7 +31,7 @@ impl Core {
     /// Whether a message of consensus may be taken. To its leader, a follower without room is silent.
     pub(super) fn has_room_for(&mut self, group: Group, body: &Body) -> bool {
         let Body::Append(append) = body else { return true };
-        let (headroom, shards) = (&mut self.host.disk.headroom, &self.shards);
+        let (LogDisk { headroom, store, .. }, shards) = (&mut self.host.disk, &self.shards);
         let holds =
             |index| shards.get(&group.shard).is_some_and(|it| index <= it.raft().last_index());
         match &append.content {
@@ -39,13 +40,15 @@ impl Core {
                 !headroom.is_reached() || holds(previous.index)
             }
             Content::Entries { entries, .. } => {
-                headroom.admit(entries.iter().map(Entry::size).sum::<usize>() as u64)
+                headroom.admit(entries.iter().map(Entry::size).sum::<usize>() as u64, store)
             }
             // It is written all at once, after its last piece.
             Content::Chunk(chunk) if chunk.offset + (chunk.data.len() as u64) < chunk.total => {
                 !headroom.is_reached()
             }
-            Content::Chunk(chunk) => holds(chunk.summary.index) || headroom.admit(chunk.total),
+            Content::Chunk(chunk) => {
+                holds(chunk.summary.index) || headroom.admit(chunk.total, store)
+            }
         }
     }
 

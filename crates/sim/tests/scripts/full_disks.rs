@@ -96,7 +96,6 @@ fn what_was_trimmed_on_a_leaders_word_is_not_denied_after_most_of_the_shard_is_r
     script.load_for(leader, 4);
     let used = script.used_bytes(small);
     script.world.machine(small).disk.set_capacity(used + MIB / 2);
-    script.world.sleep(2000);
     script.add_history(leader, 20);
     let files = |script: &mut Script| script.world.machine(small).disk.files();
     let oldest = files(&mut script).into_iter().find(|it| it.0.ends_with(".archive")).unwrap().0;
