@@ -252,6 +252,19 @@ fn a_running_executor_goes_round_a_program_that_hangs_and_reports_what_it_holds(
 }
 
 #[test]
+fn a_skip_does_not_pass_for_a_stop_when_the_program_may_have_paid() {
+    let desk = treasury(ONE_NODE);
+    let id = desk.approve("treasury", "slow", "alice bob");
+    desk.write("pay", "cat >> given; exec sleep 600");
+    desk.write("given", "");
+    let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay"));
+    until("it is paid", || desk.paid() == ["slow"]);
+    until("it is listed", || desk.read("state.json").contains(&id.to_string()));
+    let skip = format!("quorate executor skip treasury {id} --state state.json -y");
+    desk.exits(0, &skip, "MAY ALREADY BE PAID");
+}
+
+#[test]
 fn many_committees_are_each_paid_once_and_leave_nothing_in_the_state() {
     let desk = treasury(ONE_NODE);
     desk.flood((0..500).map(|it| format!("c{it}")), &numbers(2));

@@ -155,7 +155,13 @@ async fn release(session: &Session, choice: Choice) -> Result<()> {
 }
 
 async fn skip(session: &Session, choice: Choice) -> Result<()> {
-    choice.order(session, &choice.ids(session).await?, Verdict::Skipped)
+    let (ids, saved) = (choice.ids(session).await?, read(&choice.which.state)?);
+    let mut queue = saved.committees.get(&choice.committee).into_iter().flat_map(|it| &it.queue);
+    // An approval stays queued until the program has answered, and it may act long before that.
+    if queue.any(|it| ids.contains(&it.id)) {
+        terminal::note("WARNING: the program may have been given it, so it MAY ALREADY BE PAID");
+    }
+    choice.order(session, &ids, Verdict::Skipped)
 }
 
 fn rescope(session: &Session, path: &Path) -> Result<()> {
