@@ -1,8 +1,8 @@
 //! Opens that wait to learn whether their reference is free.
 //!
 //! Nearly every reference is new, which the index tells in a microsecond or two. So they go to the host
-//! in batches, one at a time. One that the index knows costs a read of the archive too, and only a few
-//! of those join each batch: a flood of duplicates must not hold up the opens of other committees.
+//! in batches, one at a time. One that the index knows costs a read of the archive too, and a batch
+//! makes only a few of those: a flood of duplicates must not hold up the opens of other committees.
 
 use super::queue::{Queue, shed_largest};
 use crate::replicated::Replicated;
@@ -24,9 +24,10 @@ const BATCHES_OF_CALM: u64 = 4;
 /// Opens whose references are to be searched for on disk.
 pub struct Screen {
     screening: Screening,
-    /// The first `looks` are searched for in the archive, and the rest only in the index.
     opens: Vec<(Pending, Slot, Digest)>,
+    /// How many more of those that the index knows may be read from the archive.
     looks: usize,
+    has_failed_to_look: bool,
     /// How many the index was asked about before it failed, if it did.
     failed_at: Option<usize>,
 }
@@ -35,13 +36,15 @@ impl Screen {
     /// Blocks on the disk.
     pub fn run(&mut self, archive: &impl ArchiveReader) {
         for (nth, (pending, slot, key)) in self.opens.iter_mut().enumerate() {
-            let screened = match nth < self.looks {
-                true => self.screening.look(*slot, key, archive),
-                false => self.screening.glance(key, archive),
-            };
-            match screened {
+            match self.screening.glance(key, archive) {
+                Ok(Screened::No) if self.looks > 0 => {
+                    self.looks -= 1;
+                    match self.screening.look(*slot, key, archive) {
+                        Ok(screened) => pending.caller.screened = screened,
+                        Err(_) => self.has_failed_to_look = true,
+                    }
+                }
                 Ok(screened) => pending.caller.screened = screened,
-                Err(_) if nth < self.looks => {}
                 Err(_) => return self.failed_at = Some(nth),
             }
         }
@@ -56,7 +59,7 @@ impl Screen {
 #[derive(Default)]
 pub(super) struct Screens {
     unseen: VecDeque<Pending>,
-    /// The index knows their references.
+    /// The index knows their references, and their batch had no read left for them.
     suspects: VecDeque<Pending>,
     /// See [`Use::Ending`], and how much of the ledger was witnessed when they were last tried.
     awaiting_witnesses: Vec<Pending>,
@@ -122,18 +125,21 @@ impl Screens {
                     None => queue.push_screened(pending),
                 }
             }
-            opens.len()
         };
-        let looks =
-            take(&mut self.suspects, if now >= self.retry_at[1] { LOOKS_PER_BATCH } else { 0 });
+        let looks = if now >= self.retry_at[1] { LOOKS_PER_BATCH } else { 0 };
+        take(&mut self.suspects, looks);
         take(&mut self.unseen, GLANCES_PER_BATCH);
         self.out_since = Some(now);
-        let screen = Screen { screening: state.screening(), opens, looks, failed_at: None };
+        let screening = state.screening();
+        let screen = Screen { screening, opens, looks, has_failed_to_look: false, failed_at: None };
         out.effects.push(Effect::Screen(screen.into()));
     }
 
     pub fn finish(&mut self, now: u64, screen: Screen, queue: &mut Queue) {
-        let Screen { opens, looks, failed_at, .. } = screen;
+        let Screen { opens, has_failed_to_look, failed_at, .. } = screen;
+        if has_failed_to_look {
+            self.retry_at[1] = now + RETRY_MS;
+        }
         self.took_ms = self.out_since.take().map_or(0, |since| now - since);
         for (nth, (pending, ..)) in opens.into_iter().enumerate() {
             if pending.caller.screened != Screened::No {
@@ -142,7 +148,6 @@ impl Screens {
                 self.retry_at[0] = now + RETRY_MS;
                 self.unseen.push_back(pending);
             } else {
-                self.retry_at[1] = if nth < looks { now + RETRY_MS } else { self.retry_at[1] };
                 self.suspects.push_back(pending);
             }
         }
