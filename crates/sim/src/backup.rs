@@ -11,7 +11,8 @@ use quorate_witness::{STORE_DIR, StoredLedgers};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-pub(crate) struct Backup {
+/// The logs and ledgers of a whole fleet.
+pub struct Backup {
     taken_ms: Millis,
     /// By the node that they came from.
     logs: BTreeMap<NodeId, Log>,
@@ -63,7 +64,8 @@ impl Backup {
     }
 
     /// Fills the empty disks of a new fleet. Returns those of `chains` that were taken whole.
-    pub fn restore(mut self, world: &World, chains: &[Arc<Chain>]) -> Vec<Arc<Chain>> {
+    pub fn restore(mut self, world: &mut World, chains: &[Arc<Chain>]) -> Vec<Arc<Chain>> {
+        world.appoint_stand_ins();
         let (mut heads, mut taken) = (BTreeMap::new(), Vec::new());
         for log in self.logs.values_mut() {
             let mut store = log.open();

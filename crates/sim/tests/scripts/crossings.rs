@@ -1,4 +1,5 @@
 //! References, the feed, a lock and the retention all run at once, through one upset of the shard.
+//! Each upset meets a fleet that has always run, and one that has just been restored.
 
 use crate::items::Item;
 use crate::refills::SLOW_DISK_MS;
@@ -7,7 +8,7 @@ use quorate_protocol::fleet::Order;
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::stream::{Bookmark, FeedQuery, Outcomes, Selection};
 use quorate_protocol::*;
-use quorate_sim::{Lane, Scenario};
+use quorate_sim::{Backup, Lane, Scenario};
 use rand::Rng;
 
 const RETENTION_MS: Millis = 40_000;
@@ -29,7 +30,18 @@ struct Crossing {
     outage_ms: Millis,
 }
 
+/// With the time before its wait began.
+fn begin_takeover(script: &mut Script) -> (Item, Millis) {
+    let takeover = (script.propose(0, |config| config.safeguards = None), script.world.now());
+    assert_eq!(script.send(0, takeover.0.vote(Choice::Approve)), Ok(Outcome::Open));
+    takeover
+}
+
 impl Crossing {
+    fn both(nodes: u32, replicas: u32) -> [Self; 2] {
+        [Self::new(nodes, replicas), Self::new(nodes, replicas).restored()]
+    }
+
     /// The retention has begun to drop history by the time that this returns.
     fn new(nodes: u32, replicas: u32) -> Self {
         let calm = Scenario::calm(nodes, replicas, 1);
@@ -40,13 +52,36 @@ impl Crossing {
         let lock = Safeguards { rotation_delay_ms: DELAY_MS, veto_threshold: 1, recovery: None };
         let locking = script.propose(0, |config| config.safeguards = Some(lock));
         script.execute(0, locking.vote(Choice::Approve));
-        let takeover = (script.propose(0, |config| config.safeguards = None), script.world.now());
-        assert_eq!(script.send(0, takeover.0.vote(Choice::Approve)), Ok(Outcome::Open));
+        let takeover = begin_takeover(&mut script);
         let replicas = script.replicas(0);
         let (asked, paid, read) = (script.others(&replicas)[0], Vec::new(), (0, None));
         let mut crossing = Self { script, replicas, asked, paid, read, takeover, outage_ms: 0 };
         crossing.work(RETENTION_MS + 10_000);
         crossing
+    }
+
+    /// The restore loses an approval and ends the takeover, so another begins.
+    fn restored(mut self) -> Self {
+        self.read_feed();
+        let (script, asked) = (&mut self.script, self.asked);
+        script.world.sleep(500);
+        let backup = Backup::take(&script.world).expect("the fleet is idle");
+        let lost = script.ended(asked, "lost", Choice::Approve);
+        let all = Vec::from_iter(script.world.ids());
+        script.cut_power(&all);
+        script.world.drop_frames();
+        all.iter().for_each(|id| script.world.machine(*id).disk.wipe());
+        backup.restore(&mut script.world, &[]);
+        script.start(&all);
+
+        assert_eq!(script.outcome(asked, &self.takeover.0), Ok(Outcome::Interrupted));
+        assert_eq!(script.given(asked, &lost), Err(Refusal::Interrupted));
+        assert_eq!(script.latest(asked, "lost"), Err(Refusal::Interrupted));
+        self.takeover = begin_takeover(script);
+        let page = self.page(self.read.1);
+        assert_eq!((page.gap, page.endings.len()), (Some(GapCause::Loss), 0));
+        self.read.1 = Some(page.bookmark);
+        self
     }
 
     fn served_ms(&self) -> Millis {
@@ -136,101 +171,121 @@ impl Crossing {
 
 #[test]
 fn all_go_on_as_each_replica_restarts_in_turn() {
-    let mut crossing = Crossing::new(4, 3);
-    for node in crossing.replicas.clone() {
-        crossing.script.restart(&[node]);
-        crossing.work_until_ready(node);
-        crossing.work(2000);
+    for mut crossing in Crossing::both(4, 3) {
+        for node in crossing.replicas.clone() {
+            crossing.script.restart(&[node]);
+            crossing.work_until_ready(node);
+            crossing.work(2000);
+        }
+        crossing.finish(Outcome::Executed);
     }
-    crossing.finish(Outcome::Executed);
 }
 
 #[test]
 fn all_go_on_as_each_replica_is_refilled_in_turn() {
-    let mut crossing = Crossing::new(4, 3);
-    for node in crossing.replicas.clone() {
-        crossing.script.replace_disk(node);
-        crossing.work_until_ready(node);
-        crossing.work(2000);
+    for mut crossing in Crossing::both(4, 3) {
+        for node in crossing.replicas.clone() {
+            crossing.script.replace_disk(node);
+            crossing.work_until_ready(node);
+            crossing.work(2000);
+        }
+        crossing.finish(Outcome::Executed);
     }
-    crossing.finish(Outcome::Executed);
 }
 
 #[test]
 fn all_go_on_as_the_shard_moves_to_other_nodes_altogether() {
-    let mut crossing = Crossing::new(7, 3);
-    let (asked, remove) = (crossing.asked, crossing.replicas.clone());
-    for node in crossing.script.others(&remove) {
-        crossing.script.world.machine(node).slow_disk_ms = SLOW_DISK_MS;
+    for mut crossing in Crossing::both(7, 3) {
+        let (asked, remove) = (crossing.asked, crossing.replicas.clone());
+        for node in crossing.script.others(&remove) {
+            crossing.script.world.machine(node).slow_disk_ms = SLOW_DISK_MS;
+        }
+        let order =
+            Order::ChangeRoster { from_version: 0, put: Vec::new(), remove: remove.clone() };
+        crossing.script.order(asked, order).unwrap();
+        crossing.work(20_000);
+        assert!(crossing.script.replicas(asked).iter().all(|node| !remove.contains(node)));
+        crossing.finish(Outcome::Executed);
     }
-    let order = Order::ChangeRoster { from_version: 0, put: Vec::new(), remove: remove.clone() };
-    crossing.script.order(asked, order).unwrap();
-    crossing.work(20_000);
-    assert!(crossing.script.replicas(asked).iter().all(|node| !remove.contains(node)));
-    crossing.finish(Outcome::Executed);
 }
 
 #[test]
 fn all_go_on_as_one_leader_after_another_is_written_off() {
-    let mut crossing = Crossing::new(7, 3);
-    for node in crossing.replicas.clone() {
-        crossing.script.world.kill(node);
-        crossing.script.order(crossing.asked, Order::WriteOff { nodes: vec![node] }).unwrap();
-        crossing.work(5000);
+    for mut crossing in Crossing::both(7, 3) {
+        for node in crossing.replicas.clone() {
+            crossing.script.world.kill(node);
+            crossing.script.order(crossing.asked, Order::WriteOff { nodes: vec![node] }).unwrap();
+            // Until it is replaced, a second write-off would take two disks of three.
+            let deadline = crossing.script.world.now() + 8000;
+            while crossing.script.replicas(crossing.asked).contains(&node) {
+                assert!(crossing.script.world.now() < deadline, "node {node} was never replaced");
+                crossing.work(1);
+            }
+            crossing.work(1000);
+        }
+        crossing.finish(Outcome::Executed);
     }
-    crossing.finish(Outcome::Executed);
 }
 
 #[test]
 fn all_go_on_as_each_replica_repairs_a_part_of_the_archive() {
-    let mut crossing = Crossing::new(4, 3);
-    for node in crossing.replicas.clone() {
-        let disk = &crossing.script.world.machine(node).disk;
-        let files = disk.files().into_iter();
-        let volumes = Vec::from_iter(files.filter(|it| it.0.ends_with(".archive") && it.1 > 0));
-        assert!(volumes.len() > 3);
-        for (path, size) in volumes {
-            disk.flip_bit(&path, 8 * (size / 2)).unwrap();
+    for mut crossing in Crossing::both(4, 3) {
+        for node in crossing.replicas.clone() {
+            let disk = &crossing.script.world.machine(node).disk;
+            let files = disk.files().into_iter();
+            let volumes = Vec::from_iter(files.filter(|it| it.0.ends_with(".archive") && it.1 > 0));
+            assert!(volumes.len() > 3);
+            for (path, size) in volumes {
+                disk.flip_bit(&path, 8 * (size / 2)).unwrap();
+            }
+            crossing.script.restart(&[node]);
+            crossing.work_until_ready(node);
+            crossing.work(5000);
         }
-        crossing.script.restart(&[node]);
-        crossing.work_until_ready(node);
-        crossing.work(5000);
+        crossing.finish(Outcome::Executed);
     }
-    crossing.finish(Outcome::Executed);
 }
 
 #[test]
 fn all_go_on_while_checkpoints_screens_and_lookups_come_late() {
-    let mut crossing = Crossing::new(4, 3);
-    for (lane, late_ms) in [(Lane::Background, 1500), (Lane::Lookup, 700), (Lane::Screen, 400)] {
-        for node in crossing.replicas.clone() {
-            crossing.script.world.machine(node).slow_lanes_ms = [(lane, late_ms)].into();
+    for mut crossing in Crossing::both(4, 3) {
+        for (lane, late_ms) in [(Lane::Background, 1500), (Lane::Lookup, 700), (Lane::Screen, 700)]
+        {
+            for node in crossing.replicas.clone() {
+                crossing.script.world.machine(node).slow_lanes_ms = [(lane, late_ms)].into();
+            }
+            crossing.work(10_000);
         }
-        crossing.work(10_000);
+        crossing.finish(Outcome::Executed);
     }
-    crossing.finish(Outcome::Executed);
 }
 
 #[test]
 fn nothing_ages_and_no_lock_runs_without_a_quorum() {
-    let mut crossing = Crossing::new(4, 3);
-    for _ in 0..3 {
-        crossing.replicas.clone().into_iter().for_each(|id| crossing.script.world.isolate(&[id]));
-        crossing.script.world.sleep(1000);
-        crossing.wait_out(DELAY_MS);
-        crossing.script.world.cuts.clear();
-        crossing.work(1000);
+    for mut crossing in Crossing::both(4, 3) {
+        for _ in 0..3 {
+            crossing
+                .replicas
+                .clone()
+                .into_iter()
+                .for_each(|id| crossing.script.world.isolate(&[id]));
+            crossing.script.world.sleep(1000);
+            crossing.wait_out(DELAY_MS);
+            crossing.script.world.cuts.clear();
+            crossing.work(1000);
+        }
+        crossing.finish(Outcome::Executed);
     }
-    crossing.finish(Outcome::Executed);
 }
 
 #[test]
 fn a_sweep_that_waits_for_a_write_off_ages_nothing_and_ends_the_wait() {
-    let mut crossing = Crossing::new(4, 3);
-    let (all, dead) = (Vec::from_iter(crossing.script.world.ids()), crossing.replicas[0]);
-    crossing.script.cut_power(&all);
-    crossing.script.start(&crossing.script.others(&[dead]));
-    crossing.wait_out(DELAY_MS);
-    crossing.script.order(crossing.asked, Order::WriteOff { nodes: vec![dead] }).unwrap();
-    crossing.finish(Outcome::Interrupted);
+    for mut crossing in Crossing::both(4, 3) {
+        let (all, dead) = (Vec::from_iter(crossing.script.world.ids()), crossing.replicas[0]);
+        crossing.script.cut_power(&all);
+        crossing.script.start(&crossing.script.others(&[dead]));
+        crossing.wait_out(DELAY_MS);
+        crossing.script.order(crossing.asked, Order::WriteOff { nodes: vec![dead] }).unwrap();
+        crossing.finish(Outcome::Interrupted);
+    }
 }
