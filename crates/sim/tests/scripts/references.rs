@@ -5,7 +5,7 @@ use crate::script::Script;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
 use quorate_sim::{Lane, Scenario};
-use quorate_store::Disk;
+use quorate_store::{Disk, SimDisk};
 
 /// Long enough for a checkpoint, and for what it archived to leave memory.
 const ARCHIVED_MS: u64 = 4000;
@@ -259,4 +259,39 @@ fn after_a_known_loss_an_unknown_reference_is_not_denied() {
     assert_eq!(script.latest(0, "18"), Err(Refusal::Interrupted));
     let again = script.refer(0, "17", "pay");
     assert_eq!(script.given(0, &again), Ok((kept.id, Outcome::Approved)));
+}
+
+/// The index is outside the catalog, so a restore or a rollback of the log may leave it behind.
+#[test]
+fn an_index_of_a_history_that_was_rolled_back_hides_no_reference() {
+    let (mut script, all) = (archiving(Scenario::calm(3, 3, 1)), [0, 1, 2]);
+    let pay = |script: &mut Script, prefix: &str, count: usize| {
+        Vec::from_iter((0..count).map(|at| format!("{prefix}{at}")).map(|reference| {
+            script.world.sleep(500);
+            (script.ended(0, &reference, Choice::Approve), reference)
+        }))
+    };
+    let tables = |disk: &SimDisk| disk.files().into_iter().filter(|it| it.0.contains(".index/"));
+    let backups = script.back_up(&all);
+    pay(&mut script, "lost", 20);
+    let lost = SimDisk::new(0);
+    lost.restore(&script.world.machine(0).disk.snapshot());
+    assert!(tables(&lost).count() > 0);
+    script.restore(&backups);
+    let paid = pay(&mut script, "kept", 40);
+
+    script.cut_power(&all);
+    for id in all {
+        let disk = &script.world.machine(id).disk;
+        tables(disk).for_each(|(path, _)| disk.remove(&path).unwrap());
+        for (path, size) in tables(&lost) {
+            let mut bytes = vec![0; size as usize];
+            lost.open(&path).unwrap().read_at(0, &mut bytes).unwrap();
+            disk.create(&path).unwrap().write_at(0, &bytes).unwrap();
+        }
+    }
+    script.start(&all);
+    for (item, reference) in &paid {
+        script.assert_taken(0, reference, item, Outcome::Approved);
+    }
 }
