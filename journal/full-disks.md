@@ -32,6 +32,13 @@ That is not always enough, for three reasons.
 - With one replica of three down and one nearly full, decisions went on until the quorum was lost. The retention then stood still, and nothing could ever expire.
   A silent replica now counts with the full ones when the shard decides to refuse.
 
+## Room that another program takes
+
+The room was first measured only at each tick. If it shrank in between, a burst was taken on the old figure, and the dead end was back. A follower now asks again
+for each 64 KiB that it takes, which is one cheap system call. With the room cut just before a burst of 2 MB, a simulated node freed itself from each of eight margins
+between 16 KiB and 1 MiB. Before, it failed with 512 KiB.
+
 ## What is left
 
-If another program takes the last byte, a trim succeeds only if its record fits in what the log has reserved ahead.
+If another program takes the last byte, a trim succeeds only if its record fits in what the log has reserved ahead. The same goes for room that is taken from a batch
+which is already on its way to the disk.
