@@ -92,6 +92,12 @@ impl Raft {
         matches!(&self.state, State::Leader(leader) if leader.had_intact_quorum)
     }
 
+    /// Whether what it must apply next has to be read from the disk, as after a start.
+    pub fn is_replaying(&self) -> bool {
+        let log = &self.local.log;
+        log.has_committed() && !log.is_in_memory(log.applied() + 1)
+    }
+
     /// The end of its log.
     pub fn last_index(&self) -> Index {
         self.local.log.last().index

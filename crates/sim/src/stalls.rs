@@ -22,6 +22,7 @@ pub(crate) struct Stalls {
     cut: BTreeMap<(NodeId, NodeId), u64>,
     /// When a node was first seen to know of a write-off, since it last started.
     knows_of: BTreeMap<(NodeId, NodeId), u64>,
+    hosted: BTreeMap<(ShardId, NodeId), u64>,
     probed: BTreeMap<ShardId, u64>,
 }
 
@@ -61,6 +62,7 @@ impl Stalls {
         served_at: u64,
     ) -> Vec<NodeId> {
         let now = world.now();
+        self.hosted.extend(hosts.of(shard).iter().map(|id| ((shard, *id), now)));
         let probed_at = self.probed.entry(shard).or_default();
         if now < (served_at + IDLE_MS).max(*probed_at + PROBE_EVERY_MS) {
             return Vec::new();
@@ -68,7 +70,10 @@ impl Stalls {
         *probed_at = now;
         if now > served_at + PATIENCE_MS {
             let since = now - PATIENCE_MS;
-            let (group, hosts) = (self.steady_group(world, since), hosts.of(shard));
+            // Until its rebuild, a shard was on the nodes that are gone.
+            let has_hosted = |id: &NodeId| self.hosted.get(&(shard, *id)) >= Some(&since);
+            let hosts = &world.ids().filter(has_hosted).collect();
+            let group = self.steady_group(world, since);
             assert!(
                 !self.suffices(world, &group, hosts, since),
                 "shard {shard}, on {hosts:?}, has served nothing from {served_at} to {now} ms, \

@@ -293,3 +293,11 @@ fn a_lost_request_or_vote_does_not_cost_an_election() {
         assert_eq!(group.raft(A).term(), term + 1);
     }
 }
+
+#[test]
+fn a_leader_that_cannot_apply_hands_over() {
+    let mut group = Group::led_by_a(3, 3);
+    group.node(A).process.as_mut().unwrap().apply_stalled = true;
+    group.propose(A, "x");
+    assert!(group.run_until(2000, |it| it.leader() == Some(B)));
+}

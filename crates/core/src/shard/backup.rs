@@ -55,7 +55,8 @@ impl PinnedFiles {
         let (log, witness) = (host.disk.store.file_set(), host.witness.store().file_set());
         // The caller has chosen a ready node, which may have lost its disk since.
         let lacks = readiness::lacks(host, shards);
-        let cuts = shards.values().map(cut).filter(|cut| !lacks.contains(&cut.shard));
+        let whole = shards.values().filter(|it| host.disk.has_history(it.group()));
+        let cuts = whole.map(cut).filter(|cut| !lacks.contains(&cut.shard));
         let lost = host.disk.lost_entries.iter().map(|&(id, at)| (Group::from_id(id).shard, at));
         Self { log, witness, cuts: cuts.collect(), lost_entries: lost.collect() }
     }

@@ -235,7 +235,9 @@ impl Lookup {
             );
         let may_hold = |it: &LostHistory| it.ids.is_none_or(|it| self.recall.may_be_among(it, id));
         let loss = archive.lost().filter(may_hold).map(|_| Refusal::Interrupted);
-        let ignorance = loss.or(self.recall.ignorance(id, archive.is_whole())).filter(|_| !is_sure);
+        // The retention comes first, since it also takes what was decided after the loss.
+        let ignorance = self.recall.ignorance(id, archive.is_whole() || loss.is_some());
+        let ignorance = ignorance.or(loss).filter(|_| !is_sure);
         ignorance.map_or_else(|| otherwise.clone(), Failure::from)
     }
 

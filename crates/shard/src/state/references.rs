@@ -375,6 +375,7 @@ impl Referenced {
         else {
             let has_dropped = lookup.recall.retention_gap(true).is_some();
             return Err(match archive.lost() {
+                _ if absence == Refusal::PastRetention.into() => absence,
                 Some(_) if was_turned_away => Refusal::Interrupted.into(),
                 None if was_turned_away && has_dropped => Refusal::PastRetention.into(),
                 _ => absence,

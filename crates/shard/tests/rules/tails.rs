@@ -1,6 +1,7 @@
 //! What is in flight, or not yet witnessed, must leave nothing behind that could later be wrong.
 
 use crate::shard::{LIFE_MS, Shard, config, key};
+use quorate_consensus::Election;
 use quorate_protocol::Choice::{Approve, Withdraw};
 use quorate_protocol::ledger::{Ballot, EntryId};
 use quorate_protocol::reply::{GapCause, Outcome};
@@ -17,7 +18,7 @@ fn log_unwitnessed(shard: &mut Shard, request: &Request) {
 
 /// An election by every replica, whose sweep has `found` so many records.
 fn recover(shard: &mut Shard, found: u64) {
-    shard.state.apply_election(EntryId { term: 2, index: 0 }, true);
+    shard.state.apply_election(EntryId { term: 2, index: 0 }, Election::Unanimous);
     shard.command(Command::Adopt(Box::new(Adoption {
         ballot: Ballot::default(),
         placement: shard.state.ledger().placement().clone(),

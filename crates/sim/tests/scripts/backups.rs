@@ -37,3 +37,18 @@ fn a_ready_node_that_has_given_its_history_up_replaces_no_backup() {
     script.approved(1);
     assert_eq!(copy(&mut script, 2, Some(&after)).1, None, "a new directory takes later backups");
 }
+
+#[test]
+fn a_stand_in_offers_no_shard_to_a_backup_until_it_has_the_history() {
+    let (mut script, _) = with_history(4, 3, 5);
+    let voters = script.replicas(0);
+    let stand_in = script.others(&voters)[0];
+    let offered = |it: &mut Script| it.world.core(stand_in).unwrap().pin_files().cuts.len();
+    script.world.lost_pieces = 1.0;
+    script.world.kill(voters[2]);
+    script.world.sleep(20_000);
+    assert!(script.world.metrics(stand_in).unwrap().entries_to_copy > 0);
+    assert_eq!(offered(&mut script), 0);
+    script.world.lost_pieces = 0.0;
+    script.await_that("it offered the shard", |it| offered(it) == 1);
+}

@@ -234,3 +234,20 @@ fn the_feed_starts_past_what_was_dropped_while_an_open_decision_keeps_the_log_wh
     }
     panic!("the feed never reached the newest outcome");
 }
+
+#[test]
+fn what_the_retention_takes_after_a_loss_is_not_blamed_on_the_loss() {
+    let (mut script, _) = with_history(3, 3, 5);
+    // It keeps the log from being trimmed, which would end the doubt.
+    script.open(0, DAY_MS);
+    script.world.lost_pieces = 1.0;
+    script.leave_the_history_on_a_dead_node();
+    script.replace_disk(0);
+    script.world.lost_pieces = 0.0;
+    (0..3).for_each(|node| _ = script.await_standing(node, None));
+    set_retention(&mut script, 0, Some(2000));
+    let item = script.ended(0, "17", Choice::Approve);
+    script.world.sleep(20_000);
+    assert_eq!(script.world.metrics(0).unwrap().lost_histories, 1);
+    assert_eq!(script.send(0, item.request), Err(Refusal::PastRetention));
+}

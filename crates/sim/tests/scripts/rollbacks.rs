@@ -436,3 +436,22 @@ fn a_history_owns_up_to_what_was_lost_while_its_last_leader_slept() {
     let gaps = script.gaps(shard[0]);
     assert!(gaps.iter().any(|gap| (gap.from_ms..gap.until_ms).contains(&opened_ms)), "{gaps:?}");
 }
+
+#[test]
+fn one_restart_starts_no_generation_though_the_winner_is_cut_off_at_once() {
+    for delay_ms in (0..120).step_by(10) {
+        let mut script = Script::new(Scenario { latency_ms: 10, ..Scenario::calm(3, 3, 1) });
+        let shard = script.replicas(0);
+        script.world.cuts.insert((shard[1], shard[2]));
+        script.restart(&shard[..1]);
+        let winner = |it: &Script| (0..3).find(|id| it.world.metrics(*id).unwrap().leading > 0);
+        script.await_that("one was elected", |it| winner(it).is_some());
+        let winner = winner(&script).unwrap();
+        script.world.sleep(delay_ms);
+        script.world.isolate(&[winner]);
+        script.world.sleep(3000);
+        script.world.cuts.clear();
+        script.approved(shard[0]);
+        assert_eq!(script.read(shard[0]).1, 0, "after {delay_ms} ms");
+    }
+}

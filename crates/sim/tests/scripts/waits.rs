@@ -4,7 +4,7 @@ use crate::items::{DAY_MS, outcome_of};
 use crate::script::Script;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
-use quorate_sim::Scenario;
+use quorate_sim::{Lane, Scenario};
 
 impl Script {
     /// How long `node` takes to carry out a request.
@@ -351,4 +351,20 @@ fn a_read_whose_relay_is_frozen_goes_straight_to_the_leader() {
         let wait = script.world.now() - start;
         assert!(wait <= 500, "{answered} of {} were answered after {wait} ms", readers.len());
     }
+}
+
+#[test]
+fn a_replica_that_is_still_reading_its_log_back_is_not_handed_the_shard() {
+    let mut script = Script::new(Scenario::calm(3, 3, 1));
+    let shard = script.replicas(0);
+    script.add_history(shard[0], 15);
+    script.world.machine(shard[0]).slow_lanes_ms.insert(Lane::Reader, 4000);
+    script.restart(&shard[..1]);
+    for _ in 0..100 {
+        script.world.sleep(100);
+        assert_eq!(script.world.metrics(shard[0]).unwrap().leading, 0);
+    }
+    script.await_that("it led again", |it| it.replicas(shard[1])[0] == shard[0]);
+    let (open, _) = script.decision(shard[1]);
+    assert!(script.wait_for(shard[1], open) < 100);
 }

@@ -51,7 +51,7 @@ impl Continuity {
     }
 
     /// Whether an election by every replica may yet turn out to have ended the generation.
-    pub(super) fn is_in_doubt(&self) -> bool {
+    pub fn is_in_doubt(&self) -> bool {
         self.found.is_some()
     }
 
