@@ -58,7 +58,11 @@ seen end, before it prepared any later open.
 
 Answering a duplicate from a read breaks R: the first decision is rejected, a delayed copy arrives, and it opens. Calling the answer unsettled while a copy is in flight, as for
 `frozen`, would stall every retry across a failover until the decision ended. So the duplicate is logged and spends its id, which costs eight bytes and no new table.
-A retry is then answered by the reference's latest decision. That is the first answer, unless the user has opened it again since.
+A retry is then answered by the reference's latest decision.
+
+That misses "a retry returns the first result" once the first decision has freed the reference. The independent check saw a copy get a newer decision, `reference_taken`, `too_late`
+and, after a restart, `interrupted`, 197 times in three short runs. None opened. The fix is to archive each duplicate's id with the id that it was given, and to answer a copy from
+that. It is not built: it is a new kind of archived record, which retention, refills and backups must all carry. Until then promise D names the exception, and `audit/run` counts it.
 
 A withdrawal or an expiry frees the reference only once it is witnessed. Until then a power cut can make it `interrupted`.
 

@@ -42,12 +42,15 @@ class Shape:
     """Whether links can be cut. Without them, a dead node's port refuses connections."""
     tenants: bool = False
     """Whether nodes have a credentials file, and limits of the front that are quickly reached."""
+    references: bool = False
+    """Whether the load includes opens with references."""
 
 
 class CommandFailed(Exception):
     def __init__(self, words: list[str], exit_code: int | None, said: str) -> None:
         super().__init__(f"`{' '.join(words)}` gave {exit_code}: {said}")
         self.exit_code = exit_code
+        self.said = said
 
 
 class Cluster:
@@ -106,6 +109,13 @@ class Cluster:
 
     async def fleet(self, *arguments: object) -> None:
         await self.quorate("fleet", *arguments, "--cluster", self.file)
+
+    async def attempt(self, *arguments: object, **environment: str) -> tuple[int | None, str]:
+        """The exit code and output of a command for this cluster that may fail."""
+        try:
+            return 0, await self.quorate(*arguments, "--cluster", self.file, **environment)
+        except CommandFailed as failure:
+            return failure.exit_code, failure.said
 
     async def bench(self, workload: Path) -> None:
         await self.quorate("bench", workload, "--cluster", self.file)

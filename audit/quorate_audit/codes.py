@@ -31,6 +31,7 @@ CODES = {
     "decision_ended": _CONFLICT,
     "already_voted": _CONFLICT,
     "already_approved": _CONFLICT,
+    "reference_taken": _CONFLICT,
     "wrong_epoch": _CONFLICT,
     "too_late": _CONFLICT,
     "wrong_parent": _CONFLICT_FOR_NOW,

@@ -84,6 +84,13 @@ class Committee:
                     await self._rotate()
             await asyncio.sleep(self._rng.uniform(0.1, 0.9))
 
+    async def set_frozen(self, frozen: bool) -> None:
+        """Rotates until it is so. The caller holds `rotating`."""
+        usual, self.freeze_share = self.freeze_share, float(frozen)
+        while self.live["config"]["frozen"] != frozen:
+            await self._rotate()
+        self.freeze_share = usual
+
     async def keep_deciding(self) -> None:
         while True:
             await self._slots.acquire()

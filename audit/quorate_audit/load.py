@@ -10,6 +10,7 @@ from .client import Client, Request
 from .committee import Committee
 from .readers import Readers
 from .record import Call
+from .references import Payer
 
 PAGE = 1000
 WATCH_WAIT_MS = 400
@@ -24,17 +25,19 @@ IN_FLIGHT_OVERLAP = 20
 
 class Load:
     def __init__(
-        self, committees: list[Committee], shards: int, client: Client, rng: Random
+        self, committees: list[Committee], shards: int, client: Client, rng: Random, paying: bool
     ) -> None:
         self._shards = shards
         self.committees = committees
         self._client = client
         self._rng = rng
         self.readers = Readers(committees, shards, client, rng)
+        self._payers = [Payer(each, shards, client, rng) for each in committees[::2] if paying]
         self._revisited = dict.fromkeys(committees, 0)
 
     async def start(self) -> None:
         await asyncio.gather(*(committee.found() for committee in self.committees))
+        await asyncio.gather(*(payer.start() for payer in self._payers))
         for committee in self.committees:
             self._client.spawn(committee.keep_rotating())
             self._client.spawn(committee.keep_deciding())
@@ -65,7 +68,8 @@ class Load:
         requests = [request for committee in self.committees for request in committee.submitted]
         opens = [request for request in requests if request.kind == "open"]
         proofs = [Request("certificate", request.committee, request.item) for request in opens]
-        return requests + proofs
+        payments = [request for payer in self._payers for request in payer.everything_again()]
+        return requests + proofs + payments
 
     async def read_from_the_start(self) -> None:
         """Fetches every history, chain and feed."""
@@ -145,6 +149,7 @@ class Load:
             (2, Request("pending", name, "", {"limit": PAGE})),
             (1, Request("epochs", "", "", {"limit": len(self.committees)})),
             (0.3, Request("certificate", name, recent.item) if recent.kind == "open" else recent),
+            (2, Request("alarms", name, "", {"alarming": True})),
             (1, Request("chain", name, "", last_links)),
             strict=True,
         )

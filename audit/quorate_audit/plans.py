@@ -1,10 +1,10 @@
 """The faults for each shape of cluster, in order."""
 
-from . import backups, clocks, errands, faults, locks, programs, rollbacks, strays, tenants
+from . import backups, clocks, disks, errands, faults, locks, programs, rollbacks, strays, tenants
 from .cluster import Shape
 
 PLANS: dict[Shape, list[faults.Fault]] = {
-    Shape("crashes", nodes=5): [
+    Shape("crashes", nodes=5, references=True): [
         faults.kill_minority,
         faults.pause_minority,
         faults.cut_off_minority,
@@ -24,7 +24,7 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         faults.shrink,
         faults.power_cut_with_write_off,
     ],
-    Shape("witnesses", nodes=15): [
+    Shape("witnesses", nodes=15, references=True): [
         faults.pause_minority,
         faults.wake_alone,
         faults.slow_links,
@@ -38,7 +38,7 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         faults.power_cut_with_lost_shard,
         faults.destroy_shard,
     ],
-    Shape("rollbacks", nodes=15, clocks=True): [
+    Shape("rollbacks", nodes=15, clocks=True, references=True): [
         rollbacks.roll_back_shard_unseen,
         rollbacks.roll_back_shard_past_withdrawals,
         rollbacks.roll_back_shard_majority,
@@ -54,7 +54,7 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         clocks.wrong_majority_clocks,
         faults.kill_all,
     ],
-    Shape("restores", nodes=5): [
+    Shape("restores", nodes=5, references=True): [
         errands.trick_shipped_clients,
         errands.watch_through_restarts,
         faults.late_copies,
@@ -62,9 +62,11 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         rollbacks.restore_stopped_fleet,
         rollbacks.restore_fleet_past_rotations,
     ],
-    Shape("backups", nodes=5): [
+    Shape("backups", nodes=5, references=True): [
         programs.kill_the_signer,
         programs.kill_the_executor,
+        programs.freeze_before_the_executor,
+        backups.back_up_again_and_again,
         backups.restore_a_backup,
     ],
     Shape("tenants", nodes=5, tls=True, tenants=True): [
@@ -72,10 +74,16 @@ PLANS: dict[Shape, list[faults.Fault]] = {
         tenants.exceed_quotas,
         tenants.crowd_a_shard,
     ],
-    Shape("absences", nodes=5, proxies=False): [
+    Shape("absences", nodes=5, proxies=False, references=True): [
         faults.wipe_two_beside_a_dead_node,
         faults.return_a_dead_node,
     ],
+    Shape("disks", nodes=5, references=True): [
+        faults.kill_under_ballast,
+        disks.replace_every_disk,
+        disks.replace_node_during_refill,
+    ],
+    Shape("write-offs", nodes=10, references=True): [disks.power_cut_with_lost_and_absent],
     Shape("strays", nodes=5, clocks=True): [
         *[strays.restore_stray_votes, strays.restore_stray_executions] * 2,
         strays.restore_stray_opens,

@@ -6,9 +6,12 @@ from contextlib import suppress
 
 from . import faults
 from .cluster import CommandFailed
+from .committee import Pending
 from .record import HELD, NAME_PREFIX, Execution, Export, Verdict, now
+from .signing import LONG_LIFE_MS
 from .stage import Stage
 
+FROZEN_LIFE_S = 5
 _FOLLOWED = ("--prefix", NAME_PREFIX, "--trust-prefix")
 _NOTE = 'while read -r line; do printf "%s\\n" "$line" >> "$0"; '
 _ONE_SHOT = _NOTE + "done"
@@ -51,7 +54,7 @@ async def _live(stage: Stage, state: str, kill_after_s: float | None) -> int | N
     await asyncio.sleep(0.2)  # The program may outlive it.
     lines = list(map(json.loads, given.read_text().splitlines()))
     released = await _release(stage, state) if exit_code == HELD else []
-    stage.recorder.add(Execution(state, start, long_lived, exit_code, lines, released))
+    stage.recorder.add(Execution(state, start, long_lived, exit_code, lines, released, now()))
     return exit_code
 
 
@@ -118,6 +121,39 @@ async def kill_the_executor(stage: Stage) -> None:
     crashing = False
     await executing
     await stage.expect("the executor catches up", execute(stage, "killed.json"))
+
+
+async def freeze_before_the_executor(stage: Stage) -> None:
+    """Freeze committees that have a backlog, and approve more while the executor runs."""
+    committees, state = stage.load.committees[:4], "frozen.json"
+    async with stage.load.without_rotations(but=stage.load.committees[4:]):
+        await stage.expect("the executor catches up", execute(stage, state))
+        opening = (each.open_one(LONG_LIFE_MS) for each in committees * 2)
+        opened = await stage.expect("decisions open", asyncio.gather(*opening))
+        early, late = opened[: len(committees)], opened[len(committees) :]
+
+        async def approve(decisions: list[Pending]) -> None:
+            votes = (
+                each.end(it, "approve") for each, it in zip(committees, decisions, strict=True)
+            )
+            await stage.expect("they are approved", asyncio.gather(*votes))
+
+        async def set_frozen(frozen: bool) -> None:
+            rotations = (each.set_frozen(frozen) for each in committees)
+            await stage.expect("committees freeze or thaw", asyncio.gather(*rotations))
+
+        await approve(early)
+        # Half the time it is running as they freeze, and otherwise it starts with their backlog.
+        if stage.rng.random() < 0.5:
+            await set_frozen(True)
+        running = stage.client.spawn(_live(stage, state, kill_after_s=FROZEN_LIFE_S))
+        await asyncio.sleep(1)
+        await set_frozen(True)
+        await approve(late)
+        await running
+        await stage.expect("the executor ends", _live(stage, state, None))
+        await set_frozen(False)
+    await stage.expect("the executor catches up", execute(stage, state))
 
 
 async def join_the_feed(stage: Stage, state: str) -> None:

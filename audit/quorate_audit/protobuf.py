@@ -83,6 +83,8 @@ def _request(call: Call) -> Json:
             return {call.kind: named | {"limit": 100} | given}
         case "decision" | "proposal":
             return {"item": named | given | {"subject": call.kind, "id": call.item}}
+        case "reference":
+            return {"referenced": named | given}
         case "certificate":
             return {"certificate": named | {"id": call.item}}
         case "outcomes":

@@ -18,6 +18,8 @@ NAME_PREFIX = "audit-"
 """Tells the recorded committees from the fleet's and the bench's, and sorts before both."""
 LOCKED_PREFIX = "locked-"
 """Of committees that exist for one long wait, which only L judges."""
+REFERENCED_PREFIX = "referenced-"
+"""Of committees whose opens carry references, which only U judges."""
 TENANT_PREFIX = "tenant-"
 """Of the committees that named credentials found, which only I and the rules of access judge."""
 _WALL_AT_ZERO = time.time() - time.monotonic()
@@ -159,9 +161,11 @@ class Execution:
     exit_code: int | None
     """`None` if it was killed. Otherwise it ran with `--once`."""
     lines: list[Json]
+    """What its program was given."""
     released: list[str] = field(default_factory=list)
     """The ids that it held at its end, and that an operator then released."""
-    """What its program was given."""
+    end: float = 0.0
+    """After that release."""
 
 
 @dataclass(slots=True)
@@ -212,6 +216,28 @@ class Backup:
     """By committee, the last epoch of the chain that the restored fleet was shown."""
 
 
+@dataclass(slots=True)
+class Outage:
+    """From a power cut until the write-off was ordered, the `absent` nodes stayed off."""
+
+    start: float
+    end: float
+    absent: list[int]
+    named: list[int]
+    """Those that `status` advised writing off."""
+    status: str
+
+
+@dataclass(slots=True)
+class Command:
+    """One that the documents say succeeds, or is refused."""
+
+    purpose: str
+    start: float
+    exit_code: int | None
+    output: str
+
+
 Entry = (
     Call
     | Trust
@@ -227,6 +253,8 @@ Entry = (
     | Credentials
     | Crowding
     | Backup
+    | Outage
+    | Command
 )
 _ENTRY_TYPES = {kind.__name__: kind for kind in get_args(Entry)}
 
@@ -263,6 +291,8 @@ class Record:
     credentials: list[Credentials] = field(default_factory=list)
     crowdings: list[Crowding] = field(default_factory=list)
     backups: list[Backup] = field(default_factory=list)
+    outages: list[Outage] = field(default_factory=list)
+    commands: list[Command] = field(default_factory=list)
 
     @staticmethod
     def load(path: Path) -> "Record":
@@ -285,4 +315,6 @@ class Record:
             credentials=[entry for entry in entries if isinstance(entry, Credentials)],
             crowdings=[entry for entry in entries if isinstance(entry, Crowding)],
             backups=[entry for entry in entries if isinstance(entry, Backup)],
+            outages=[entry for entry in entries if isinstance(entry, Outage)],
+            commands=[entry for entry in entries if isinstance(entry, Command)],
         )

@@ -67,6 +67,7 @@ class Keyring:
         generation: int,
         life_ms: int = LONG_LIFE_MS,
         window_ms: int = 0,
+        content: Json = None,
     ) -> Json:
         body = {
             "committee": epoch["committee"],
@@ -74,7 +75,7 @@ class Keyring:
             "opener": opener,
             "terms": self._terms(generation, life_ms, window_ms),
             "payload": self._rng.randbytes(16).hex(),
-        }
+        } | (content or {})
         message = wire.message("open", wire.decision_id(body))
         return {"body": body, "signature": self._sign(opener, message)}
 

@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
+from urllib.parse import quote
 
 import aiohttp
 import grpc
@@ -29,6 +30,8 @@ _READS = {
     "decision": "committees/{committee}/decisions/{item}",
     "certificate": "committees/{committee}/decisions/{item}/certificate",
     "proposal": "committees/{committee}/proposals/{item}",
+    "reference": "committees/{committee}/references/{reference}",
+    "alarms": "committees/{committee}/proposals",
     "pending": "committees/{committee}/pending",
     "history": "committees/{committee}/history",
     "events": "committees/{committee}/events",
@@ -62,7 +65,7 @@ class Access:
 
 
 def surfaces_for(kind: str) -> list[str]:
-    if kind in ("fleet", "network", "roster", "metrics"):
+    if kind in ("fleet", "network", "roster", "metrics", "alarms"):
         return ["http"]
     if kind == "notices":
         return ["http", "grpc"]
@@ -157,8 +160,9 @@ class Surfaces:
         else:
             asked = (call.request or {}).items()
             given = {name: "true" if value is True else value for name, value in asked}
-            inbox = {name: given.pop(name, None) for name in ("key", "shard")}
-            path = _READS[call.kind].format(committee=call.committee, item=call.item, **inbox)
+            parts = {name: given.pop(name, None) for name in ("key", "shard")}
+            parts["reference"] = quote(given.pop("reference", ""), safe="")
+            path = _READS[call.kind].format(committee=call.committee, item=call.item, **parts)
             await self._fetch(call, "GET", path, params=given)
 
     async def _fetch(self, call: Call, method: str, path: str, **content: Any) -> None:  # noqa: ANN401

@@ -92,7 +92,7 @@ async def run(
             Committee(trust.network, name, client, rng(name), guarded=(seed + index) % 2 == 0)
             for index, name in enumerate(names)
         ]
-        load = Load(members, trust.shards, client, rng("load"))
+        load = Load(members, trust.shards, client, rng("load"), shape.references)
         with suppress(Stuck):
             await _play(Stage(cluster, network, client, load, recorder, rng("faults")), plan)
 

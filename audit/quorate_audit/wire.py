@@ -166,6 +166,7 @@ def decision_id(body: Json) -> str:
         _key(body["opener"]),
         _terms(body["terms"]),
         _sized(bytes.fromhex(body["payload"])),
+        _sized(body["reference"].encode()) if body.get("reference") else b"",
     ]
     return _id(b"".join(fields), body["terms"])
 

@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
-from quorate_audit import backups, faults, locks, programs, tenants, trial
+from quorate_audit import backups, disks, faults, locks, programs, tenants, trial
 from quorate_audit.cluster import Shape
 
 SAMPLES = [
@@ -25,15 +25,22 @@ SAMPLES = [
     (Shape("safeguards", nodes=5), 2, [faults.kill_minority, faults.shifting_cuts] * 2),
     (Shape("backups", nodes=5), 3, [programs.kill_the_executor, backups.restore_a_backup]),
     (
+        Shape("operations", nodes=6, references=True),
+        2,
+        [
+            programs.freeze_before_the_executor,
+            disks.power_cut_with_lost_and_absent,
+        ],
+    ),
+    (
         Shape("tenants", nodes=5, tenants=True, tls=True),
         2,
         [tenants.change_scopes, tenants.exceed_quotas, tenants.crowd_a_shard],
     ),
 ]
-BULKY = re.compile(
-    rb'\["Call", {"kind": "(pending|inbox|\w*events|epochs|notices)".*"credential": ""'
-)
-"""Reads of the load that only the first two samples' lies need."""
+BULKY = dict.fromkeys(["backups", "tenants"], r"pending|inbox|\w*events|epochs|notices|alarms")
+"""By sample, the reads of the load that its lies do not need."""
+BULKY["operations"] = r"inbox\w*|epochs|certificate"
 
 tenants.TIGHT_LIMITS.update(open_per_member=100, decisions_per_shard=1000)
 for shape, committees, plan in SAMPLES:
@@ -42,7 +49,8 @@ for shape, committees, plan in SAMPLES:
             binary, out = Path(sys.argv[1]).resolve(), Path(scratch)
             asyncio.run(trial.run(binary, shape, plan, 1, out, committees=committees))
             lines = gzip.decompress((out / trial.RECORD_FILE).read_bytes()).splitlines(True)
-            if shape.name not in ("crashes", "safeguards"):
-                lines = [line for line in lines if not BULKY.match(line)]
+            if bulky := BULKY.get(shape.name):
+                pattern = re.compile(rf'\["Call", {{"kind": "({bulky})".*"credential": ""'.encode())
+                lines = [line for line in lines if not pattern.match(line)]
             sample = Path(__file__).with_name("samples") / f"{shape.name}.jsonl.xz"
             sample.write_bytes(lzma.compress(b"".join(lines)))

@@ -3,7 +3,18 @@
 from pathlib import Path
 
 import pytest
-from lies import LIES, Lie, backups, core, safeguards, streams, tenants  # noqa: F401
+from lies import (  # noqa: F401
+    LIES,
+    Lie,
+    alarms,
+    backups,
+    core,
+    operations,
+    references,
+    safeguards,
+    streams,
+    tenants,
+)
 
 from quorate_audit import checks, report
 from quorate_audit.checks.history import History

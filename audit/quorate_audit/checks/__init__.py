@@ -2,9 +2,10 @@
 
 from dataclasses import replace
 
-from ..record import LOCKED_PREFIX, NAME_PREFIX, WRITES, Call, Record
+from ..record import LOCKED_PREFIX, NAME_PREFIX, REFERENCED_PREFIX, WRITES, Call, Record
 from . import (
     access,
+    alarms,
     backups,
     crowding,
     decisions,
@@ -12,9 +13,12 @@ from . import (
     epochs,
     feed,
     finality,
+    holds,
     inboxes,
     locks,
+    operations,
     programs,
+    references,
     refusals,
     replies,
     streams,
@@ -26,16 +30,19 @@ from .rules import Findings, Rule
 
 def check(record: Record, findings: Findings) -> None:
     locks.check(record, findings)
+    references.check(record, findings)
+    operations.check(record, findings)
     access.check(record, findings)
     crowding.check(record, findings)
     record = replace(record, calls=list(filter(_is_of_the_load, record.calls)))
     history = History(record)
-    for module in (finality, feed, programs, backups):
+    for module in (finality, feed, programs, holds, backups):
         module.check(history, findings)
     if any(upset.forked for upset in record.upsets):
         history = History(_until_forks(record))
     for module in (epochs, decisions, durability, refusals, watches, inboxes, streams, replies):
         module.check(history, findings)
+    alarms.check(history, findings)
     for wait in record.waits:
         findings.expect(Rule.SERVICE, wait.happened, wait)
     findings.close_record(record.faults)
@@ -46,7 +53,7 @@ def _is_of_the_load(call: Call) -> bool:
     if call.credential:
         let_in = call.refusal not in ("forbidden", "limit_reached")
         return let_in and call.kind in WRITES and call.committee.startswith(NAME_PREFIX)
-    return not call.committee.startswith(LOCKED_PREFIX)
+    return not call.committee.startswith((LOCKED_PREFIX, REFERENCED_PREFIX))
 
 
 def _until_forks(record: Record) -> Record:

@@ -73,8 +73,8 @@ def _check_votes_kept(
     call, due = claim.call, {}
     for cast, calls in votes.items():
         by = next((each for each in calls if not history.may_be_undone(each, call)), None)
-        # A vote's own reply must already count it.
-        if by and (by.received < call.sent or by is call):
+        # A vote's own reply must already count it. A stream's batch may hold an earlier view too.
+        if by and (by.received < call.sent or (by is call and call.kind != "notices")):
             due[cast] = by
     if claim.votes is not None:
         for cast, by in due.items():

@@ -4,7 +4,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from enum import Enum
 
-from ..record import Call, Errand, Execution, Fault, Verdict, Wait, Watch
+from ..record import Call, Command, Errand, Execution, Fault, Outage, Verdict, Wait, Watch
 
 
 class Rule(Enum):
@@ -43,6 +43,16 @@ class Rule(Enum):
     LOCK_DELAY = "L", "A rotation or recovery that has to wait executes only after its whole delay"
     LOCK_END = "L", "It never executes once vetoed, and is vetoed only by enough members"
     LOCK_PROOF = "L", "Its link and the receipt for its times verify"
+    ALARM_HEARD = "L", "Watches and the list of alarms show each recovery, wait and veto"
+    ALARM_STREAMED = "L", "So does the inbox stream of a member or guardian"
+    ALARM_TRUE = "L", "Each alarm comes once, and has a true cause"
+    ONE_APPROVAL = "U", "At most one decision with a reference is approved"
+    REFERENCE_HELD = "U", "No other opens while one is open, approved or interrupted"
+    REFERENCE_GIVEN = "U", "An open gets the holder, or is refused, only as its payload says"
+    REFERENCE_RETRY = "U", "A repeated open gets the same answer while that decision holds it"
+    LATE_DUPLICATE = "U", "Afterwards a duplicate gets the latest, `too_late` or `interrupted`"
+    DUPLICATE = "U", "An open that found its reference taken never opens"
+    REFERENCE_READ = "U", "A read of a reference gives its latest decision"
     NEIGHBOUR = "I", "While one tenant or member is past its limits, no other is refused for one"
     NEIGHBOUR_SERVED = "I", "The others go on rotating and deciding, also through a failover"
     REMOVAL = "I", "That member's removal gets through, on the same credential"
@@ -57,6 +67,11 @@ class Rule(Enum):
     FEED_UNDONE = "O", "A reader is told of a `loss` if what it saw was rolled back"
     EXECUTOR = "O", "The executor runs every approval and nothing else, in order, across kills"
     EXECUTOR_GAP = "O", "It stops at lost outcomes, and only there"
+    NO_PAY_FROZEN = "Holds", "The executor pays nothing for a frozen committee"
+    HOLD_KEPT = "Holds", "Nor what an incident taints, until a release, and it names retired keys"
+    HOLD_DUE = "Holds", "It holds nothing else"
+    OUTAGE_WAITS = "Outage", "After a power cut nothing is served while a node is missing"
+    OUTAGE_NAMED = "Outage", "The status names exactly the missing nodes for a write-off"
     STREAM = "Streams", "An inbox stream shows only what concerns its keys, in the log's order"
     STREAM_MISSED = "Streams", "It misses no epoch of theirs, and nothing that they can vote on"
     SIGNER = "Streams", "The signer votes on every decision as its policy says, across kills"
@@ -64,6 +79,8 @@ class Rule(Enum):
     BACKUP_INTERRUPTED = "Backup", "What was open in it or came later reads interrupted, for good"
     BACKUP_PROVED = "Backup", "A later epoch that was given or proved is live from the first answer"
     BACKUP_GAP = "Backup", "Histories and the feed tell of the `loss`"
+    BACKUP_AGAIN = "Backup", "Another leaves it whole, mends damage, and never replaces it by less"
+    PROVING = "Backup", "A chain is proved only if it can have run, and until proving is closed"
     SIGNATURE = "Access", "A bad signature is refused, and a good one is not called bad"
     TOKEN = "Access", "A missing, wrong or retired token is refused, and the valid one is not"
     SCOPE = "Access", "A request is forbidden exactly if it is outside its credential's scope"
@@ -90,7 +107,7 @@ class Rule(Enum):
         return self.value[1]
 
 
-Evidence = Call | Wait | Errand | Watch | Execution | Verdict
+Evidence = Call | Wait | Errand | Watch | Execution | Verdict | Outage | Command
 
 
 class Findings:
@@ -99,6 +116,8 @@ class Findings:
         self.faults_tried: Counter[Rule] = Counter()
         self._checked_at: defaultdict[Rule, list[float]] = defaultdict(list)
         self.breaches: defaultdict[Rule, list[list[Evidence]]] = defaultdict(list)
+        self.changed_answers = 0
+        """Copies of a duplicate open that did not get the first result, as promise D excepts."""
 
     def expect(self, rule: Rule, holds: object, subject: Evidence, *earlier: Call | None) -> None:
         """Counts one check of `subject`. `earlier` are the calls that it must agree with."""
@@ -110,6 +129,7 @@ class Findings:
     def add(self, other: "Findings") -> None:
         self.checks_made += other.checks_made
         self.faults_tried += other.faults_tried
+        self.changed_answers += other.changed_answers
         for rule, breaches in other.breaches.items():
             self.breaches[rule] += breaches
 

@@ -7,6 +7,7 @@ other replies showed to have happened within it.
 
 from bisect import bisect_right
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 
 from ..record import Call, Watch
 from ..wire import Json, without_nulls
@@ -19,19 +20,34 @@ Change = tuple[str, object]
 
 
 def check(history: History, findings: Findings) -> None:
+    for pages, stretches in _streams(history):
+        changes = _check_order(findings, pages)
+        for lists in stretches:
+            _check_nothing_missed(history, findings, lists, changes)
+    for watch in history.record.watches:
+        _check_shipped_watch(history, findings, watch)
+
+
+def watched_spans(history: History) -> Iterator[tuple[list[Call], Call, Call]]:
+    """Pages of events, and two lists between which they hold all that happened."""
+    for pages, stretches in _streams(history):
+        for lists in stretches:
+            yield pages, lists[0], max(lists, key=lambda call: call.sent)
+
+
+def _streams(history: History) -> Iterator[tuple[list[Call], list[list[Call]]]]:
+    """The pages of each committee and generation, and the lists within each watched stretch."""
     streams: defaultdict[tuple[str, int], list[Call]] = defaultdict(list)
     for call in history.record.calls:
         if call.done and call.kind in ("events", "pending"):
             streams[call.committee, call.reply["cursor"]["generation"]].append(call)
     for calls in streams.values():
         pages = [call for call in calls if call.kind == "events"]
-        changes = _check_order(findings, pages)
-        for start, end in _watched_stretches(pages):
-            lists = [c for c in calls if c.kind == "pending" and start <= _end_of(c) <= end]
-            if lists:
-                _check_nothing_missed(history, findings, lists, changes)
-    for watch in history.record.watches:
-        _check_shipped_watch(history, findings, watch)
+        stretches = (
+            [call for call in calls if call.kind == "pending" and start <= _end_of(call) <= end]
+            for start, end in _watched_stretches(pages)
+        )
+        yield pages, list(filter(None, stretches))
 
 
 def _check_shipped_watch(history: History, findings: Findings, watch: Watch) -> None:

@@ -14,7 +14,8 @@ def waited(history: History, outcome: str, recovery: bool | None = None) -> Item
     return next(
         item
         for item in filter(history.has_to_wait, history.items.values())
-        if item.ended
+        if item.first_sent > history.record.upsets[0].end
+        and item.ended
         and item.ended.outcome == outcome
         and recovery in (None, item.body["proposer"] in wire.guardians(history.parent(item)))
     )

@@ -1,0 +1,109 @@
+"""The executor pays nothing while frozen, and holds exactly the approvals that an incident taints.
+
+It is judged by the epoch that it names, and by those that were certainly or possibly live.
+"""
+
+from collections import defaultdict
+from math import inf
+
+from .. import wire
+from ..record import Execution
+from ..wire import Json
+from .history import History, Item
+from .rules import Findings, Rule
+
+
+def check(history: History, findings: Findings) -> None:
+    losses = (each for each in history.record.upsets if each.kind in ("loss", "restore"))
+    until = min((loss.start for loss in losses), default=inf)
+    excused: defaultdict[str, dict[str, int]] = defaultdict(dict)
+    """By state and id, the last epoch that can have been live at its release."""
+    for life in history.record.executions:
+        if not 0 < life.end < until:
+            continue
+        newest = _newest_possible(history, life.end)
+        for line in life.lines:
+            if approval := _Approval.of(history, line["id"]):
+                released = excused[life.state].get(line["id"], 0)
+                _check_payment(findings, life, line, approval, newest[line["committee"]], released)
+        for held in life.released:
+            if approval := _Approval.of(history, held):
+                latest = excused[life.state][held] = newest[approval.item.committee]
+                due = approval.may_be_held(latest)
+                findings.expect(Rule.HOLD_DUE, due, life, approval.item.submissions[0])
+
+
+def _newest_possible(history: History, moment: float) -> defaultdict[str, int]:
+    newest: defaultdict[str, int] = defaultdict(lambda: 1)
+    for item in history.items.values():
+        if not item.is_decision and any(vote.sent < moment for vote in item.votes):
+            newest[item.committee] = max(newest[item.committee], item.body["next"]["number"])
+    return newest
+
+
+def _check_payment(
+    findings: Findings,
+    life: Execution,
+    line: Json,
+    approval: "_Approval",
+    newest: int,
+    excused: int,
+) -> None:
+    history, item, named = approval.history, approval.item, line["live_epoch"]
+    still_open = (claim.call.sent for claim in item.claims if claim.current and not claim.is_ending)
+    oldest, shown = history.shown_before(item.committee, max([life.start, *still_open]))
+    possible = [n for n in range(oldest, newest + 1) if not approval.is_frozen(n)]
+    thawed = possible and named <= newest and not approval.is_frozen(named)
+    findings.expect(Rule.NO_PAY_FROZEN, thawed, life, item.submissions[0], shown)
+    clean = not approval.must_be_held(named, excused) and not (
+        possible and all(approval.must_be_held(n, excused) for n in possible)
+    )
+    findings.expect(Rule.HOLD_KEPT, clean, life, item.submissions[0], shown)
+    if history.epoch(item.committee, named):
+        told = set(line["retired_keys"]) == approval.retired(named)
+        findings.expect(Rule.HOLD_KEPT, told, life, item.submissions[0])
+
+
+class _Approval:
+    def __init__(self, history: History, item: Item, captured: int, approvers: set[str]) -> None:
+        self.history = history
+        self.item = item
+        self._captured = captured
+        self._approvers = approvers
+
+    @staticmethod
+    def of(history: History, item_id: str) -> "_Approval | None":
+        """`None` unless a reply listed its votes. Another rule asks whether it was approved."""
+        item = history.items.get(item_id)
+        for claim in item.claims if item else []:
+            if item and claim.outcome == "approved" and claim.votes and claim.judge_number:
+                return _Approval(history, item, claim.judge_number, claim.voters("approve"))
+        return None
+
+    def is_frozen(self, number: int) -> bool:
+        epoch = self.history.epoch(self.item.committee, number)
+        return bool(epoch and epoch["config"]["frozen"])
+
+    def retired(self, number: int) -> set[str]:
+        """The keys that opened or approved it, and could not under that epoch."""
+        epoch = self.history.epoch(self.item.committee, number)
+        if epoch is None:
+            return set()
+        openers = {member["key"] for member in epoch["config"]["members"] if member["may_open"]}
+        return (self._approvers - set(wire.voters(epoch))) | ({self.item.body["opener"]} - openers)
+
+    def _freezes(self, live: int) -> list[int]:
+        return list(filter(self.is_frozen, range(self._captured + 1, live + 1)))
+
+    def may_be_held(self, live: int) -> bool:
+        """Some key had left by the thaw of the last freeze."""
+        last = min(live, max(self._freezes(live), default=0) + 1)
+        return any(map(self.retired, range(self._captured + 1, last + 1)))
+
+    def must_be_held(self, live: int, excused: int) -> bool:
+        """And it has not come back since, nor had it left by the epoch `excused`."""
+        if not (freezes := self._freezes(live)):
+            return False
+        since = range(min(live, freezes[-1] + 1), live + 1)
+        gone = set.intersection(*map(self.retired, since))
+        return bool(gone.difference(*map(self.retired, range(self._captured + 1, excused + 1))))
