@@ -24,4 +24,5 @@ The rule first demanded the first result always, as the docs did. It now demands
 
 - That a request refused as `reference_taken` must be refused so again. A refusal is not remembered, so `too_late` may follow it.
 - That one reply shows one state of an item. A batch of an inbox stream held a proposal twice, with one veto and then two, and the rule for kept votes took the first for a loss.
+- That an item is no older than the first call which showed it. That call may be a stream opened long before, so the rule for `interrupted` excused too much. A lie that it missed showed this.
 - That the load's freezes would test the executor. Each is thawed by the very next rotation, so a fault of its own now keeps committees frozen while the executor runs.

@@ -70,11 +70,10 @@ def _may_end_interrupted(history: History, item: Item, claim: ItemClaim) -> bool
     call = claim.call
     if history.may_be_lost(item, call):
         return True
-    born = item.acknowledged.call.sent if item.acknowledged else item.first_sent
     upsets = {
         upset.kind
         for upset in history.upsets(item.committee, "restart", "clocks")
-        if min(born, item.first_sent) < upset.end and upset.start < call.received
+        if item.first_sent < upset.end and upset.start < call.received
     }
     if "restart" in upsets and history.has_to_wait(item):
         return True
