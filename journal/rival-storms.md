@@ -50,7 +50,7 @@ For that it is enough to check before the signatures *have an effect*. Four riva
 ## The window
 
 Heavy requests may have 512 KiB of cost behind barriers, so a shard takes that much for each commit. A vote cost 4,400, so the
-storm asked for 700 MB a second of 20 shards, and stalled once commits took 15 ms. That is the wait with cores to spare.
+storm asked for 700 MB a second of 20 shards, which they cannot give once commits take 15 ms. That is the wait with cores to spare.
 
 With audits a vote costs about 1,200. I thought that was enough, but it only moved the cliff to commits of 40 ms, and a busy
 loop passes that. The window has two jobs: to bound one entry's time, and the bytes in flight. A rotation's requests now pay in
@@ -65,7 +65,8 @@ seat on there is now a bit for each, in front of the packed votes and never stor
 ## Wrong guesses
 
 - The intake's helper thread. A proposal went there only from 32 members, and these have at most 31.
-- The witness. Taking in links was 2 to 4% of the loops. It was left alone.
+- The witness. All its work for links was about 6% of the loops, a good part of it in growing buffers. Those are now sized
+  at once. A link is still encoded for its digest and again for the disk.
 - The whole proposal in each vote's reply. It is a tenth of the fronts' time, and they have room. It costs the *client* more: a sixth of the generator's.
 
 ## What is left

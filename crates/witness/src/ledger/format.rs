@@ -89,7 +89,10 @@ impl Entry {
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(value, vec![FORMAT]).expect("stored values serialise")
+    let mut bytes = Vec::with_capacity(Record::USUAL_BYTES);
+    bytes.push(FORMAT);
+    quorate_protocol::stored::append(value, &mut bytes);
+    bytes
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
