@@ -62,6 +62,9 @@ full for the first, and a quarter for the second. In the simulator, with syncs o
 seats these soon fill, and then each vote read all the earlier ones, on every replica: 2.8 of the loops' 7.3 s. From the 64th
 seat on there is now a bit for each, in front of the packed votes and never stored, so a small committee's decision keeps its size.
 
+Side by side at 0.3 of that workload, in one run on the overloaded machine, a core then carried 271 decisions a second, against 233 for
+0.2.0 and 135 for 0.1.0. The medians of a vote were 59, 319 and 463 ms. Other changes to the loop are in those figures too.
+
 ## Wrong guesses
 
 - The intake's helper thread. A proposal went there only from 32 members, and these have at most 31.
@@ -71,9 +74,17 @@ seat on there is now a bit for each, in front of the packed votes and never stor
 
 ## What is left
 
-With the first two cures and the cheaper votes, five machines still had loops 95% busy in the storm, and steps of 20 to 50 ms.
-Votes on decisions had a p99 of 170 to 380 ms, against 14 when calm. Each node applies every vote of the storm on one thread, and
-no single function had a tenth of that. The next steps, in order of gain:
+On five machines, one run each. These are p99s in the storm, in ms; calm, each is about 15.
+
+| Build | Rotation | Vote | A decision's last vote | Open |
+|---|---|---|---|---|
+| Before | 10,400 | 11,000 | 7,700 | 9,500 |
+| Keys in lanes, audits and cheaper votes | 6,600 | 6,100 | 320 | 7,300 |
+| And the wider window | 1,900 | 1,700 | 310 | 9,000 |
+
+The cures for the lock, the waits for memory and the turns came after these runs. In the last, loops were 92 to 98% busy: each
+node applies every vote of the storm on one thread, and no single function had a tenth of that. Opens wait longest because a
+node with a busy loop sheds and paces them. The next steps, in order of expected gain:
 
 1. Log a vote on a proposal as a decision's is logged: a seat and a weight that the leader has found, with the signature as
    evidence. A follower then visits no epoch. That needs a new stored format.
