@@ -76,11 +76,11 @@ and two needless waits. The new schedules are in `gate.rs`, `stalled.rs` and `or
 
 Findings 2 to 5 are one mistake. Giving up a record was excused as one more lost disk, so nobody had asked whether the node had to give it up. In each, a good copy existed.
 
-The fix of 8 uncovered 7, in one of the 16 seeds of a script from round 1. With both fixes, 640 other seeds of it pass.
+The fix of 8 uncovered 7, in one of the 16 seeds of a script from round 1. With both fixes, 640 more runs of it pass, on 406 seeds.
 
 ### Ran, and found nothing
 
-- `a_zone_that_returns_brings_no_second_wave_of_waits` passed on 400 seeds. It bounds a wait at 100 ms and a lost request is sent again after 700, so it must fail on a network that loses frames. I changed nothing, and did not run it on one.
+- `a_zone_that_returns_brings_no_second_wave_of_waits` passed on 400 seeds, before these fixes. It bounds a wait at 100 ms and a lost request is sent again after 700, so it must fail on a network that loses frames. I changed nothing, and did not run it on one.
 - Round 1 replaced the test of a record that only the logs hold. The old one still passes, and the new one has the same faults with slower witnesses, and also checks the last answer.
 
 ### Only read
