@@ -43,8 +43,17 @@ The best of 200 rounds, in three runs.
 
 ### Fewer writes
 
-Notices wait 2 ms for others. Two runs side by side at 0.04 of the peak tried 5 ms, and rounds of 4 ms with a wait of 3. The first saved 6% and 16% of the CPU, and the second 7% and nothing.
-But the medians were 50 to 300 ms, so the crowding had already batched the writes. Both add to the waits that miss their aim, and neither was taken on that evidence.
+Notices waited 2 ms for others. One pair in turn on five machines, at 0.6 of the peak and with the changes above:
+
+| Notices wait | Cores | Vote, p50 / p99 ms | `notify`, p99 | `deliver` |
+|---|---|---|---|---|
+| 2 ms | 10.2 | 17.7 / 49 | 68 | 92 |
+| **5 ms** | 9.7 | 14.5 / 28 | 42 | 37 |
+
+Waiting longer made notices sooner, probably since the writes share their threads with the votes. It is one pair, and its difference in CPU is within the drift. The wait now follows the number of streams that
+were last woken, from 2 ms for up to 13 to 5 ms from 34, so a lone signer is no slower. Rounds of 4 ms were tried only on the crowded machine, where they saved 7% in one run and nothing in the other.
+
+That is three quarters of 0.2.0's cores, and the aim is two thirds. `notify` and `deliver` still miss 30 ms, of which a commit alone takes 28.
 
 ## The executor
 

@@ -22,8 +22,10 @@ use std::{collections::BTreeSet, task::Waker, time::Duration};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-/// Notices wait this long for others to share their write, which costs far more than they do.
-const LINGER: Duration = Duration::from_millis(2);
+/// Notices wait for others to share their write, which costs far more than they do: so long for
+/// each stream that was last woken, within these bounds.
+const LINGER_PER_STREAM: Duration = Duration::from_micros(150);
+const LINGER: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(5));
 /// With no more streams than this, a shard is asked again as soon as it has answered. The request
 /// then waits at the leader, and is answered by the next entry.
 const FEW_STREAMS: usize = 50;
@@ -232,12 +234,13 @@ impl Tenant {
 
     /// Wakes the streams that have mail or are due a sign of life.
     async fn deliver(&self) {
-        let mut tick_at = Instant::now();
+        let (mut tick_at, mut linger) = (Instant::now(), LINGER.0);
         loop {
             if timeout(TICK, self.has_mail.notified()).await.is_ok() {
-                sleep(LINGER).await;
+                sleep(linger).await;
             }
             let Some(wakers) = self.take_wakers(&mut tick_at) else { return };
+            linger = (LINGER_PER_STREAM * wakers.len() as u32).clamp(LINGER.0, LINGER.1);
             let due = price::WAKE * wakers.len();
             for (nth, waker) in (1..).zip(wakers) {
                 waker.wake();
