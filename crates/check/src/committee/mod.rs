@@ -128,11 +128,17 @@ impl Committee {
             (_, Answer::Refused(Refusal::NoSuchCommittee)) => self.handle_absence(ask, moment),
             // A loss may take a decision's signatures, and leave the rest.
             (Ask::Certificate(item), Answer::Refused(Refusal::Interrupted))
-                if self
-                    .item(item)
-                    .is_some_and(|it| it.held.since.is_some() && it.may_be_lost(moment)) =>
+                if self.decisions.get(&item).is_some_and(|it| it.item.may_be_lost(moment)) =>
             {
+                if let Some(held) = self.decisions.get_mut(&item).map(|it| &mut it.item.held) {
+                    held.lacks_proof |= held.since.is_none() && !moment.is_shaky();
+                }
                 Ok(())
+            }
+            (Ask::Certificate(item), Answer::Decision { .. })
+                if !moment.is_shaky() && self.item(item).is_some_and(|it| it.held.lacks_proof) =>
+            {
+                Err(breach!(F, "its certificate was interrupted, yet it exists"))
             }
             (Ask::Submit(own), Answer::Holder { item, shown }) => {
                 self.handle_turning_away(own, *item, shown.as_deref(), moment)

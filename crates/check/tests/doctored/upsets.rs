@@ -170,6 +170,10 @@ fn only_a_loss_takes_a_certificate_and_leaves_the_outcome() {
     };
     read(Loss).passes();
     read(Restart).breaks_as(Durability, "gone");
+
+    let unproved = || approved().upset(Loss).ask("", Ask::Certificate(ITEM), GONE).clone();
+    unproved().read(ITEM, shown(Approved, &[1, 2])).passes();
+    unproved().ask("", Ask::Certificate(ITEM), shown(Approved, &[1, 2])).breaks(F);
 }
 
 #[test]

@@ -112,3 +112,18 @@ fn what_was_trimmed_on_a_leaders_word_is_not_denied_after_most_of_the_shard_is_r
     let page = script.insist(small, feed(Some(start.bookmark)));
     assert!(matches!(page, Ok(Reply::Outcomes(it)) if it.gap == Some(GapCause::Retention)));
 }
+
+#[test]
+fn a_follower_with_no_room_for_the_next_entry_says_that_its_disk_is_low() {
+    let mut scenario = quorate_sim::Scenario::calm(3, 3, 1);
+    scenario.tuning.disk_reserve_bytes = 16 << 10;
+    let mut script = Script::new(scenario);
+    let shard = script.replicas(0);
+    let disk = script.world.machine(shard[2]).disk.clone();
+    disk.set_capacity(disk.files().iter().map(|(_, size)| size).sum::<u64>() + 60_000);
+    script.world.sleep(1000);
+    assert!(!script.world.metrics(shard[2]).unwrap().disk_low);
+    script.add_history(shard[0], 1);
+    script.world.sleep(1000);
+    assert!(script.world.metrics(shard[2]).unwrap().disk_low);
+}

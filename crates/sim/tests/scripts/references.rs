@@ -295,3 +295,25 @@ fn an_index_of_a_history_that_was_rolled_back_hides_no_reference() {
         script.assert_taken(0, reference, item, Outcome::Approved);
     }
 }
+
+/// Its index of references cannot get far ahead of the checkpoints that it has stored.
+#[test]
+fn a_node_is_not_handed_the_shard_until_it_has_stored_its_backlog_of_checkpoints() {
+    let mut scenario = Scenario { sync_ms: 50, ..Scenario::calm(3, 3, 1) };
+    (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (300, 500);
+    let mut script = Script::new(scenario);
+    let shard = script.replicas(0);
+    script.world.machine(shard[0]).slow_disk_ms = 700;
+    let mut longest_ms = 0;
+    for number in 0..800 {
+        if number == 600 {
+            (script.world.machine(shard[0]).slow_disk_ms, longest_ms) = (0, 0);
+        }
+        let (start, reference) = (script.world.now(), number.to_string());
+        script.ended(shard[1], &reference, Choice::Approve);
+        longest_ms = longest_ms.max(script.world.now() - start);
+        script.world.sleep(200);
+    }
+    assert_eq!(script.replicas(shard[1])[0], shard[0]);
+    assert!(longest_ms < 1000, "a decision took {longest_ms} ms");
+}
