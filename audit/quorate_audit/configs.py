@@ -73,6 +73,10 @@ def frozen(parent: Json) -> Json:
     return _child(parent, parent["config"] | {"frozen": True})
 
 
+def thawed(parent: Json) -> Json:
+    return _child(parent, parent["config"] | {"frozen": False})
+
+
 def without(parent: Json, key: str) -> Json:
     members = [member for member in parent["config"]["members"] if member["key"] != key]
     return _child(parent, parent["config"] | {"members": members})

@@ -10,15 +10,17 @@ from .client import Client, Request
 from .committee import SHORT_LIFE_MS, Committee
 from .record import REFERENCED_PREFIX
 from .signing import LONG_LIFE_MS, Keyring
+from .wire import Json
 
 PAYMENTS_IN_FLIGHT = 2
 RECENT = 6
+THAWED_MEAN_S = 6
 _SPELLINGS = ("w-{}", "W-{}", "w/{}?a=%41#", "支払 {}", "é" * 60 + "{}")
 """Each is another reference, since they are compared byte for byte."""
 
 
 class Payer:
-    """One committee that never rotates, on the shard of one of the load's."""
+    """One committee whose members never change, on the shard of one of the load's."""
 
     def __init__(self, beside: Committee, shards: int, client: Client, rng: Random) -> None:
         names = (f"{REFERENCED_PREFIX}{number}" for number in count())
@@ -29,6 +31,7 @@ class Payer:
         self._rng = rng
         self._keys = Keyring(rng)
         self._epoch = configs.of_equals(beside.live["network"], self.name, self._keys)
+        self._epochs = {wire.epoch_hash(self._epoch): self._epoch}
         self._references: list[str] = []
         self._opens: list[Request] = []
 
@@ -36,6 +39,7 @@ class Payer:
         await self._client.settle(Request("found", self.name, "", self._keys.found(self._epoch)))
         for _ in range(PAYMENTS_IN_FLIGHT):
             self._client.spawn(self._keep_paying())
+        self._client.spawn(self._keep_freezing())
 
     def everything_again(self) -> list[Request]:
         reads = [Request("decision", self.name, each.item) for each in self._opens]
@@ -53,6 +57,30 @@ class Payer:
             if self._opens:
                 await self._open_and_vote(rng.choice(self._opens[-RECENT:]))
             await asyncio.sleep(rng.uniform(0.2, 0.8))
+
+    async def _keep_freezing(self) -> None:
+        while True:
+            await asyncio.sleep(self._rng.expovariate(1 / THAWED_MEAN_S))
+            async with self._beside.rotating:
+                await self._set_frozen(True)
+                await asyncio.gather(*map(self._pay, self._references[-2:]))
+                await self._set_frozen(False)
+
+    async def _set_frozen(self, frozen: bool) -> None:
+        while True:
+            live = await self._client.settle(Request("epoch", self.name))
+            if not live.done or live.reply["frozen"] == frozen:
+                return
+            parent = self._epochs[live.reply["hash"]]
+            proposed = configs.frozen(parent) if frozen else configs.thawed(parent)
+            self._epochs[wire.epoch_hash(proposed)] = proposed
+            voters, generation = wire.voters(parent), live.reply["generation"]
+            signed = self._keys.propose(proposed, voters[0], generation, LONG_LIFE_MS)
+            item = wire.proposal_id(signed["body"])
+            await self._client.settle(Request("propose", self.name, item, signed))
+            for voter in voters[:3]:
+                vote = self._keys.vote(parent, "proposal", item, voter, "approve")
+                await self._client.settle(Request("vote", self.name, item, vote))
 
     async def _pay(self, reference: str) -> None:
         live, rng = await self._client.settle(Request("epoch", self.name)), self._rng
@@ -74,17 +102,18 @@ class Payer:
         if not call.done:
             return
         given = replace(request, item=call.reply.get("id") or request.item)
+        judge = self._epochs[call.reply["epoch_hash"]]
         if given.item != request.item and rng.random() < 0.3:
-            await self._vote(request, "approve")
+            await self._vote(request, judge, "approve")
         if call.reply["tally"]["outcome"] == "open":
             choice = rng.choice(["approve", "reject", "reject", "withdraw", "wait"])
             if choice != "wait" and not (choice == "withdraw" and self._beside.only_votes):
-                await self._vote(given, choice)
+                await self._vote(given, judge, choice)
 
-    async def _vote(self, opened: Request, choice: str) -> None:
+    async def _vote(self, opened: Request, judge: Json, choice: str) -> None:
         """Two approve or three reject. Anybody's withdrawal is tried, since any may have opened."""
         for voter in wire.voters(self._epoch):
-            vote = self._keys.vote(self._epoch, "decision", opened.item, voter, choice)
+            vote = self._keys.vote(judge, "decision", opened.item, voter, choice)
             call = await self._client.settle(Request("vote", self.name, opened.item, vote))
             goes_on = call.done and call.reply["outcome"] == "open"
             if not goes_on and call.refusal != "not_the_author":

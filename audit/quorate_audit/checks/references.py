@@ -62,7 +62,7 @@ def check(record: Record, findings: Findings) -> None:
             signed.attempts.append(call)
             by_reference[call.committee, call.request["body"]["reference"]][call.item] = signed
     for call in calls:
-        if (shown := _outcome_in(call)) and (about := opens.get(given_id(call) or call.item)):
+        if (about := opens.get(given_id(call) or call.item)) and (shown := _outcome_in(call)):
             about.shown.append((call, shown))
     judge = _Judge(History(replace(record, calls=[])), findings)
     for rivals in by_reference.values():
@@ -119,6 +119,9 @@ class _Judge:
         for call in answered:
             holds = self._is_rightly_given(signed, call, rivals.get(given_id(call) or ""))
             self.findings.expect(Rule.REFERENCE_GIVEN, holds, call)
+        for call in signed.attempts:
+            if call.refusal == "frozen":
+                self._check_frozen(signed, call, rivals)
         first = answered[0] if answered else None
         for call in signed.attempts:
             again = first and (call in answered or (call.settled and call.sent > first.received))
@@ -128,6 +131,18 @@ class _Judge:
             opened = signed.born if signed.shown else None
             holds = not opened or self.may_be_lost(opened, turned_away)
             self.findings.expect(Rule.DUPLICATE, holds, turned_away, opened)
+
+    def _check_frozen(self, signed: _Open, refusal: Call, rivals: dict[str, _Open]) -> None:
+        """A freeze stops new decisions, and not the giving of one that holds the reference."""
+        holders = [
+            each.born
+            for each in rivals.values()
+            if each.payload == signed.payload
+            and (seen := each.holding_after(refusal))
+            and each.born.received < refusal.sent
+            and not self.may_be_lost(each.born, seen)
+        ]
+        self.findings.expect(Rule.REFERENCE_GIVEN, not holders, refusal, *holders)
 
     def _check_retry(self, signed: _Open, first: Call, again: Call, met: _Open | None) -> None:
         if met and met.shown and self.may_be_lost(met.born, again):

@@ -61,6 +61,11 @@ def same_payload_is_refused(history: History) -> None:
     refuse(call, 409, "reference_taken", id=call.reply["id"])
 
 
+@breaks(Rule.REFERENCE_GIVEN, SAMPLE)
+def freeze_hides_an_approval(history: History) -> None:
+    refuse(duplicates(history, "approved")[0], 409, "frozen", epoch=2)
+
+
 @breaks(Rule.REFERENCE_RETRY, SAMPLE)
 def power_cut_forgets_a_reference(history: History) -> None:
     refuse(repeated(history), 410, "interrupted")
