@@ -6,12 +6,15 @@
 //! the two: a checkpoint archives only what had ended when the leader logged that checkpoint, so before
 //! it prepared any later open.
 //!
-//! An open that finds its reference taken is logged all the same, and spends its id. Without that: a
-//! service signs withdrawal 17 anew and is given the first decision, the signers reject it, a delayed
-//! copy of the second request arrives, and a decision opens that nobody is waiting for.
+//! An open that finds its reference taken is logged all the same, spends its id, and is kept among the
+//! [duplicates](super::duplicates). Without that: a service signs withdrawal 17 anew and is given the first
+//! decision, the signers reject it, a delayed copy of the second request arrives, and a decision opens
+//! that nobody is waiting for.
 
 use super::batch::ClaimEffect;
-use super::decision::Decision;
+use super::decision::{Decision, Opening};
+use super::duplicates::Met;
+use super::ended::Block;
 use super::lookup::{Item, ReadAhead, Search, answer_decision};
 use super::stored::reference_in;
 use super::{
@@ -22,7 +25,7 @@ use quorate_crypto::Hash;
 use quorate_protocol::reply::{GapCause, Outcome};
 use quorate_protocol::{
     Answer, Epoch, Failure, Id, MAX_REFERENCE_BYTES, Name, Open, Reference, Refusal, Request,
-    Subject, Unknown,
+    Subject,
 };
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -198,6 +201,17 @@ impl ShardState {
         (Some(claim), if is_taken { Use::Taken } else { in_memory.unwrap_or(Use::Free) })
     }
 
+    /// For every replica, like [`Self::judge_claim`].
+    pub(super) fn turn_away(&mut self, slot: Slot, id: Id, claim: Claim) -> Opening {
+        let is_unarchived = self.use_in_memory(&claim.key, self.ended.archived()).is_some();
+        let met = match is_unarchived.then(|| self.latest_in_memory(&claim.key)).flatten() {
+            Some((holder, _)) => Met::Decision(holder.id),
+            None => Met::ArchivedBefore(self.decisions.next_serial()),
+        };
+        self.saved.duplicates.insert(id, (slot, met));
+        Opening::TurnedAway(claim)
+    }
+
     /// For the decision that opens next.
     pub(super) fn take_reference(&mut self, index: LogIndex, claim: Claim) -> Arc<Claim> {
         self.saved.first_reference_at.get_or_insert(index);
@@ -267,7 +281,13 @@ impl ShardState {
         let has_lost_some =
             gaps.any(|it| it.cause == GapCause::Loss && it.until_ms >= kept_from_ms);
         let through = self.references.left_at;
-        let search = Referenced { key, own, resident, through, has_lost_some, otherwise };
+        let met = own.and_then(|id| self.saved.duplicates.get(&id)).map(|(_, met)| *met);
+        let ended = match own.is_some() && resident.is_some() {
+            true => self.ended.blocks_after(self.ended.archived()),
+            false => Vec::new(),
+        };
+        let search =
+            Referenced { key, own, met, resident, ended, through, has_lost_some, otherwise };
         let reveals = self.reveals(Some(committee)).max(reveals.unwrap_or(0));
         self.lookup(committee, Search::Referenced(search), reveals)
     }
@@ -322,13 +342,20 @@ fn archived(
     }
 }
 
+/// A decision, after its captured epoch if that is in memory.
+type Found = (Option<Arc<Epoch>>, Box<Decision>);
+
 /// The search of a [`Lookup`] by reference.
 pub(super) struct Referenced {
     key: Digest,
     /// The id of an open that may have been archived itself.
     own: Option<Id>,
-    /// The latest decision that has it, if that is in memory. Its captured epoch may have left.
-    resident: Option<(Option<Arc<Epoch>>, Box<Decision>)>,
+    /// What that open met, if memory knows that it was turned away.
+    met: Option<Met>,
+    /// The latest decision that has it, if that is in memory.
+    resident: Option<Found>,
+    /// Holds any earlier ones that are not archived.
+    ended: Vec<Arc<Block>>,
     through: LogIndex,
     /// The shard is known to have lost decisions that it would still keep.
     has_lost_some: bool,
@@ -358,34 +385,58 @@ impl Referenced {
                 None => Err(self.otherwise.clone()),
             };
         };
-        let mut absence = self.otherwise.clone();
-        if let Some(id) = &self.own {
+        let answer_rival = |(captured, holder): Found, links: &mut ReadAhead<'_, _>| {
+            let captured = captured.map_or_else(|| links.epoch(holder.epoch), Ok)?;
+            holder.answer_rival(&digest_of(&open.body.payload.0), &captured)
+        };
+        let (mut met, mut absence) = (self.met, self.otherwise.clone());
+        if let (Some(id), None) = (&self.own, met) {
             if let Some(Item::Decision(own)) = lookup.archived(id, archive)? {
                 return answer_decision(request, &own, None, links);
             }
+            met = Met::archived(lookup.slot, id, archive)?;
             absence = lookup.absence(Subject::Decision, id, &self.otherwise, archive);
         }
-        // Its id is spent, though it is in time and no decision has it.
-        let was_turned_away = self.otherwise == Unknown::Busy.into();
-        // "Too late" is true of this request, but its sender may take it for "never opened".
+        if let Some(met) = met {
+            let holder = match met {
+                Met::Decision(id) => self.find(&id, lookup, archive)?,
+                Met::ArchivedBefore(serial) => latest()?.filter(|(_, it)| it.serial < serial),
+            };
+            let may_be_dropped =
+                archive.lost().is_none() && lookup.recall.retention_gap(true).is_some();
+            let gone = if may_be_dropped { Refusal::PastRetention } else { Refusal::Interrupted };
+            let gone = match met {
+                Met::Decision(id) => lookup.absence(Subject::Decision, &id, &gone.into(), archive),
+                Met::ArchivedBefore(_) => gone.into(),
+            };
+            return answer_rival(holder.ok_or(gone)?, links);
+        }
+        // "Too late" is true of this request, but its sender may take it for "never opened". Nothing
+        // records this answer, so only a decision that keeps the reference for good can be given.
         let is_over =
             matches!(absence, Failure::Refused(Refusal::TooLate { .. } | Refusal::Interrupted));
-        let Some((captured, latest)) =
-            (was_turned_away || is_over).then(latest).transpose()?.flatten()
-        else {
-            let has_dropped = lookup.recall.retention_gap(true).is_some();
-            return Err(match archive.lost() {
-                _ if absence == Refusal::PastRetention.into() => absence,
-                Some(_) if was_turned_away => Refusal::Interrupted.into(),
-                None if was_turned_away && has_dropped => Refusal::PastRetention.into(),
-                _ => absence,
-            });
-        };
-        let captured = captured.map_or_else(|| links.epoch(latest.epoch), Ok)?;
-        match latest.answer_rival(&digest_of(&open.body.payload.0), &captured) {
-            answer if was_turned_away => answer,
-            Ok(reply) if latest.keeps_reference() => Ok(reply),
-            _ => Err(absence),
+        let is_final = |(_, it): &Found| it.keeps_reference() && it.outcome != Outcome::Open;
+        let holder = is_over.then(latest).transpose()?.flatten().filter(is_final);
+        match holder.map(|holder| answer_rival(holder, links)) {
+            None | Some(Err(Failure::Refused(_))) => Err(absence),
+            Some(answer) => answer,
         }
+    }
+
+    /// A decision with this reference, wherever it is.
+    fn find(
+        &self,
+        id: &Id,
+        lookup: &Lookup,
+        archive: &impl ArchiveReader,
+    ) -> Result<Option<Found>, Failure> {
+        if self.resident.as_ref().is_some_and(|(_, latest)| latest.id == *id) {
+            return Ok(self.resident.clone());
+        }
+        if let Some(Item::Decision(decision)) = lookup.archived(id, archive)? {
+            return Ok(Some((None, decision)));
+        }
+        let row = self.ended.iter().flat_map(|block| block.rows()).find(|(_, row)| row.id() == id);
+        Ok(row.map(|(_, row)| (None, row.decode().expect("it was encoded or checked here").into())))
     }
 }

@@ -104,6 +104,7 @@ impl ShardState {
         const FINGERPRINT_BYTES: u64 = 16;
         let all = &self.totals.all;
         let ended = ENDED_BYTES * (self.ended.last() - self.ended.archived());
+        let ended = ended + ENDED_BYTES * self.saved.duplicates.len() as u64;
         let unowned = ended + FINGERPRINT_BYTES * self.spent.len() as u64 + self.events.bytes();
         let unowned = unowned + self.references.bytes();
         all.bytes_for_decisions() + all.proposal_bytes + all.committee_bytes + unowned
