@@ -4,7 +4,7 @@ use crate::chain::Chain;
 use crate::item::{Item, check_withdrawal};
 use crate::moment::Moment;
 use crate::record::{
-    Answer, Ask, Cast, Choice, Digest, Epoch, Micros, Outcome, Refusal, Tally, Upset, Vote,
+    Answer, Ask, Cast, Choice, Digest, Epoch, ItemId, Micros, Outcome, Refusal, Tally, Upset, Vote,
 };
 use crate::violation::{Checked, breach, require};
 use std::sync::Arc;
@@ -14,6 +14,7 @@ pub(crate) struct Decision {
     pub captured: Option<Arc<Epoch>>,
     /// Its reference and its payload, if it has a reference.
     pub claim: Option<(Digest, Digest)>,
+    pub met: Option<Met>,
     total_weight: u32,
     /// Votes sent before any answer showed the captured epoch, which says what they weigh.
     early: Vec<(Vote, Micros)>,
@@ -22,12 +23,29 @@ pub(crate) struct Decision {
     possible_when_interrupted: Option<[bool; 2]>,
 }
 
+/// The decision that an open was first answered with, in place of its own.
+#[derive(Clone, Copy)]
+pub(crate) struct Met {
+    pub holder: ItemId,
+    pub at: Micros,
+    /// When the earlier of the two was first sent.
+    pub since: Micros,
+}
+
+impl Met {
+    /// Whether a copy of the open must meet it too.
+    pub fn binds(&self, moment: &Moment) -> bool {
+        !moment.upset_since(Upset::Loss, self.since) && !moment.may_have_dropped(self.since)
+    }
+}
+
 impl Decision {
     pub fn new(item: Item) -> Self {
         Self {
             item,
             captured: None,
             claim: None,
+            met: None,
             total_weight: 0,
             early: Vec::new(),
             final_tally: None,
@@ -93,6 +111,10 @@ impl Decision {
         moment: &Moment,
         chain: &Chain,
     ) -> Checked {
+        if let (Ask::Submit(_), Answer::Refused(_), Some(met)) = (ask, answer, self.met) {
+            let is_excused = moment.sent <= met.at || !met.binds(moment);
+            require!(is_excused, Retry, "it first met {:x}, yet a retry is refused", met.holder);
+        }
         match (ask, answer) {
             (Ask::Vote(_, vote), &Answer::Voted(tally)) => {
                 let is_for_it = self.item.is_signed_for_it(vote);

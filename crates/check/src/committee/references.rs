@@ -1,7 +1,7 @@
 //! Promise U: the decisions that share a reference follow one another, and only the last may keep it.
 
 use super::Committee;
-use crate::decision::Decision;
+use crate::decision::{Decision, Met};
 use crate::moment::Moment;
 use crate::record::{Answer, Ask, Digest, ItemId, Outcome};
 use crate::violation::{Checked, breach, require};
@@ -80,6 +80,7 @@ impl Committee {
         shown: Option<&Answer>,
         moment: &Moment,
     ) -> Checked {
+        let holder_sent = self.decisions.get(&holder).map_or(0, |it| it.item.first_sent);
         let own = self.decisions.get_mut(&item).filter(|it| it.claim.is_some());
         let own = own.ok_or_else(|| breach!(Protocol, "it has no reference, or was never sent"))?;
         let may_be_dropped = own.item.accepted_at.is_some() && own.item.may_be_dropped(moment);
@@ -88,6 +89,14 @@ impl Committee {
         }
         let (first_sent, (reference, payload)) =
             (own.item.first_sent, own.claim.expect("it has one"));
+        let since = first_sent.min(holder_sent);
+        let met = own.met.get_or_insert(Met { holder, at: moment.at, since });
+        require!(
+            met.holder == holder || !met.binds(moment),
+            Retry,
+            "it first met {:x}",
+            met.holder
+        );
         let Some(other) = self.holder(holder, reference)? else { return Ok(()) };
         let is_same = other.claim == Some((reference, payload));
         require!(is_same == shown.is_some(), U, "the payloads are compared wrongly");
@@ -97,7 +106,7 @@ impl Committee {
         shown.map_or(Ok(()), |shown| self.handle_answer(Ask::Submit(holder), shown, moment))
     }
 
-    /// All that a shard keeps of an open that it turned away is that the id is spent. Once it has
+    /// An open that was turned away is answered from the decision that it met. Once the shard has
     /// dropped anything, that looks like a decision past the retention.
     pub(super) fn may_seem_dropped(&self, item: ItemId, moment: &Moment) -> bool {
         let own = self.decisions.get(&item).filter(|it| it.item.accepted_at.is_none());

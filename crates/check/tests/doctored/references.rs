@@ -85,6 +85,17 @@ fn an_open_that_was_turned_away_never_opens() {
 }
 
 #[test]
+fn a_copy_of_an_open_that_was_turned_away_meets_the_same_decision() {
+    let mut story = holding(Outcome::Open);
+    open(&mut story, 4, 9, taken(2));
+    story.vote("", 2, withdraw(1), voted(&first(), Outcome::Withdrawn, 0));
+    open(&mut story, 6, 5, fresh()).ask("copy", Ask::Submit(4), taken(2)).passes();
+    for wrong in [taken(6), Answer::Refused(Refusal::Interrupted)] {
+        story.with("copy", wrong).breaks_as(Promise::Retry, "first met");
+    }
+}
+
+#[test]
 fn a_read_finds_the_latest_decision() {
     let mut story = holding(Outcome::Withdrawn);
     open(&mut story, 4, 9, fresh());
