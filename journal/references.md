@@ -57,12 +57,23 @@ seen end, before it prepared any later open.
 ## An open that is turned away is logged
 
 Answering a duplicate from a read breaks R: the first decision is rejected, a delayed copy arrives, and it opens. Calling the answer unsettled while a copy is in flight, as for
-`frozen`, would stall every retry across a failover until the decision ended. So the duplicate is logged and spends its id, which costs eight bytes and no new table.
-A retry is then answered by the reference's latest decision.
+`frozen`, would stall every retry across a failover until the decision ended. So the duplicate is logged and spends its id.
 
-That misses "a retry returns the first result" once the first decision has freed the reference. The independent check saw a copy get a newer decision, `reference_taken`, `too_late`
-and, after a restart, `interrupted`, 197 times in three short runs. None opened. The fix is to archive each duplicate's id with the id that it was given, and to answer a copy from
-that. It is not built: it is a new kind of archived record, which retention, refills and backups must all carry. Until then promise D names the exception, and `audit/run` counts it.
+At first that was all, and a copy was answered by the reference's latest decision. That broke "a retry returns the first result" once the first decision had freed the reference:
+the independent check saw a newer decision, `reference_taken`, `too_late` and `interrupted`, 197 times in three short runs. The simulator's checker had never compared two answers to one duplicate.
+
+| Where to keep what it met | Verdict |
+|---|---|
+| In the decision's record | That is archived once, and duplicates come later |
+| In memory, until the decision is archived | Duplicates of one open decision would fill it |
+| In the archive, beside the committee's decisions | A page of history would have to pass over any number of them |
+| **In the archive, under a slot that no committee has** | Chosen. Repair, refill, backups and the retention carry any record |
+
+A replica cannot read the id of an archived decision as it applies, and the leader would need 40 more bytes in every waiting request to log it. But an archived decision that has the
+reference keeps it for good. So the record then holds only the next serial, which tells that decision from one that opens after the retention has taken it.
+
+A record ages from its own checkpoint. If its decision stays open for long, it goes first, and a copy reads `past_retention`.
+An open that first arrives too late cannot be logged. It used to be given an open decision too, and that answer could not be repeated after a rejection.
 
 A withdrawal or an expiry frees the reference only once it is witnessed. Until then a power cut can make it `interrupted`.
 
