@@ -1,7 +1,8 @@
 //! A copy of an open that found its reference taken is given its first result.
 
 use crate::items::FIVE;
-
+use crate::references::{ARCHIVED_MS, archiving};
+use crate::script::Script;
 use quorate_protocol::reply::Outcome;
 use quorate_protocol::*;
 use quorate_sim::Scenario;
@@ -12,7 +13,7 @@ fn a_copy_of_a_duplicate_meets_the_same_decision_whatever_has_opened_since() {
         let mut script = archiving(Scenario::calm(5, 5, 1));
         let [first, same, other] = ["pay", "pay", "steal"].map(|it| script.refer(0, "17", it));
         script.given(0, &first).unwrap();
-        let check = |script: &mut crate::script::Script, node, outcome| {
+        let check = |script: &mut Script, node, outcome| {
             assert_eq!(script.given(node, &same), Ok((first.id, outcome)));
             let taken = Refusal::ReferenceTaken { id: first.id.into() };
             assert_eq!(script.given(node, &other), Err(taken));
@@ -63,12 +64,4 @@ fn a_duplicate_that_first_comes_late_is_not_given_a_decision_that_may_yet_free_t
     let late = script.sign_open_with(0, 300, Payload("pay".into()), "17".parse().ok());
     script.world.sleep(2000);
     assert!(matches!(script.given(0, &late), Err(Refusal::TooLate { .. })));
-}
-/// Long enough for a checkpoint, and for what it archived to leave memory.
-const ARCHIVED_MS: u64 = 4000;
-
-fn archiving(scenario: Scenario) -> crate::script::Script {
-    let mut scenario = scenario;
-    (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (1000, 200);
-    crate::script::Script::new(scenario)
 }

@@ -8,9 +8,9 @@ use quorate_sim::{Lane, Scenario};
 use quorate_store::{Disk, SimDisk};
 
 /// Long enough for a checkpoint, and for what it archived to leave memory.
-const ARCHIVED_MS: u64 = 4000;
+pub const ARCHIVED_MS: u64 = 4000;
 
-fn archiving(scenario: Scenario) -> Script {
+pub fn archiving(scenario: Scenario) -> Script {
     let mut scenario = scenario;
     (scenario.tuning.checkpoint_ms, scenario.tuning.checkpoint_bytes) = (1000, 200);
     Script::new(scenario)
