@@ -41,7 +41,7 @@ the base in turn. Without those, the copied history could only be trimmed all at
 The archive goes first. It is a twelfth of the bytes, and answers everything but certificates.
 
 A lender's volume may run past the asker's checkpoint. Repeated records are harmless, unless the lender is an old disk from a timeline that a
-rollback ended. So the asker proves its log as far as its newest checkpoint, and a volume that reaches further must wait.
+rollback ended. So the asker proves its log as far as it is committed, and a volume that reaches further must wait.
 
 ## Not a copy yet
 

@@ -51,17 +51,47 @@ It found at once that a sweep which waits for everyone wanted all answers in one
 
 Still forgiven: a wait in which the shard serves *something*, since one answer resets the judge; and the checker's own rules on chains after a rollback of the fleet.
 
-Narrower blame showed that one restart can start a generation, in about one seed of 10,000. The other replicas cannot elect across a one-way cut,
-so the election becomes unanimous, and its winner is deposed before it logs that its electors had kept running. The log does not tell its successor.
+## What the rare seeds found
 
-Two more were open when this was written. After a shard has lost its older history, one more lost disk can cost items that it acknowledged since (3 seeds in 4,000).
-And with 5% of frames lost and 40 ms between nodes, a unanimous election and its sweep once took over ten seconds.
+About one seed in 1,000 then failed. Each was replayed on its own commit with every replica's status logged ten times a second, which changes no draw.
+A fix was applied there first, where it left the schedule alone, and the schedule then became a script.
+
+| Symptom | Cause | Now |
+|---|---|---|
+| After a loss, one more wiped disk lost later certificates | The archive is copied first. A lender that lacked the older archive said "absent", so its entries were never asked for | It goes on to its entries and checkpoints |
+| One wiped disk lost a history | An empty log lacks no history, and that reply overtook the next. The leader took the learner for whole, and let a real copy go | A reply that holds less than is known says nothing about wholeness |
+| The same seed: a replica with the history was overwritten | A restarted follower wants an entry as proof of its log, and each empty heartbeat moved its hint back by one. A sweep has many, and the leader lacked the entries that far back | A heartbeat leaves the hint where it is |
+| A restored fleet lacked its history | A learner that was still copying offered its shard to a backup. The real command asks only voters, so it needs a race | Only a replica with the history offers one |
+| A retry read `interrupted` after the retention | A lost history was blamed first | The retention comes first |
+| One restart started a generation | The others could not elect across a one-way cut, so the election was unanimous. Its winner was deposed before it logged that its electors had kept running | Its first entry says so. The old flag became a third value, so nothing stored changed its meaning |
+| A learner led, and served nothing | It needed the history to mend its quorum. The lender needed a proof of the log past the learner's checkpoint, which needed a quorum | The proof goes as far as the learner's commit |
+| An election took five seconds at 5% loss | It needs eight messages of eight, and none was repeated. Each failure doubled the timeout | Requests and votes are repeated with each heartbeat, as a network might do anyway |
+| Opens with references waited up to ten seconds | A node led again right after a spell of a slow disk, and its index could not pass its backlog of checkpoints | It is not handed a shard until they are stored |
+| A new leader served nothing | It was only 34 entries behind, and each read of its log took four seconds | Replaying from the disk counts as catching up, and a leader that applies nothing hands over |
+| A follower was silent, and looked sound | It had its small reserve, and no room for one entry | That disk is low |
+
+Wrong guesses:
+
+- *Three seeds with one symptom have one cause.* They had two, and showed a third in the checker.
+- *The leader had forgotten the follower's term.* It remembers 64.
+- *Let the index scan past its limit while checkpoints wait.* Under a steady backlog it would never write a table, and would grow in memory.
+- *A witness should refuse lower ballots once it has started over.* Its own sweep may need that very ledger.
+
+Three judges were wrong.
+
+| Judge | Its mistake | Now |
+|---|---|---|
+| Certificates | It allowed a loss to take a certificate and leave the outcome, but only if the outcome was read first | Either order. A certificate that then turns up still fails |
+| Stalls | It counted the time before a rebuild against the new replicas | Every node that hosted the shard in those ten seconds counts |
+| Restarts | It missed a replica that drops an expired log to free a full disk | That is a restart, and not a lost disk |
+
+Left as it was: under frame loss, a sweep that needs every node backs off like any other wave, and one took three seconds.
 
 ## The seed that never ended
 
 Under the planted bug that trusts a disk, one seed ran for hours. We suspected a call with no answer. In fact two leaders published rival ledgers, and
 a witness set its whole store aside at every offer, a hundred times a second. Each copy made the next dearer, so simulated time crawled. A bound on steps
-would not have ended it in time. The simulator now also fails a node that holds 40 such copies. A seed takes about 45,000 steps, one in
+would not have ended it in time. A witness now keeps one copy for each ballot, and the simulator fails a node that holds 40. A seed takes about 45,000 steps, one in
 3,000 takes over a million, and the bound is ten million.
 
 ## Restores

@@ -19,6 +19,8 @@ pub(super) struct Bounds {
     restarted: BTreeSet<NodeId>,
     /// Nodes whose disk has lost something that they have not yet got back.
     lost: BTreeSet<NodeId>,
+    /// The replicas that had entries when they were last seen.
+    with_a_log: BTreeSet<(NodeId, ShardId)>,
     /// Any record may have one rotten copy, which takes the place of one lost disk.
     pub has_rot: bool,
     founders: NodeId,
@@ -38,6 +40,7 @@ impl Bounds {
             newborn: BTreeSet::new(),
             restarted: BTreeSet::new(),
             lost: BTreeSet::new(),
+            with_a_log: BTreeSet::new(),
             has_rot: world.scenario.rots,
             founders: world.scenario.nodes,
             machines_seen: 0,
@@ -93,12 +96,27 @@ impl Bounds {
         if !world.is_whole() {
             self.split_until = world.now() + CLOCK_MEMORY_MS;
         }
+        self.count_expired_logs(world);
         let is_well =
             |id| !is_ailing(id) && world.metrics(id).is_some_and(|it| it.ready && it.witness_sure);
         for weak in [&mut self.newborn, &mut self.restarted, &mut self.lost] {
             weak.retain(|id| !is_well(*id));
         }
         self.hosts.update(world, is_well);
+    }
+
+    /// A replica on a full disk starts anew once the retention has passed its whole log. That loses
+    /// nothing that is still owed, so it counts only as a restart.
+    fn count_expired_logs(&mut self, world: &World) {
+        for (id, core) in world.ids().filter_map(|id| Some((id, world.core(id)?))) {
+            for (shard, raft) in core.replicas() {
+                if raft.last_index() > 0 {
+                    self.with_a_log.insert((id, shard));
+                } else if self.with_a_log.remove(&(id, shard)) && core.metrics().disk_low {
+                    self.count(id, false);
+                }
+            }
+        }
     }
 
     /// The upsets whose cause holds now.
