@@ -23,6 +23,12 @@ Each front is a thread with a tokio runtime of its own. A connection goes to the
 | Does a batch wake the loop? | | Not while it beats, since it wakes for the seal anyway |
 | What about TLS handshakes and wasteful tenants? | Run them on the front. Or poll them on a helper | A helper (`apart.rs`). It is the one case in which a task changes threads, and an honest client meets it only in its handshake |
 
+Two things went wrong because a front rests, or has queues of its own. Both were found by reading, and shown by tests with real threads.
+
+- **The helpers were handed out by a semaphore.** A freed helper then stood idle until the front of the next task woke, so all handshakes and wasteful connections together got a few polls a beat.
+  Now the helpers take from a queue themselves. Waking the front for each would have cost the honest clients their beat.
+- **Opens were shed by the backlog of their own front.** With the opener on one front and its voters on another, votes were refused while opens were still taken. Now an open goes by its credential's longest backlog on any front.
+
 ## What was measured
 
 | Change | How | µs a decision | Vote p50, ms |

@@ -1,17 +1,25 @@
 //! Runs what may be slow and is not urgent off the fronts: TLS handshakes, and the connections of a
 //! wasteful credential. All of it shares a few threads, which exist only while they have work.
 
+use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Wake, Waker};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_blocking;
 
 const THREADS: usize = 2;
 
-#[derive(Clone)]
-pub(crate) struct Apart(Arc<Semaphore>);
+#[derive(Clone, Default)]
+pub(crate) struct Apart(Arc<Mutex<Queue>>);
+
+/// The threads take from this themselves. A front that handed them their work would do so once a beat.
+#[derive(Default)]
+struct Queue {
+    jobs: VecDeque<Box<dyn FnOnce() + Send>>,
+    threads: usize,
+}
 
 #[derive(Default)]
 struct Woken(Notify);
@@ -23,10 +31,6 @@ impl Wake for Woken {
 }
 
 impl Apart {
-    pub fn new() -> Self {
-        Self(Arc::new(Semaphore::new(THREADS)))
-    }
-
     /// Polls `task` on those threads whenever it `is_apart`, and otherwise here.
     pub async fn run<F>(self, task: F, is_apart: impl Fn() -> bool) -> F::Output
     where
@@ -42,22 +46,74 @@ impl Apart {
                 return output;
             }
             let woken = Arc::<Woken>::default();
-            let (waker, thread) =
-                (Waker::from(woken.clone()), self.0.clone().acquire_owned().await);
-            let poll = move || {
-                // This gives the task tokio's budget, so that a flooded connection yields to the others.
-                let once = async { task.as_mut().poll(&mut Context::from_waker(&waker)) };
-                let polled = Handle::current().block_on(once);
-                drop(thread);
-                (polled, task)
-            };
-            match spawn_blocking(poll).await {
+            let (waker, front) = (Waker::from(woken.clone()), Handle::current());
+            let (tell, told) = oneshot::channel();
+            self.queue(move || {
+                if !tell.is_closed() {
+                    // This gives the task tokio's budget, so that a flooded connection yields to the others.
+                    let once = async { task.as_mut().poll(&mut Context::from_waker(&waker)) };
+                    let polled = front.block_on(once);
+                    drop(tell.send((polled, task)));
+                }
+            });
+            match told.await {
                 Ok((Poll::Ready(output), _)) => return output,
                 Ok((Poll::Pending, unfinished)) => task = unfinished,
                 // The runtime is shutting down.
                 Err(_) => return std::future::pending().await,
             }
             woken.0.notified().await;
+        }
+    }
+
+    fn queue(&self, job: impl FnOnce() + Send + 'static) {
+        let mut queue = self.lock();
+        queue.jobs.push_back(Box::new(job));
+        if queue.threads < THREADS {
+            queue.threads += 1;
+            drop(queue);
+            let this = self.clone();
+            spawn_blocking(move || std::iter::from_fn(|| this.next_job()).for_each(|job| job()));
+        }
+    }
+
+    /// With none, the caller's thread ends.
+    fn next_job(&self) -> Option<Box<dyn FnOnce() + Send>> {
+        let mut queue = self.lock();
+        let job = queue.jobs.pop_front();
+        queue.threads -= usize::from(job.is_none());
+        job
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Queue> {
+        self.0.lock().expect("no holder of this lock panics")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Beat, Fronts, Waits};
+    use std::time::{Duration, Instant};
+
+    #[test]
+    fn the_threads_go_from_task_to_task_while_the_front_rests() {
+        const TASKS: usize = 20;
+        let (fronts, hour) =
+            (Fronts::start(1, &Waits::default()).unwrap(), Duration::from_secs(3600));
+        fronts.set_beat(Some(Beat { seal: Instant::now() + hour, period: hour }));
+        let (apart, (tell, told)) = (Apart::default(), std::sync::mpsc::channel());
+        fronts.spawn(0, async move {
+            for tell in vec![tell; TASKS] {
+                let slow = async move {
+                    std::thread::sleep(Duration::from_millis(10));
+                    tell.send(()).unwrap();
+                };
+                tokio::spawn(apart.clone().run(slow, || true));
+            }
+        });
+        for nth in 0..TASKS {
+            assert!(told.recv_timeout(Duration::from_secs(10)).is_ok(), "only {nth} ran");
         }
     }
 }

@@ -18,6 +18,10 @@ impl<Q: Default> Turns<Q> {
         &mut self.queues.entry(account.name).or_default().1
     }
 
+    pub fn get(&self, account: &Account) -> Option<&Q> {
+        self.queues.get(&account.name).map(|(_, queue)| queue)
+    }
+
     pub fn all(&self) -> impl Iterator<Item = &Q> {
         self.queues.values().map(|(_, queue)| queue)
     }

@@ -18,14 +18,14 @@ pub fn token(name: &str) -> String {
 }
 
 /// Gives each credential the token of its name, unless it has some.
-fn security(mut named: Value) -> Security {
+pub fn security(mut named: Value) -> Security {
     for (name, terms) in named.as_object_mut().unwrap() {
         terms.as_object_mut().unwrap().entry("tokens").or_insert(json!([token(name)]));
     }
     Security { named: serde_json::from_value(named).unwrap(), ..Security::default() }
 }
 
-fn all_with(quota: Value) -> Value {
+pub fn all_with(quota: Value) -> Value {
     json!({"read": ["*"], "write": ["*"], "found": ["*"], "metrics": true, "quota": quota})
 }
 

@@ -35,7 +35,7 @@ async fn gauge(node: &TestNode, name: &str) -> usize {
 }
 
 /// About 128 kB in memory, and 400 kB in JSON.
-fn large() -> Answer {
+pub fn large() -> Answer {
     let epochs = vec![genesis().into(); 1000];
     Ok(Reply::Committees(Committees { epochs, next: None, unreachable: Vec::new() }.into()))
 }

@@ -13,3 +13,4 @@ mod overload;
 mod refusals;
 mod roster;
 mod streams;
+mod threads;

@@ -100,6 +100,8 @@ pub struct Setup {
     pub network: Hash,
     pub security: Security,
     pub limits: ServerLimits,
+    /// With none, the server runs on the test's thread.
+    pub fronts: usize,
 }
 
 impl Default for Setup {
@@ -109,6 +111,7 @@ impl Default for Setup {
             network: NETWORK,
             security: Security::default(),
             limits: ServerLimits::default(),
+            fronts: 0,
         }
     }
 }
@@ -144,11 +147,12 @@ impl TestNode {
         Self::with(Setup { limits, ..Setup::default() }).await.unwrap()
     }
 
-    pub async fn with(Setup { ip, network, security, limits }: Setup) -> Result<Self, SetupError> {
+    pub async fn with(setup: Setup) -> Result<Self, SetupError> {
+        let Setup { ip, network, security, limits, fronts } = setup;
         start_watchdog();
         let listener = TcpListener::bind((ip, 0)).await?;
         let address = (Ipv4Addr::LOCALHOST, listener.local_addr()?.port()).into();
-        let responder = Responder::new(Fronts::start(0, &Default::default())?);
+        let responder = Responder::new(Fronts::start(fronts, &Default::default())?);
         let mock = Arc::new(Mock {
             responder: responder.clone(),
             script: Mutex::new(Box::new(|_| Some(counted(0)))),
