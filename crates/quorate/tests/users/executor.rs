@@ -255,13 +255,16 @@ fn a_running_executor_goes_round_a_program_that_hangs_and_reports_what_it_holds(
 fn a_skip_does_not_pass_for_a_stop_when_the_program_may_have_paid() {
     let desk = treasury(ONE_NODE);
     let id = desk.approve("treasury", "slow", "alice bob");
-    desk.write("pay", "cat >> given; exec sleep 600");
+    desk.write("pay", "cat >> given; grep -q '\"next\"' given || exec sleep 600");
     desk.write("given", "");
     let _executor = Running::start(&desk, &format!("{EXECUTOR} -- sh pay"));
     until("it is paid", || desk.paid() == ["slow"]);
     until("it is listed", || desk.read("state.json").contains(&id.to_string()));
     let skip = format!("quorate executor skip treasury {id} --state state.json -y");
     desk.exits(0, &skip, "MAY ALREADY BE PAID");
+    // By then the program that hung has been ended, so it does not outlive the test.
+    desk.approve("treasury", "next", "alice bob");
+    until("the next is paid", || desk.paid() == ["slow", "next"]);
 }
 
 #[test]
