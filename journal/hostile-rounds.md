@@ -91,3 +91,59 @@ The fix of 8 uncovered 7, in one of the 16 seeds of a script from round 1. With 
 - A node asks the roster that it knows and its contacts. If the damage hides later rosters, it does not ask the nodes that joined since.
 - A destroyed batch in the open segment is not closed, since no peer has that node's batches. [The promises](../docs/promises.md) now count it as a lost disk in so many words.
 - An order is on one disk when it is acknowledged. If that disk is lost in the power cut that follows, the order may have to be given again.
+
+## Round 3, verdicts and stalled ledgers
+
+The reviewer was again an AI model (Claude) that wrote none of the fixes, and every schedule ran in the simulator. **It found four wrong answers**, so this round is not clean either.
+The schedules are in `stalled.rs` and `orders.rs`. Each failed before its fix, and each fix has a planted bug.
+
+| | Pair | Schedule | Result | Fix |
+|---|---|---|---|---|
+| 1 | Repair, sweep | The three founders of seven nodes are wiped. Each later node has damage before the order that added it, and a slow disk | Epoch 1 after epoch 3 | Gossip says whether a copy is stalled, and the founders go on waiting for such a node |
+| 2 | Repair, move | Only two removed voters have the last mark. One is wiped, and the other is stalled | A withdrawal read `interrupted` | A stalled voter tells its leader nothing |
+| 3 | Repair, write-off | Of the three holders of the fleet committee's epoch 2, two are cut off and one is stalled | The retired committee wrote off both | A stalled node names no epoch in a survey |
+| 4 | Move, write-off | Two replicas were replaced and written off, and the present ones are down. The entry node missed the moves, or has them behind damage | It accepted a rebuild of an intact shard | A survey asks every witness if it has more of a ledger that seems lost. If one has, the order waits |
+
+Findings 1 to 3 are one mistake. A stalled copy was kept out of sweeps, but three other messages passed off the part before the damage as all that the node held.
+Finding 4 is the rest of round 1's fifth, whose fix heard only from the shard's own replicas. I did not put every shard's placement in every status, since a survey would then grow with nodes times shards.
+
+The price of 3: if the stalled node is needed for the majority and only dead nodes have its record, no order passes until its disk is emptied. That is a third lost disk of five.
+
+### Ran, and found nothing
+
+- A stalled fleet ledger that hides later rosters, with the only good copies on later nodes. Round 2 was wrong to fear it: a real node's contacts include all of `node.peers.json`.
+  The simulator's do not, so the script sets them, and random runs still lack them.
+- A write-off whose one disk is lost in the power cut. The fleet waits, takes the order again, and loses nothing.
+- Finding 2 with both removed voters stalled, on four seeds, before its fix.
+
+### Ran, and is not fixed
+
+- Finding 3 with that holder wiped: the retired committee's order is accepted. In the twin it never rotated and the two are dead, so the order must pass. [The promises](../docs/promises.md#others) now say so.
+  They say the same of finding 4, which I only reasoned.
+- `rules/audits.rs` is **less strict** than the two tests that it replaced. Those had a forged signature leave no trace, and the true one succeed after it. If a node wrongly lets one through:
+  the member's true approval is acknowledged as a repeat, and struck out with the forgery; after a forged rejection, it is refused as `already_voted`; and the true proposal is
+  acknowledged, and ends as `interrupted`. [That price was chosen](rival-storms.md#audits), and it takes a faulty node. By reading, no forged signature reaches a link and no forged vote ends a proposal.
+
+### The verdicts
+
+The last column names what a script of any round has paired it with, as far as I read them. I did not run every verdict against all five mechanisms.
+
+| Verdict | On whose word | Paired with |
+|---|---|---|
+| Cut a ledger short | Every node of the roster and every contact, or a sure witness that is not behind | Restart, sweep, refill, and now a grown roster |
+| Cut a log short | Every replica on record, or a leader of the stored term | Restart, refill |
+| A later node knows nothing more | Its own | Sweep (1) |
+| A removed voter has nothing more | Its own | Sweep, move (2) |
+| The fleet committee has no later epoch | A majority's | Restart, write-off (3) |
+| A shard is lost | A majority's | Move, write-off (4) |
+| Drop a replica whose checkpoint cannot be replayed; close a leader that cannot read an entry; call an entry lost | As for cutting a log | Only read |
+| Copy the history again after a trim | The same, and one sure replica that has trimmed it | Only read |
+| A history is lost, or a hole is skipped | Every replica, in three rounds | Only read |
+| Copy a ledger anew | A higher ballot that lacks a witnessed record | Only read |
+
+### Only read
+
+- `keep_answers` with a copy that shrinks is still without a script. Giving up needs every node's word, which also ends the sweep, unless another node is stalled.
+  The schedule would be: a power cut, a sweeper with a damaged and unwitnessed end that nobody has, and a second node whose repair is slow.
+- A closed replica asks the replicas that its witness knows. It checks that this ledger is not stalled, but not that it is current. To script: its witness misses a move, it is cut off with the replicas that left, and it restarts with a damaged entry.
+- A node that has accepted a move, and lost the news that it was witnessed, still judges a loss by the placement before. To script: finding 4, with a power cut before anyone has saved that news.
