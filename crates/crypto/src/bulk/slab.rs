@@ -73,5 +73,6 @@ fn tables_stay_their_own_across_chunks_and_moves() {
             chunk.move_to(&mut Pages::huge(chunk.rows().len()).unwrap());
         }
     }
+    assert!(slab.full_chunks().iter().filter(|chunk| chunk.are_huge).count() >= 4);
     assert!((0..count).all(|slot| slab.get(slot).rows.iter().all(|it| it.0 == row(slot).0)));
 }

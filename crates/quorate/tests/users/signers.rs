@@ -358,6 +358,9 @@ fn a_state_file_without_a_memory_misses_nothing() {
     desk.ok("quorate watch treasury --state new.json --count 0");
     let mut state: Value = serde_json::from_str(&desk.read("new.json")).unwrap();
     state["position"][0].as_array_mut().unwrap().truncate(2);
+    desk.write("edited.json", state.to_string());
+    desk.exits(1, "quorate watch treasury --state edited.json --count 0", "it is damaged");
+    // The release that wrote no memory wrote no checksum either.
     state.as_object_mut().unwrap().remove("checksum");
     ["valid.json", "expired.json"].iter().for_each(|file| desk.write(file, state.to_string()));
     let second = pay();

@@ -369,8 +369,8 @@ void test("at a phone's width each meter stays beside its label", async () => {
 void test("at a phone's width nothing is cut off, and the members come first", async () => {
   await page.setViewportSize(PHONE);
   await visit("committees/treasury");
-  const [members, top] = [await card("Members").boundingBox(), await main.boundingBox()];
-  assert.ok(Number(members?.y) - Number(top?.y) < PHONE.height / 2);
+  const [members, alarms] = [await card("Members").boundingBox(), await banner.boundingBox()];
+  assert.ok(Number(members?.y) - Number(alarms?.height) < PHONE.height / 2);
   const proposal = await item("+ frank").getByRole("link").first().getAttribute("href");
   const routes = [
     "",

@@ -288,6 +288,13 @@ fn a_page_of_a_long_list_looks_at_a_bounded_part_of_it_and_misses_nothing() {
     as_opened.retain(|id| unvoted.contains(id));
     assert_eq!(stream.concat(), as_opened);
     assert!(backlog(&mut shard, 'z').is_empty(), "a stranger's passes over none");
+
+    let rest =
+        Vec::from_iter(as_opened.iter().map(|&id| Request::Vote(Vote { id, ..vote.clone() })));
+    shard.log(shard.draft(rest.iter()));
+    let stream = backlog(&mut shard, 'b');
+    assert!(stream.concat().is_empty());
+    assert!(stream.len() > 1, "a page with nothing to tell passes over only so many, too");
 }
 
 fn notices(shard: &mut Shard, asked: Subscription) -> Box<Notices> {
