@@ -54,6 +54,23 @@ on. Before, a sync of 700 ms made the median 1.3 s for as long as it lasted.
 The dead node's four shards went to whoever stood first, and clients tried the next replica in their map, which mostly forwarded. Now each shard has an order of
 succession in the roster, which elections, handovers and clients all follow, and a node's shards have different heirs.
 
+Once a dead preferred leader was overdue for replacement, its heir passed the shard on to the first planned node. With a voter down every entry takes two
+rounds, and with syncs of 50 ms that held an open for over 340 ms, where the simulator allows 328. It gained nothing, so a shard now stays put while its preferred leader is a voter.
+
+## A leader that the fleet does not answer
+
+One seed cut a leader from five of ten nodes, one way. It kept a quorum of its shard, so nobody stood, and its gate never opened. The relay goes round a dead
+node only within that node's block, so it does not mend this. We first blamed the judge's probes, since most entered at nodes that could not hear the leader.
+
+| Option | Why not, or why |
+|---|---|
+| Send an unreachable block's wave by way of another block | Not built. Every dead block would cost a second search, in the outages that are dearest already |
+| Followers publish too | Not built. It gives the gate a second writer |
+| Hand over when the gate has passed nothing for 3 s | The shard comes back to its preferred leader in 2 s. And in a real outage of the fleet it would circle for ever |
+| **The same, and that node then asks for no shard for a minute** | Chosen. In a real outage each replica tries once a minute |
+
+A script then showed that a read which crossed such a handover ended as "no leader". The leader that goes now gives the true reason.
+
 ## At the peak, on five machines
 
 The target for a silent leader is 350 ms, as the worst p99 of a second. Peers and clients both need about 220 ms to be sure. The rest is the backlog of those 220 ms, which

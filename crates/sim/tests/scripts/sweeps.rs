@@ -272,3 +272,21 @@ fn after_a_power_cut_only_the_present_fleet_committee_can_write_off_a_node() {
     script.insist(0, Request::Order(Arc::new(signed))).unwrap();
     script.decide(0);
 }
+
+/// The nodes remember the newcomer, and their disks lack the news that its roster passed the gate.
+#[test]
+fn a_sweep_reaches_a_newcomer_whose_roster_the_power_cut_has_put_in_doubt() {
+    let mut script = Script::new(Scenario::calm(5, 5, 1));
+    let newcomer = script.world.add_machine(FIVE.to_vec());
+    script.world.isolate(&[newcomer]);
+    for id in FIVE {
+        script.world.machine(id).slow_disk_ms = 60;
+    }
+    let put = vec![quorate_sim::node(newcomer)];
+    script.order(0, Order::ChangeRoster { from_version: 0, put, remove: Vec::new() }).unwrap();
+    script.world.sleep(20);
+    script.cut_power(&FIVE);
+    script.start(&FIVE);
+    script.world.cuts.clear();
+    script.rotate(0);
+}

@@ -368,3 +368,64 @@ fn a_replica_that_is_still_reading_its_log_back_is_not_handed_the_shard() {
     let (open, _) = script.decision(shard[1]);
     assert!(script.wait_for(shard[1], open) < 100);
 }
+
+#[test]
+fn a_leader_that_is_cut_from_most_witnesses_gives_way_to_a_replica_that_is_not() {
+    let mut script = Script::new(Scenario::calm(7, 3, 1));
+    let shard = script.replicas(0);
+    let outsiders = script.others(&shard);
+    script.world.cuts.extend(outsiders.iter().map(|id| (shard[0], *id)));
+    let start = script.world.now();
+    script.rotate(shard[1]);
+    assert!(script.world.now() - start < 5000);
+    let elections = script.elections();
+    script.world.sleep(20_000);
+    assert_eq!(script.elections(), elections, "the shard went back");
+}
+
+#[test]
+fn each_replica_tries_once_a_minute_to_reach_a_fleet_that_is_mostly_down() {
+    let mut script = Script::new(Scenario::calm(7, 3, 1));
+    let shard = script.replicas(0);
+    let (_, consent) = script.prepare_rotation(shard[0]);
+    script.world.isolate(&shard);
+    let elections = script.elections();
+    assert!(script.world.call(shard[0], consent.clone()).is_err());
+    script.world.sleep(50_000);
+    assert_eq!(script.elections() - elections, 2);
+    script.world.cuts.clear();
+    script.execute(shard[0], consent);
+}
+
+#[test]
+fn a_shard_stays_with_its_new_leader_while_the_preferred_one_is_a_dead_voter() {
+    let mut scenario = Scenario::calm(3, 3, 6);
+    scenario.tuning.heal_after_ms = 1500;
+    let mut script = Script::new(scenario);
+    let nodes = script.replicas(0);
+    script.cut_power(&nodes[..1]);
+    script.world.sleep(1000);
+    let elections = script.elections();
+    script.world.sleep(10_000);
+    assert_eq!(script.elections(), elections);
+}
+
+#[test]
+fn a_replica_whose_checkpoints_are_slow_does_not_hold_up_the_shard() {
+    let mut scenario = Scenario::calm(3, 3, 1);
+    (scenario.tuning.checkpoint_bytes, scenario.tuning.checkpoint_ms) = (500, 300);
+    let mut script = Script::new(scenario);
+    let nodes = script.replicas(0);
+    script.cut_power(&nodes[..1]);
+    for _ in 0..8 {
+        script.world.sleep(500);
+        script.decide(nodes[1]);
+    }
+    script.world.machine(nodes[0]).slow_lanes_ms.insert(Lane::Background, 4000);
+    script.start(&nodes[..1]);
+    for open in script.opens(nodes[1], 100) {
+        script.world.sleep(200);
+        let wait = script.wait_for(nodes[1], open);
+        assert!(wait < 2500, "an open waited {wait} ms");
+    }
+}
