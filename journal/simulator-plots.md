@@ -87,6 +87,24 @@ Three judges were wrong.
 
 Left as it was: under frame loss, a sweep that needs every node backs off like any other wave, and one took three seconds.
 
+### A second reading
+
+A model that wrote none of these changes read them against the promises. What follows is argument, except where it names a test.
+
+- **The skipped generation.** It is skipped only if every unanimous election since the last adoption was intact. Once most of a shard has restarted, any
+  intact quorum includes a restarted replica, which became sure only by holding a plain unanimous entry. An intact winner drops nothing, so that entry is counted.
+  A restore also sets the mark of doubt, but every replica then starts anew. A salvage does not look at the flag. A test of the rules tries all 27
+  orders of three elections, with a checkpoint before each.
+- **Certificates: too wide.** A decision could read `open` after its certificate had read `interrupted`. That fails again, and a doctored history shows it.
+- **Restarts: too wide.** Any log that vanished from a low disk counted. Now it counts only in a run that can have a retention. The judge still does not ask whether that log had expired.
+- **Stalls: right.** A node that has left a shard counts for ten more seconds, so a lasting stall is still found.
+- **The script of write-offs** waits up to eight seconds for each replacement, where it waited a fixed five. Two lost disks of three are past D, so it must wait.
+  It goes on paying meanwhile, and does not wait for the newcomer to be ready.
+
+Open, not reproduced, and as old as the flag: an intact quorum vouches for a winner that may itself have restarted. Say that every disk goes back, and the clocks too, so the
+next term is below a lost one. Its winner is deposed before its adoption. One node then returns on a disk from the lost term, and wins an intact election. Its log lacks the
+unanimous entry, so no generation would begin. To count an election as intact only if an intact elector holds the winner's last term would close that.
+
 ## The seed that never ended
 
 Under the planted bug that trusts a disk, one seed ran for hours. We suspected a call with no answer. In fact two leaders published rival ledgers, and

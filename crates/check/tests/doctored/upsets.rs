@@ -173,6 +173,7 @@ fn only_a_loss_takes_a_certificate_and_leaves_the_outcome() {
 
     let unproved = || approved().upset(Loss).ask("", Ask::Certificate(ITEM), GONE).clone();
     unproved().read(ITEM, shown(Approved, &[1, 2])).passes();
+    unproved().read(ITEM, shown(Open, &[1])).breaks(F);
     unproved().ask("", Ask::Certificate(ITEM), shown(Approved, &[1, 2])).breaks(F);
 }
 

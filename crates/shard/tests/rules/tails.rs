@@ -19,14 +19,38 @@ fn log_unwitnessed(shard: &mut Shard, request: &Request) {
 /// An election by every replica, whose sweep has `found` so many records.
 fn recover(shard: &mut Shard, found: u64) {
     shard.state.apply_election(EntryId { term: 2, index: 0 }, Election::Unanimous);
+    adopt(shard, found, false);
+}
+
+fn adopt(shard: &mut Shard, found: u64, had_intact_quorum: bool) {
     shard.command(Command::Adopt(Box::new(Adoption {
         ballot: Ballot::default(),
         placement: shard.state.ledger().placement().clone(),
         found,
-        had_intact_quorum: false,
+        had_intact_quorum,
         had_wiped_replica: false,
         salvage: None,
     })));
+}
+
+/// Each winner but the last is deposed before its adoption.
+#[test]
+fn no_election_before_or_after_hides_one_that_followed_a_restart() {
+    let kinds = [Election::Ordinary, Election::Unanimous, Election::Intact];
+    let mut shard = Shard::new("abc", 2);
+    shard.lose_power();
+    for number in 0..27 {
+        let elections = [1, 3, 9].map(|place| kinds[number / place % 3]);
+        let before = shard.state.bookmark().generation;
+        for election in elections {
+            shard.restart();
+            shard.state.apply_election(EntryId { term: 2, index: 0 }, election);
+        }
+        let found = shard.state.ledger().head().length;
+        adopt(&mut shard, found, elections[2] == Election::Intact);
+        let is_new = shard.state.bookmark().generation != before;
+        assert_eq!(is_new, elections.contains(&Election::Unanimous), "{elections:?}");
+    }
 }
 
 #[test]

@@ -108,6 +108,9 @@ impl Bounds {
     /// A replica on a full disk starts anew once the retention has passed its whole log. That loses
     /// nothing that is still owed, so it counts only as a restart.
     fn count_expired_logs(&mut self, world: &World) {
+        if world.scenario.retention_ms.is_none() && !world.scenario.gives_orders {
+            return;
+        }
         for (id, core) in world.ids().filter_map(|id| Some((id, world.core(id)?))) {
             for (shard, raft) in core.replicas() {
                 if raft.last_index() > 0 {
