@@ -85,6 +85,7 @@ The [docs](../docs) describe the product as it is.
 
 - [simulator](simulator.md): The shipped code runs under seeded faults, and what that found.
 - [simulator-plots](simulator-plots.md): Plots line up the faults that chance does not.
+- [open-seeds](open-seeds.md): What is left of the causes that rare seeds found.
 - [rollback-model](rollback-model.md): The rollback protocol has a model that was written apart from the code.
 - [hostile-rounds](hostile-rounds.md): Schedules aimed at restarts and moves, two mechanisms at a time.
 - [hostile-rounds-history](hostile-rounds-history.md): The same for retention, locks, the feed, restores and references.
