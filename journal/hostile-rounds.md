@@ -94,7 +94,7 @@ The fix of 8 uncovered 7, in one of the 16 seeds of a script from round 1. With 
 
 ## Round 3, verdicts and stalled ledgers
 
-The reviewer was again an AI model (Claude) that wrote none of the fixes, and every schedule ran in the simulator. **It found four wrong answers**, so this round is not clean either.
+The reviewer was again an AI model (Claude) that wrote none of the fixes, and every schedule ran in the simulator. **It found five wrong answers**, so this round is not clean either.
 The schedules are in `stalled.rs` and `orders.rs`. Each failed before its fix, and each fix has a planted bug.
 
 | | Pair | Schedule | Result | Fix |
@@ -103,6 +103,7 @@ The schedules are in `stalled.rs` and `orders.rs`. Each failed before its fix, a
 | 2 | Repair, move | Only two removed voters have the last mark. One is wiped, and the other is stalled | A withdrawal read `interrupted` | A stalled voter tells its leader nothing |
 | 3 | Repair, write-off | Of the three holders of the fleet committee's epoch 2, two are cut off and one is stalled | The retired committee wrote off both | A stalled node names no epoch in a survey |
 | 4 | Move, write-off | Two replicas were replaced and written off, and the present ones are down. The entry node missed the moves, or has them behind damage | It accepted a rebuild of an intact shard | A survey asks every witness if it has more of a ledger that seems lost. If one has, the order waits |
+| 5 | Repair, move | A replica's witness has missed four moves, and the power fails. Its log has a damaged entry. The replicas that left are wiped, and lack it. Two successors are wiped too, and the two that have it are down | An approved decision read `interrupted` | While its witness is unsure, a closed replica also asks the members that its own log names |
 
 Findings 1 to 3 are one mistake. A stalled copy was kept out of sweeps, but three other messages passed off the part before the damage as all that the node held.
 Finding 4 is the rest of round 1's fifth, whose fix heard only from the shard's own replicas. I did not put every shard's placement in every status, since a survey would then grow with nodes times shards.
@@ -131,7 +132,7 @@ The last column names what a script of any round has paired it with, as far as I
 | Verdict | On whose word | Paired with |
 |---|---|---|
 | Cut a ledger short | Every node of the roster and every contact, or a sure witness that is not behind | Restart, sweep, refill, and now a grown roster |
-| Cut a log short | Every replica on record, or a leader of the stored term | Restart, refill |
+| Cut a log short | Every replica on record, or a leader of the stored term | Restart, refill, move (5) |
 | A later node knows nothing more | Its own | Sweep (1) |
 | A removed voter has nothing more | Its own | Sweep, move (2) |
 | The fleet committee has no later epoch | A majority's | Restart, write-off (3) |
@@ -145,5 +146,5 @@ The last column names what a script of any round has paired it with, as far as I
 
 - `keep_answers` with a copy that shrinks is still without a script. Giving up needs every node's word, which also ends the sweep, unless another node is stalled.
   The schedule would be: a power cut, a sweeper with a damaged and unwitnessed end that nobody has, and a second node whose repair is slow.
-- A closed replica asks the replicas that its witness knows. It checks that this ledger is not stalled, but not that it is current. To script: its witness misses a move, it is cut off with the replicas that left, and it restarts with a damaged entry.
+- The fix of 5 needs a membership that can be read. If the damage is in the only entry or checkpoint that names the successors, they are still not asked.
 - A node that has accepted a move, and lost the news that it was witnessed, still judges a loss by the placement before. To script: finding 4, with a power cut before anyone has saved that news.
