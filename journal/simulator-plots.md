@@ -101,9 +101,11 @@ A model that wrote none of these changes read them against the promises. What fo
 - **The script of write-offs** waits up to eight seconds for each replacement, where it waited a fixed five. Two lost disks of three are past D, so it must wait.
   It goes on paying meanwhile, and does not wait for the newcomer to be ready.
 
-Open, not reproduced, and as old as the flag: an intact quorum vouches for a winner that may itself have restarted. Say that every disk goes back, and the clocks too, so the
+The first argument has a hole, as old as the flag: the winner's log need not be the one that its electors follow. Every disk goes back, and the clocks too, so the
 next term is below a lost one. Its winner is deposed before its adoption. One node then returns on a disk from the lost term, and wins an intact election. Its log lacks the
-unanimous entry, so no generation would begin. To count an election as intact only if an intact elector holds the winner's last term would close that.
+unanimous entry, so no generation would begin. A script of the consensus group shows that election, though not the wrong answer after it.
+Now, if the winner has restarted, an elector counts as intact only if the winner's log has the latest term that the elector claims. The price is a rare generation,
+when that term's entries were merely overwritten. Open: no seed is known to draw this schedule, and the exhaustive model lacks the rule.
 
 ## The seed that never ended
 

@@ -61,6 +61,11 @@ impl Claims {
         self.committed
     }
 
+    /// Whether `log` has an entry of the latest term that it claims, and so every election before it.
+    pub(crate) fn last_term_is_in(&self, log: &Log) -> bool {
+        log.reach(self.accepted.iter().copied().fold(self.committed, Position::max)) > 0
+    }
+
     /// For each term, the last entry of `log` that it has accepted.
     fn accepted_in<'a>(&'a self, log: &'a Log) -> impl Iterator<Item = Position> + 'a {
         self.accepted.iter().map(|&it| Position { index: log.reach(it), ..it })

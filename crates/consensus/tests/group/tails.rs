@@ -226,6 +226,31 @@ fn an_intact_quorum_drops_nothing() {
     assert!(group.raft(A).had_intact_quorum() && group.is_committed("x"));
 }
 
+/// Every disk goes back, and so do the clocks. Then C returns on a disk from a term that was lost.
+/// Its log has neither x nor the election that told of the loss.
+#[test]
+fn an_intact_quorum_does_not_vouch_for_a_log_from_a_lost_term() {
+    let mut group = Group::led_by_a(3, 3);
+    let early = group.copy_disks();
+    group.cut_power();
+    group.raft(A).set_time_of_day(1_000_000);
+    group.elect(A, &[A, B, C]);
+    let late = group.copy_disk(C);
+    group.commit(A, "x");
+
+    group.checker = Checker::default();
+    group.ids().zip(early).for_each(|(id, disk)| group.restore(id, disk));
+    group.elect(A, &[A, B, C]);
+    group.connect(&[]);
+    group.run(LONG);
+
+    group.checker = Checker::default();
+    group.restore(C, late);
+    group.favour(C, &[A, B, C]);
+    group.await_role(C, Role::Provisional);
+    assert!(!group.raft(C).had_intact_quorum());
+}
+
 #[test]
 fn only_what_was_written_without_claims_is_kept_without_proof() {
     let mut group = Group::led_by_a(3, 3);
