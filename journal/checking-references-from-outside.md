@@ -17,12 +17,11 @@ had never seen a power cut that both lost disks and left nodes off. The new rule
 
 ## What it found
 
-A duplicate's answer is not kept once the first decision has freed the reference. [The journal of references](references.md#an-open-that-is-turned-away-is-logged) has the missing fix.
-The rule first demanded the first result always, as the docs did. It now demands that while the reference is held, and afterwards what the corrected docs say. The report counts each changed answer.
+A duplicate's answer was not kept once the first decision had freed the reference. A copy then got a newer decision, `reference_taken`, `too_late` or `interrupted`: 1,460 times
+in one whole run, though none opened. For a while the docs named that as an exception, and the check counted it. The service now [keeps the answer](references.md), and the rule demands it always.
 
 ## Wrong guesses
 
-- That a request refused as `reference_taken` must be refused so again. A refusal is not remembered, so `too_late` may follow it.
 - That one reply shows one state of an item. A batch of an inbox stream held a proposal twice, with one veto and then two, and the rule for kept votes took the first for a loss.
 - That an item is no older than the first call which showed it. That call may be a stream opened long before, so the rule for `interrupted` excused too much. A lie that it missed showed this.
 - That the load's freezes would test the executor. Each is thawed by the very next rotation, so a fault of its own now keeps committees frozen while the executor runs.

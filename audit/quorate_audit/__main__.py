@@ -118,8 +118,6 @@ def _judge(out: Path, jobs: int, partial: bool) -> bool:
     due = [rule for rule in Rule if findings.checks_made[rule] or not partial]
     held = all(report.verdict(findings, rule) == "held" for rule in due)
     print(f"\n{'PASSED' if held else 'FAILED'}: {calls:,} calls under {tried} faults.")
-    if changed := findings.changed_answers:
-        print(f"Known exception to D: {changed:,} copies of a duplicate open got another answer.")
     if unchecked := len(Rule) - len(due):
         print(f"{unchecked} of {len(Rule)} rules were NOT CHECKED, since no call bore on them.")
     if not held:

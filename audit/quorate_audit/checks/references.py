@@ -36,9 +36,6 @@ class _Open:
     def first_as(self, *outcomes: str) -> Call | None:
         return next((call for call, outcome in self.shown if outcome in outcomes), None)
 
-    def may_be_free(self, by: Call) -> bool:
-        return not self.holding_after(by) and not self.first_as("approved", "interrupted")
-
     def holding_after(self, earlier: Call) -> Call | None:
         later = ((call, outcome) for call, outcome in self.shown if call.sent > earlier.received)
         return next((call for call, outcome in later if outcome not in _FREEING), None)
@@ -126,7 +123,7 @@ class _Judge:
         for call in signed.attempts:
             again = first and (call in answered or (call.settled and call.sent > first.received))
             if first and again and not self.may_be_lost(first, call):
-                self._check_retry(signed, first, call, rivals.get(given_id(first) or ""))
+                self._check_retry(first, call, rivals.get(given_id(first) or ""))
         if turned_away := next((call for call in answered if given_id(call) != signed.id), None):
             opened = signed.born if signed.shown else None
             holds = not opened or self.may_be_lost(opened, turned_away)
@@ -144,25 +141,10 @@ class _Judge:
         ]
         self.findings.expect(Rule.REFERENCE_GIVEN, not holders, refusal, *holders)
 
-    def _check_retry(self, signed: _Open, first: Call, again: Call, met: _Open | None) -> None:
+    def _check_retry(self, first: Call, again: Call, met: _Open | None) -> None:
         if met and met.shown and self.may_be_lost(met.born, again):
             return
-        # A refusal is not remembered, so another may follow it.
-        same = given_id(again) == given_id(first) or not (first.done or again.done)
-        if met and met is not signed and met.may_be_free(again):
-            # The documents allow another answer here, and promise D would rather not.
-            self.findings.changed_answers += not same
-            self.findings.expect(
-                Rule.LATE_DUPLICATE, same or self._opens_nothing(again), again, first
-            )
-        else:
-            self.findings.expect(Rule.REFERENCE_RETRY, same, again, first)
-
-    def _opens_nothing(self, call: Call) -> bool:
-        if call.refusal == "too_late":
-            latest = call.received + self.history.record.trust.clock_lead_s
-            return bool(call.request["body"]["terms"]["submit_by_ms"] / 1000 <= latest)
-        return call.refusal == "interrupted" or given_id(call) not in (None, call.item)
+        self.findings.expect(Rule.REFERENCE_RETRY, given_id(again) == given_id(first), again, first)
 
     def _is_rightly_given(self, signed: _Open, call: Call, given: _Open | None) -> bool:
         if given is None or given is signed:

@@ -49,8 +49,7 @@ class Rule(Enum):
     ONE_APPROVAL = "U", "At most one decision with a reference is approved"
     REFERENCE_HELD = "U", "No other opens while one is open, approved or interrupted"
     REFERENCE_GIVEN = "U", "An open gets the holder, or is refused, only as its payload says"
-    REFERENCE_RETRY = "U", "A repeated open gets the same answer while that decision holds it"
-    LATE_DUPLICATE = "U", "Afterwards a duplicate gets the latest, `too_late` or `interrupted`"
+    REFERENCE_RETRY = "U", "A repeated open gets its first answer, also once the reference is free"
     DUPLICATE = "U", "An open that found its reference taken never opens"
     REFERENCE_READ = "U", "A read of a reference gives its latest decision"
     NEIGHBOUR = "I", "While one tenant or member is past its limits, no other is refused for one"
@@ -116,8 +115,6 @@ class Findings:
         self.faults_tried: Counter[Rule] = Counter()
         self._checked_at: defaultdict[Rule, list[float]] = defaultdict(list)
         self.breaches: defaultdict[Rule, list[list[Evidence]]] = defaultdict(list)
-        self.changed_answers = 0
-        """Copies of a duplicate open that did not get the first result, as promise D excepts."""
 
     def expect(self, rule: Rule, holds: object, subject: Evidence, *earlier: Call | None) -> None:
         """Counts one check of `subject`. `earlier` are the calls that it must agree with."""
@@ -129,7 +126,6 @@ class Findings:
     def add(self, other: "Findings") -> None:
         self.checks_made += other.checks_made
         self.faults_tried += other.faults_tried
-        self.changed_answers += other.changed_answers
         for rule, breaches in other.breaches.items():
             self.breaches[rule] += breaches
 

@@ -71,8 +71,8 @@ def power_cut_forgets_a_reference(history: History) -> None:
     refuse(repeated(history), 410, "interrupted")
 
 
-@breaks(Rule.LATE_DUPLICATE, SAMPLE)
-def late_duplicate_is_told_to_try_again(history: History) -> None:
+@breaks(Rule.REFERENCE_RETRY, SAMPLE)
+def duplicate_is_forgotten_once_its_reference_is_free(history: History) -> None:
     freed = {
         call.item
         for call in done(history, "decision")
@@ -82,7 +82,7 @@ def late_duplicate_is_told_to_try_again(history: History) -> None:
     copies = [
         call for call in history.record.calls if (call.kind, call.item) == ("open", first.item)
     ]
-    refuse(copies[-1], 409, "frozen", epoch=1)
+    refuse(copies[-1], 409, "too_late", now_ms=0)
 
 
 @breaks(Rule.DUPLICATE, SAMPLE)
