@@ -7,6 +7,13 @@ use quorate_protocol::NodeId;
 use quorate_store::{Options, SimDisk, Store};
 use std::sync::Arc;
 
+/// What a node's files hold now.
+fn stored(script: &mut Script, node: NodeId) -> Store {
+    let disk = SimDisk::new(0);
+    disk.restore(&script.world.machine(node).disk.snapshot());
+    Store::open(Arc::new(disk), LOG_DIR, Options::default()).unwrap().0
+}
+
 /// The copy of an idle node's only shard, and why it may not replace `earlier`.
 fn copy(
     script: &mut Script,
@@ -14,9 +21,7 @@ fn copy(
     earlier: Option<&Extent>,
 ) -> (Extent, Option<&'static str>) {
     script.world.sleep(5000);
-    let (disk, charter) = (SimDisk::new(0), script.world.charter.clone());
-    disk.restore(&script.world.machine(node).disk.snapshot());
-    let (store, _) = Store::open(Arc::new(disk), LOG_DIR, Options::default()).unwrap();
+    let (store, charter) = (stored(script, node), script.world.charter.clone());
     let cut = Cut { shard: 0, lineage: 0, index: store.last_index(0) };
     let shard = BackedUp::read(&store, &charter, &charter.roster(), cut).unwrap();
     (shard.extent(), earlier.and_then(|it| shard.lack_of(it, &store).unwrap()))
@@ -51,4 +56,17 @@ fn a_stand_in_offers_no_shard_to_a_backup_until_it_has_the_history() {
     assert_eq!(offered(&mut script), 0);
     script.world.lost_pieces = 0.0;
     script.await_that("it offered the shard", |it| offered(it) == 1);
+}
+
+#[test]
+fn a_refilled_node_offers_no_shard_to_a_backup_until_its_files_hold_the_history() {
+    let (mut script, _) = with_history(3, 3, 5);
+    script.replace_disk(2);
+    // The history is whole in memory for one write before it is on the disk.
+    let give_up_at = script.world.now() + 60_000;
+    while script.world.core(2).unwrap().pin_files().cuts.is_empty() {
+        assert!(script.world.now() < give_up_at, "it never offered the shard");
+        script.world.sleep(1);
+    }
+    assert!(stored(&mut script, 2).is_whole(0));
 }

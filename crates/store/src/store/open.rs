@@ -106,6 +106,7 @@ impl Store {
             compactions: Default::default(),
             indexes: Default::default(),
             backfills: BTreeMap::new(),
+            whole_from: BTreeMap::new(),
             kept_aside: BTreeMap::new(),
         };
         Ok((store, recovered))
