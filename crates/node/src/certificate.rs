@@ -5,10 +5,12 @@ use quorate_server::Security;
 use std::time::SystemTime;
 use x509_parser::pem::Pem;
 
-/// The span in which every certificate of the chain is valid, in seconds since 1970.
+/// In seconds since 1970.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Validity {
-    from: i64,
+    /// The span of the node's own certificate. Clients may not need the others.
+    own: [i64; 2],
+    /// The earliest end of any in the chain.
     pub until: i64,
 }
 
@@ -17,17 +19,17 @@ impl Validity {
         let chain = Pem::iter_from_buffer(security.tls.as_ref()?.certificate_pem.as_bytes());
         let span = |pem: Pem| {
             let valid = pem.parse_x509().ok()?.validity().clone();
-            Some(Self { from: valid.not_before.timestamp(), until: valid.not_after.timestamp() })
+            Some([valid.not_before.timestamp(), valid.not_after.timestamp()])
         };
-        let both =
-            |a: Self, b: Self| Self { from: a.from.max(b.from), until: a.until.min(b.until) };
-        chain.map_while(Result::ok).filter_map(span).reduce(both)
+        let mut spans = chain.map_while(Result::ok).filter_map(span);
+        let own = spans.next()?;
+        Some(Self { own, until: spans.map(|[_, end]| end).fold(own[1], i64::min) })
     }
 
     pub fn check(self) -> Result<()> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
-        ensure!(now <= self.until, "the TLS certificate has expired");
-        ensure!(self.from <= now, "the TLS certificate is not valid yet");
+        ensure!(now <= self.own[1], "the TLS certificate has expired");
+        ensure!(self.own[0] <= now, "the TLS certificate is not valid yet");
         Ok(())
     }
 }
