@@ -72,8 +72,13 @@ The old node had a last gear: peers and shards left the loop. Offered three time
 So the ceiling is a fifth lower, and it is the loop. A thread for peers wins half of that back, and costs 9% at half the peak, so it is not in. What would lift it is fewer entries
 for each beat, or a second loop.
 
+**Deleting the spill of signatures was a mistake.** All the runs above had IFMA. On one machine without it, two fronts could not check what the busiest node was sent. In six runs of six it refused opens, in five
+of them 91,000 to 216,000, with cores to spare. More fronts would not do, since a connection cannot leave its front, and one client may send more than a core can check. So a front whose oldest request has waited 2 ms calls up to
+two helpers. Three runs then refused nothing. But they cost what 0.2.0 did (gains of 1.01 to 1.04), probably because on that machine the helpers run in most beats. A third or fourth front for such a processor has not been tried.
+
 ## Wrong guesses
 
 - **That the threshold was most of the gap.** Without it the gain was a fifth, not a half. The rest is the beat: 500 times a second, 20 shards each make an entry, and every node handles all 20.
 - **That a front for every two cores would do no harm when idle.** Connections spread over all of them, so all of them wake.
+- **That five machines would show every fault.** The plain peak on one machine was not run until the end, and was broken for an hour.
 - **That the allocator's line in the profile could be won.** Its time is the first touch of cold memory, which any allocator pays.

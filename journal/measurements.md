@@ -374,3 +374,80 @@ At half the peak, with a full backup and then an incremental one in the run:
 | One machine of 32 cores | The nodes' own disk | `c71c0b8` | 29 | 30 | 73 | 679 MiB in 3.1 s |
 
 A busy node sends a backup only between its other work, so under load it runs well below the disk's speed.
+
+## The peak at release 0.2.0
+
+`workloads/peak.toml` is 50,000 decisions a second, with 13.5 signatures each. Every run but those on Zen 5 carried it.
+
+### One machine
+
+```sh
+python3 measure/compare.py OLD NEW --loads peak --rounds 3
+```
+
+Each cell is 0.1.0, then 0.2.0, run in turn on a fresh seed.
+
+| Machine, commit | Seconds | Decisions/s per server core | Gain | Vote p50 | Writes p99 | Reads p99 | Rotations p99 | Disk bytes a decision |
+|---|---:|---|---:|---|---|---|---|---|
+| Zen 3, `a411888` | 60 | 3,604, 5,241 | 1.45 | 25, 15 | 401, 28 | 348, 29 | 181, 33 | 7,538, 6,204 |
+| | 130 | 3,617, 5,379 | 1.49 | 25, 14 | 512, 28 | 350, 28 | 189, 30 | 7,536, 6,097 |
+| | 60 | 3,580, 5,225 | 1.46 | 25, 14 | 114, 25 | 117, 26 | 138, 25 | 7,824, 6,465 |
+| Zen 5, `d6301c7` | 40 | 4,970, 6,373 | 1.28 | 134, 20 | 5,243, 688 | 2,212, 627 | 2,081, 705 | 7,840, 6,375 |
+| | 40 | 4,792, 5,373 | 1.12 | 250, 348 | 7,045, 5,341 | 1,819, 3,326 | 1,901, 3,097 | 8,306, 7,080 |
+| | 40 | 4,602, 6,072 | 1.32 | 229, 71 | 27,525, 6,881 | 4,080, 4,129 | 3,064, 2,687 | 8,329, 6,900 |
+
+On Zen 5 both builds fell behind, to as little as 45,700 a second, on a host where 0.1.0 cost nearly twice its usual CPU. The cause is not known.
+On Zen 3, signatures are 40% of a node's CPU, the kernel 21%, the shards 9% and the allocator 5%. A node holds 302 to 329 MiB, and 170 to 212 more in the verifier's tables.
+Release 0.1.0 held 874 to 1,045 in all.
+
+### Five machines
+
+```sh
+quorate bench workloads/peak.toml --cluster cluster.toml --threads 4 --seed S --part I/3 --start-at T --json
+```
+
+One set of machines played all of these, on `01f3b48`. Their idle round trip was 2.7 to 3.9 ms, and a request makes two. The pairs ran in turn,
+0.1.0 for 40 s and 0.2.0 for all 130.
+
+| Seed | Decisions/s per server core | Vote p50 | Writes p99 | Reads p99 | Rotations p99 | Worst second's p99 | Disk bytes a decision |
+|---|---|---|---|---|---|---|---|
+| 8121 | 5,091, **4,644** | 22, 13 | 160, 25 | 161, 28 | 127, 30 | 516, 50 | 7,646, 6,570 |
+| 8122 | 4,943, **4,711** | 23, 11 | 2,703, 20 | 179, 22 | 209, 25 | 5,440, 99 | 7,802, 6,551 |
+| 8123 | 4,751, 5,048 | 24, 12 | 725, 21 | 168, 23 | 293, 27 | 1,983, 39 | 7,763, 6,550 |
+
+Here the waits fell and the CPU did not. Between machines a node seals every 2 ms, and on these hosts its clients had to leave the loop, so it pays for
+more packets, syncs and wake-ups. The cost of a decision falls as the rate rises. A node held 301 to 381 MiB beside 189 to 225 of tables, and 112 to 131 in all 50 s after the load.
+
+| Load, one run of 18 to 75 s | Decisions/s | Per server core | Vote p50 | Writes p99 | Reads p99 | Rotations p99 |
+|---|---:|---:|---:|---:|---:|---:|
+| A hundredth of the peak | 507 | 181 | 6.1 | 10 | 11 | 12 |
+| The peak, with the clients' `submit_by_ms` of 60 s | 49,964 | 4,493 | 12 | 21 | 23 | 22 |
+| `storm.toml`, with the p99 inside its storm | 49,896 | 6,179 | 10 | 46 | 50 | 63 |
+| Twice the peak | 99,784 | 7,020 | 19 | 34 | 37 | 35 |
+| Three times | 149,979 | 8,982 | 33 | 86 | 89 | 77 |
+| Four times, of which 162,000 opens were refused | 183,529 | 9,691 | 89 | 13,959 | 1,253 | 1,045 |
+| One committee of 31 (`hot.toml`) | 20,056 | 4,717 | 18 | 31 | 31 | 24 |
+| The same, offered 40,000, with 5,400 opens refused | 37,029 | 7,091 | 80 | 10,093 | 140 | 134 |
+
+At the highest rate of each kind, the machines send [about all that their tunnels carry](ceiling.md).
+
+## The peak on the way to 0.3.0
+
+Five machines, single runs of 24 s in the order that they were made. The machines slowed by about a quarter near the end.
+
+| Build | µs a decision | Vote p50 | Writes p99 |
+|---|---:|---:|---:|
+| 0.2.0 | 174 | 13.5 | 25 |
+| Four fronts | 146 | 11.8 | 24 |
+| Two fronts, batches in place | 145 | 15.2 | 28 |
+| 0.2.0 | 171 | 13.6 | 23 |
+| A cheaper core, with references; without | 159; 133 | 16.5; 12.7 | 41; 27 |
+| 0.2.0 | 175 | 14.4 | 33 |
+| The gradual verifier | 141 | 12.2 | 23 |
+| Without references, with, with, without | 152, 171, 179, 155 | 14.8, 22.9, 25.5, 17.5 | 28, 63, 92, 33 |
+| The same build at a tenth of the peak; at twice, of which it carried 92,000 | 953; 114 | 10.8; 50 | 18; 14,549 |
+| `--signers 200`: that build; 0.2.0 | 231; 333 | 30; 30 | 432; 75 |
+| `assemblies.toml`: the gradual verifier; 0.2.0 | 5,348; 7,582 | 8.8; 12.7 | 14; 22 |
+| Twice the peak: `fe1b1b3`; 0.2.0, which carried 87,000 | The generators did not finish in time; 157 | | 18,088 |
+
+At half the peak with references, one machine lost power, another was cut off for 6 s, and then all five lost power. Of 2.0 million decisions none had a violation, no request went unanswered, and the longest wait was 6.8 s.

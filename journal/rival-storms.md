@@ -81,8 +81,9 @@ On five machines, one run each. These are p99s in the storm, in ms; calm, each i
 | Before | 10,400 | 11,000 | 7,700 | 9,500 |
 | Keys in lanes, audits and cheaper votes | 6,600 | 6,100 | 320 | 7,300 |
 | And the wider window | 1,900 | 1,700 | 310 | 9,000 |
+| And the lock, the waits for memory and the turns | 2,000 | 1,600 | 340 | 7,600 |
 
-The cures for the lock, the waits for memory and the turns came after these runs. In the last, loops were 92 to 98% busy: each
+The last three cures did not show. In the third run, loops were 92 to 98% busy: each
 node applies every vote of the storm on one thread, and no single function had a tenth of that. Opens wait longest because a
 node with a busy loop sheds and paces them. The next steps, in order of expected gain:
 
